@@ -249,13 +249,17 @@ impl<T> Scheduler<T> {
         let is_short = |line: &Line<T>, bytes_per_s| {
             line.backlog_s(class, bytes_per_s) <= longest.as_secs_f64() * room
         };
+        // A debt holds a reply up only while others want the link.
+        let debtor = place.filter(|_| self.common.len() > 0);
+        let owed_s = debtor.map_or(0.0, |range| self.shares.owed_s(self.now_s, range, class));
         // A side line leads into the common one, so that must be short too.
         if line.is_none_or(|line| is_short(line, draining))
+            && owed_s <= longest.as_secs_f64() * room
             && (class != Class::Datagram || is_short(&self.common, self.bytes_per_s))
         {
             let own_s = line.map_or(0.0, |line| line.wait_s(class, bytes_per_s));
             let common_s = self.common.wait_s(class, self.bytes_per_s);
-            return Ok(Duration::from_secs_f64(own_s.max(common_s)));
+            return Ok(Duration::from_secs_f64(own_s.max(common_s).max(owed_s)));
         }
         Err(match place {
             Some(Range::Unproved) => Refusal::UseStream,
@@ -403,8 +407,9 @@ impl<T> Scheduler<T> {
         if let Some(line) = self.line(place) {
             line.spend(ticket.class, bytes);
         }
+        let others_wait = place.is_none() && self.common.len() > 0;
         for range in ticket.party.ranges() {
-            self.shares.charge(self.now_s, range, bytes);
+            self.shares.charge(self.now_s, range, bytes, others_wait);
             // Nobody else wanted these bytes, so they don't count against the range's neighbours.
             if Some(range) == place {
                 break;

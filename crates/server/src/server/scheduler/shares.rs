@@ -43,8 +43,20 @@ pub(super) struct Shares {
 struct Account {
     /// When its share will have made up for all that has left.
     settled_s: f64,
+    /// The same for what left while others waited, which is never forgiven. On a slow link one long
+    /// reply takes more than [`MAX_DEBT_S`] of the share, so the next long one waits for this too.
+    repaid_s: f64,
     /// What it has waiting in the common line, for each class.
     queued_bytes: [usize; Class::COUNT],
+}
+
+impl Account {
+    fn repaid_s(&self, class: Class) -> f64 {
+        match class {
+            Class::Medium | Class::Large => self.repaid_s,
+            _ => 0.0,
+        }
+    }
 }
 
 impl Party {
@@ -90,6 +102,12 @@ impl Shares {
         (self.accounts.get(&range)).map_or(0.0, |account| account.settled_s)
     }
 
+    /// How long a reply of this class waits for what its range has taken from others.
+    pub(super) fn owed_s(&self, now_s: f64, range: Range, class: Class) -> f64 {
+        let repaid_s = (self.accounts.get(&range)).map_or(0.0, |account| account.repaid_s(class));
+        (repaid_s - now_s - BURST_S).max(0.0)
+    }
+
     /// Whether a range has had more than its share, or will have had once its replies of this class
     /// have left the common line, which takes `wait_s`. A reply's `own_bytes` don't count against
     /// it, so that one client's long download is never put aside halfway.
@@ -105,22 +123,26 @@ impl Shares {
             return false;
         };
         let seconds = |bytes: usize| bytes as f64 / self.bytes_per_s(range);
-        let debt_s = account.settled_s - now_s - seconds(own_bytes);
+        let debt_s = account.settled_s.max(account.repaid_s(class)) - now_s - seconds(own_bytes);
         let coming_s = seconds(account.queued_bytes[class as usize]) - wait_s;
         debt_s.max(0.0) + coming_s.max(0.0) > BURST_S
     }
 
     /// Notes that `bytes` have left.
-    pub(super) fn charge(&mut self, now_s: f64, range: Range, bytes: usize) {
+    pub(super) fn charge(&mut self, now_s: f64, range: Range, bytes: usize, others_wait: bool) {
         if self.accounts.len() >= self.sweep_at {
             self.accounts.retain(|_, account| {
-                account.settled_s > now_s || account.queued_bytes != [0; Class::COUNT]
+                account.settled_s.max(account.repaid_s) > now_s
+                    || account.queued_bytes != [0; Class::COUNT]
             });
             self.sweep_at = 2 * self.accounts.len() + 64;
         }
         let cost_s = bytes as f64 / self.bytes_per_s(range);
-        let settled_s = &mut self.accounts.entry(range).or_default().settled_s;
-        *settled_s = (settled_s.max(now_s) + cost_s).min(now_s + MAX_DEBT_S);
+        let account = self.accounts.entry(range).or_default();
+        account.settled_s = (account.settled_s.max(now_s) + cost_s).min(now_s + MAX_DEBT_S);
+        if others_wait {
+            account.repaid_s = account.repaid_s.max(now_s) + cost_s;
+        }
     }
 
     /// What a range has waiting in the common line.
