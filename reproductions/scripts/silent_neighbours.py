@@ -1,8 +1,8 @@
 """silent_neighbours.py BINARY
 
 Probes of 16 bytes come from addresses in the cache's own subnet that don't answer ARP, as forged
-ones wouldn't. The kernel holds each reply for 3 s and charges it to the socket, so the cache can
-send nothing by UDP to anyone. In the control the same probes come from another subnet.
+ones wouldn't. The kernel holds each reply for 3 s and charges it to the socket, and the cache must
+still answer others. In the control the same probes come from another subnet.
 """
 
 import ctypes

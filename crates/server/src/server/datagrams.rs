@@ -105,7 +105,7 @@ impl<'a> Datagrams<'a> {
                 Some(()) = transfers.next() => continue,
             }
             memory.forget_old();
-            for (peer, bytes) in batch.datagrams() {
+            for (mut peer, bytes) in batch.datagrams() {
                 match Incoming::parse(bytes) {
                     Some(Incoming::Question {
                         question,
@@ -113,6 +113,7 @@ impl<'a> Datagrams<'a> {
                         token,
                     }) => {
                         let is_proved = token.is_some_and(|it| self.pulls.is_proved(peer, it));
+                        peer.is_proved = is_proved;
                         let request = Request {
                             peer,
                             party: if is_proved {
@@ -132,6 +133,7 @@ impl<'a> Datagrams<'a> {
                     Some(Incoming::Probe(id)) => self.answer_probe(peer, id),
                     None => match Pull::parse(bytes) {
                         Some(pull) if self.pulls.is_proved(peer, pull.token) => {
+                            peer.is_proved = true;
                             transfers.extend(self.pull(peer, pull, &mut memory));
                         }
                         Some(pull) => {

@@ -1,12 +1,14 @@
 //! Binds one port number for both TCP and UDP, and moves datagrams in batches.
 
 use std::future::poll_fn;
+use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use lanternway_files::take_over;
+use lanternway_format::admission::{Prefix, Width};
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
@@ -20,6 +22,8 @@ use super::scheduler::Party;
 const KERNEL_BUFFER_BYTES: usize = 212_992;
 /// So the port has this many sockets, and the kernel spreads senders over them.
 const SOCKETS: usize = 16;
+/// For sending, the sockets are in groups of this many. See [`Peer::sockets`].
+const GROUP: usize = 4;
 /// Few enough that opening them all keeps streams waiting for about a millisecond.
 const BATCH: usize = 16;
 /// The kernel may join one sender's datagrams, up to this length.
@@ -83,7 +87,8 @@ pub(super) struct DatagramPort {
 pub(super) struct Peer {
     pub(super) address: SocketAddr,
     asked: Option<IpAddr>,
-    socket: usize,
+    /// Whether the datagram had a token, which shows that the address is true.
+    pub(super) is_proved: bool,
 }
 
 impl Peer {
@@ -91,14 +96,32 @@ impl Peer {
     pub(super) fn party(self) -> Party {
         Party::Client(self.address.ip())
     }
+
+    /// The sockets that may send to it, in the order in which they are tried.
+    ///
+    /// The kernel holds a datagram for an absent neighbour for seconds, and counts it against its
+    /// socket. So forged addresses of our own subnet fill every socket that may answer them. A wide
+    /// range has one in each group, and the first group is for proved addresses alone.
+    fn sockets(self) -> impl Iterator<Item = usize> {
+        let range = Prefix::of(self.address.ip().to_canonical(), Width::Wide);
+        let draws = BuildHasherDefault::<DefaultHasher>::new().hash_one(range);
+        let groups = (0..SOCKETS).step_by(GROUP).zip(draws.to_le_bytes());
+        let usable = groups.skip(usize::from(!self.is_proved));
+        usable.map(|(first, draw)| first + usize::from(draw) % GROUP)
+    }
+
+    /// The kernel refuses to answer any other. `quinn-udp` takes that for a fault of the network
+    /// card, and never batches on that socket again.
+    fn can_be_answered(self) -> bool {
+        let is_group = |ip: IpAddr| ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
+        self.address.port() != 0 && !self.asked.is_some_and(|ip| is_group(ip.to_canonical()))
+    }
 }
 
 /// The datagrams of one read.
 pub(super) struct Batch {
     buffer: Vec<u8>,
     slots: [RecvMeta; BATCH],
-    /// Which socket filled each slot.
-    sockets: [usize; BATCH],
     count: usize,
     /// Sockets are read in turn, so that a flooded one doesn't hold up the rest.
     next_socket: usize,
@@ -165,7 +188,6 @@ impl DatagramPort {
             };
             // An error is about one datagram, and the next read goes on.
             batch.count += socket.try_io(Interest::READABLE, read).unwrap_or(0);
-            batch.sockets[free].fill(index);
         }
     }
 
@@ -175,8 +197,14 @@ impl DatagramPort {
             let each = datagrams.chunks(DATAGRAM_BYTES);
             return each.for_each(|datagram| carrier.send(peer.address, datagram));
         }
-        let (socket, state) = &self.sockets[peer.socket];
-        for contents in datagrams.chunks(state.max_gso_segments() * DATAGRAM_BYTES) {
+        if !peer.can_be_answered() {
+            return;
+        }
+        let (mut left, mut sockets) = (datagrams, peer.sockets().peekable());
+        while let Some(&index) = sockets.peek().filter(|_| !left.is_empty()) {
+            let (socket, state) = &self.sockets[index];
+            let length = left.len().min(state.max_gso_segments() * DATAGRAM_BYTES);
+            let (contents, rest) = left.split_at(length);
             let transmit = Transmit {
                 destination: peer.address,
                 ecn: None,
@@ -185,7 +213,10 @@ impl DatagramPort {
                 // A client, and any firewall before it, takes replies only from the address asked.
                 src_ip: peer.asked,
             };
-            let _lost = state.try_send(socket.into(), &transmit);
+            match state.try_send(socket.into(), &transmit) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => drop(sockets.next()),
+                _sent_or_lost => left = rest,
+            }
         }
     }
 }
@@ -195,7 +226,6 @@ impl Batch {
         Self {
             buffer: vec![0; BATCH * SLOT_BYTES],
             slots: [RecvMeta::default(); BATCH],
-            sockets: [0; BATCH],
             count: 0,
             next_socket: 0,
         }
@@ -217,14 +247,14 @@ impl Batch {
     }
 
     pub(super) fn datagrams(&self) -> impl Iterator<Item = (Peer, &[u8])> {
-        let slots = self.slots[..self.count].iter().zip(self.sockets);
+        let slots = self.slots[..self.count].iter();
         slots
             .zip(self.buffer.chunks(SLOT_BYTES))
-            .flat_map(|((slot, socket), bytes)| {
+            .flat_map(|(slot, bytes)| {
                 let peer = Peer {
                     address: slot.addr,
                     asked: slot.dst_ip,
-                    socket,
+                    is_proved: false,
                 };
                 let datagrams = bytes[..slot.len].chunks(slot.stride.max(1));
                 datagrams.map(move |datagram| (peer, datagram))
@@ -234,6 +264,7 @@ impl Batch {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
     use std::time::Duration;
 
     use super::*;
@@ -252,6 +283,53 @@ mod tests {
             let received = tokio::time::timeout(Duration::from_secs(30), port.receive(&mut batch));
             assert!(received.await.is_ok(), "only {count} came");
             count += batch.datagrams().count();
+        }
+    }
+
+    fn sockets_of(address: [u8; 4], is_proved: bool) -> Vec<usize> {
+        let peer = Peer {
+            address: (address, 9).into(),
+            asked: None,
+            is_proved,
+        };
+        peer.sockets().collect()
+    }
+
+    #[test]
+    fn forged_neighbours_leave_a_socket_to_every_proved_address_and_nearly_every_other_range() {
+        let forged = (0..=u16::MAX).map(u16::to_be_bytes);
+        let full: HashSet<_> = forged
+            .flat_map(|[c, d]| sockets_of([10, 0, c, d], false))
+            .collect();
+        let is_blocked = |address, is_proved| {
+            sockets_of(address, is_proved)
+                .iter()
+                .all(|it| full.contains(it))
+        };
+        let ranges = (0..=u16::MAX)
+            .map(u16::to_be_bytes)
+            .map(|[a, b]| [a, b, 0, 1]);
+        assert!(!ranges.clone().any(|address| is_blocked(address, true)));
+        assert!(ranges.filter(|address| is_blocked(*address, false)).count() < 65_536 / 50);
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_the_kernel_would_refuse_does_not_end_the_batching_of_others() {
+        let port = DatagramPort::new(bind("127.0.0.1:0".parse().unwrap()).unwrap().1);
+        let batches = || Vec::from_iter(port.sockets.iter().map(|it| it.1.max_gso_segments()));
+        let (before, own) = (batches(), port.sockets[0].0.local_addr().unwrap().port());
+        for (from, asked) in [
+            (0, "127.0.0.1"),
+            (own, "255.255.255.255"),
+            (own, "224.0.0.1"),
+        ] {
+            let peer = Peer {
+                address: (Ipv4Addr::LOCALHOST, from).into(),
+                asked: asked.parse().ok(),
+                is_proved: false,
+            };
+            port.send(peer, b"answer");
+            assert_eq!(batches(), before, "from port {from} to {asked}");
         }
     }
 
