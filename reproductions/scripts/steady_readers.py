@@ -1,7 +1,7 @@
 """steady_readers.py BINARY
 
 Readers on slow lines, behind a router, fetch part of the text and read whatever arrives at once.
-The cache cuts some of them off for having "read nothing" for 10 s. The control is a 1 Mbit/s line.
+The cache must not cut them off for having "read nothing" for 10 s. The control is a 1 Mbit/s line.
 """
 
 import ctypes

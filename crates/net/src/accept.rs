@@ -28,6 +28,9 @@ const SPARED_ONE_IN: usize = 2;
 /// How many connections are accepted before those already open get a turn.
 const ACCEPTS_IN_A_ROW: usize = 32;
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(5);
+/// A reader that keeps moving has this many times the patience to make room for one more write.
+/// Its reply stays in memory meanwhile, so it can't be for ever.
+const DRAINING_PATIENCE: u32 = 60;
 const NOT_WAITING: u64 = u64::MAX;
 const BEING_HANDLED: u64 = u64::MAX - 1;
 
@@ -58,6 +61,7 @@ pub struct PeerWait {
     /// Milliseconds after `accepted`.
     since_ms: AtomicU64,
     is_first_try: AtomicBool,
+    is_draining: AtomicBool,
     pool: AtomicU8,
 }
 
@@ -82,6 +86,11 @@ impl PeerWait {
         self.since_ms.store(self.age_ms(), Relaxed);
     }
 
+    /// Says whether it waits for room in a socket whose own timeout cuts a peer that reads nothing.
+    pub fn set_draining(&self, is_draining: bool) {
+        self.is_draining.store(is_draining, Relaxed);
+    }
+
     /// Moves it from pool 0 to another. Pools share the listener equally, however many addresses each has.
     pub fn join_pool(&self, pool: u8) {
         self.pool.store(pool, Relaxed);
@@ -94,6 +103,10 @@ impl PeerWait {
 
     fn has_lasted(&self, patience: Duration, now: Instant) -> bool {
         let since_ms = self.since_ms.load(Relaxed);
+        let patience = match self.is_draining.load(Relaxed) {
+            true => patience * DRAINING_PATIENCE,
+            false => patience,
+        };
         since_ms < BEING_HANDLED
             && self.accepted + Duration::from_millis(since_ms) + patience <= now
     }
@@ -195,6 +208,7 @@ impl Table {
             accepted: Instant::now(),
             since_ms: AtomicU64::new(0),
             is_first_try: AtomicBool::new(true),
+            is_draining: AtomicBool::new(false),
             pool: AtomicU8::new(0),
         });
         let mut connection = Box::pin(serve(waiting.clone()));

@@ -135,21 +135,30 @@ impl Body {
         Ok(None)
     }
 
+    /// Adds the next bytes to `whole`, and says whether there were any. The body is refused as soon
+    /// as `whole` is known to grow past `limit_bytes`. Cancelling this future loses nothing.
+    pub async fn read_into(
+        &mut self,
+        whole: &mut BytesMut,
+        limit_bytes: usize,
+    ) -> Result<bool, HttpError> {
+        let room_bytes = limit_bytes.saturating_sub(whole.len()) as u64;
+        if self.remaining_bytes().unwrap_or(0) <= room_bytes {
+            let Some(chunk) = self.chunk().await? else {
+                return Ok(false);
+            };
+            if chunk.len() as u64 <= room_bytes {
+                whole.extend_from_slice(&chunk);
+                return Ok(true);
+            }
+        }
+        Err(HttpError::TooLarge { limit_bytes })
+    }
+
     /// All the rest, refused as soon as it is known to be longer than `limit_bytes`.
     pub async fn collect(mut self, limit_bytes: usize) -> Result<Bytes, HttpError> {
-        if self
-            .remaining_bytes()
-            .is_some_and(|length| length > limit_bytes as u64)
-        {
-            return Err(HttpError::TooLarge { limit_bytes });
-        }
         let mut whole = BytesMut::new();
-        while let Some(chunk) = self.chunk().await? {
-            if whole.len() + chunk.len() > limit_bytes {
-                return Err(HttpError::TooLarge { limit_bytes });
-            }
-            whole.extend_from_slice(&chunk);
-        }
+        while self.read_into(&mut whole, limit_bytes).await? {}
         Ok(whole.freeze())
     }
 }

@@ -22,6 +22,8 @@ pub const NEXT_PREFIX: &str = "/v1/next/";
 pub const BEFORE_PREFIX: &str = "/v1/before/";
 /// The query that turns a long poll into a plain question.
 pub const NOW_QUERY: &str = "now";
+/// The body of a 503 from a server that has what was asked for, and no room to send it.
+pub const BUSY: &str = "busy";
 /// Where a [sealed question](crate::seal::Question) is posted.
 pub const SEALED_PATH: &str = "/v1/sealed";
 /// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.

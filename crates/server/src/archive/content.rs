@@ -1,36 +1,33 @@
-//! What a reply is sent from: memory, or for a text a file. Texts are four times as long as
-//! snapshots and seldom asked for, so in memory they would be a third of a cache's peak.
+//! What a reply is sent from: memory, or a [`Text`].
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt as _;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::Padded;
+use super::{Padded, Text};
 
 /// A body, or what is left of one. Cloning is cheap.
 #[derive(Clone)]
 pub(crate) enum Content {
     Memory(Padded),
-    File(Arc<File>, Range<usize>),
+    Text(Arc<Text>, Range<usize>),
 }
 
 impl Content {
     pub(crate) fn len(&self) -> usize {
         match self {
             Self::Memory(bytes) => bytes.len(),
-            Self::File(_, range) => range.len(),
+            Self::Text(_, range) => range.len(),
         }
     }
 
     pub(crate) fn slice(&self, part: Range<usize>) -> Self {
         match self {
             Self::Memory(bytes) => Self::Memory(bytes.slice(part)),
-            Self::File(file, Range { start, .. }) => {
-                Self::File(file.clone(), start + part.start..start + part.end)
+            Self::Text(text, Range { start, .. }) => {
+                Self::Text(text.clone(), start + part.start..start + part.end)
             }
         }
     }
@@ -43,11 +40,10 @@ impl Content {
                 *bytes = bytes.slice(length..bytes.len());
                 Ok(first)
             }
-            Self::File(file, range) => {
-                let mut bytes = vec![0; length];
-                file.read_exact_at(&mut bytes, range.start as u64)?;
+            Self::Text(text, range) => {
+                let bytes = text.read(range.start..range.start + length)?;
                 range.start += length;
-                Ok(bytes.into())
+                Ok(bytes)
             }
         }
     }

@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes};
 use lanternway_files::Draft;
 use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Digest, Period, limits::MAX_DELTA_BYTES};
+use lanternway_format::{Digest, Network, Period, limits::MAX_DELTA_BYTES};
 use rustix::fs::{Mode, OFlags};
 
 use super::{ArchiveError, Index};
@@ -37,11 +37,11 @@ struct Header {
 }
 
 impl Disk {
-    /// Also indexes the stored periods. Damaged files are set aside.
-    pub(super) fn open(folder: &Path, network: Digest) -> Result<(Self, Index), ArchiveError> {
+    /// Also indexes the stored periods. Damaged and void files are set aside.
+    pub(super) fn open(folder: &Path, network: &Network) -> Result<(Self, Index), ArchiveError> {
         let disk = Self {
             folder: folder.into(),
-            network,
+            network: network.id(),
         };
         let failed = |error| FileError::new(folder, error);
         fs::create_dir_all(folder).map_err(failed)?;
@@ -54,6 +54,10 @@ impl Disk {
                 remove_file(&entry.path());
             } else if let Some(Ok(period)) = name.strip_suffix(EXTENSION).map(str::parse) {
                 match disk.read_header(Period(period)) {
+                    Ok(_) if network.is_void(Period(period)) => {
+                        tracing::info!("period {period} is void, so its document is set aside");
+                        disk.set_aside(Period(period));
+                    }
                     Ok(header) => drop(index.parents.insert(Period(period), header.parent)),
                     Err(error @ ArchiveError::Damaged { .. }) => {
                         tracing::warn!("{error}");
@@ -99,17 +103,30 @@ impl Disk {
         Ok(snapshot)
     }
 
-    /// A file with no name, gone once closed. The kernel sends from it faster than from a file in
-    /// memory, whose pages it must look up one by one.
+    /// A file with no name, gone once closed.
     pub(super) fn unnamed_copy(&self, bytes: &[u8]) -> Option<File> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let mut file = File::from(rustix::fs::open(&self.folder, flags, Mode::RUSR).ok()?);
         file.write_all(bytes).ok().map(|()| file)
     }
 
+    pub(super) fn check_exists(&self, period: Period) -> Result<(), ArchiveError> {
+        let path = self.path(period);
+        fs::metadata(&path).map_err(|error| FileError::new(&path, error))?;
+        Ok(())
+    }
+
+    /// Also removes what was set aside of this period, and of earlier ones that were never replaced.
     pub(super) fn remove(&self, period: Period) {
         remove_file(&self.path(period));
-        remove_file(&checked::aside_path(&self.path(period)));
+        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            let path = entry.path();
+            let number = path.file_prefix().and_then(|it| it.to_str()?.parse().ok());
+            let is_aside = |it| it <= period && path == checked::aside_path(&self.path(it));
+            if number.map(Period).is_some_and(is_aside) {
+                remove_file(&path);
+            }
+        }
     }
 
     /// Keeps a damaged file for the operator to look at, until its period leaves the archive.

@@ -10,12 +10,12 @@ mod hints;
 mod padded;
 mod replies;
 mod shared;
+mod text;
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_files::config::FileError;
@@ -30,6 +30,7 @@ pub(crate) use padded::Padded;
 pub(crate) use replies::{Finished, Form, Item};
 pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
+pub(crate) use text::Text;
 
 /// How many documents are kept: a week, at hourly periods.
 pub const HISTORY_DOCUMENTS: usize = 168;
@@ -75,9 +76,10 @@ impl Archive {
         network: &Network,
         clock: Clock,
     ) -> Result<(Self, Worker), ArchiveError> {
-        let (disk, index) = Disk::open(folder, network.id())?;
+        let (disk, index) = Disk::open(folder, network)?;
         let shared = Arc::new(Shared {
             disk,
+            spent_files: Arc::default(),
             clock,
             trust: Trust::new(network.clone()),
             index: Mutex::new(index),
@@ -302,18 +304,30 @@ impl Archive {
         })
     }
 
-    /// For how long `item` is sure to stay the answer to a request that names no period, if at all.
-    pub(crate) fn lifetime(&self, item: Item) -> Option<Duration> {
+    /// Whether `item` is sure to answer a request that names no period until its own period ends.
+    pub(crate) fn stays_the_answer(&self, item: Item) -> bool {
         let (schedule, now) = (self.schedule(), self.now());
         let (current, index) = (schedule.period_at(now), self.shared.index());
-        let left = schedule.valid_until(item.target).since(now);
         // Any other client would be sent the document in use first, once we have it.
         let is_for_its_parents_holder = (index.parents.get(&item.target))
             .is_some_and(|parent| item.form == Form::DeltaFrom(*parent));
         // Nothing is published further ahead than the next period, unless a clock is wrong.
-        let is_clock_sane = index.parents.keys().next_back() <= Some(&current.next())
-            && left <= schedule.length * 2;
-        (is_clock_sane && (item.target == current || is_for_its_parents_holder)).then_some(left)
+        let latest = index.parents.keys().next_back().max(Some(&index.published));
+        let is_clock_sane = !index.is_clock_unchecked
+            && latest <= Some(&current.next())
+            && schedule.valid_until(item.target).since(now) <= schedule.length * 2;
+        is_clock_sane && (item.target == current || is_for_its_parents_holder)
+    }
+
+    /// Lets proxies keep nothing by the clock until [`note_published`](Self::note_published) is called.
+    pub(crate) fn doubt_clock(&self) {
+        self.shared.index().is_clock_unchecked = true;
+    }
+
+    /// Another server has shown that documents go up to `period`, or no further than ours.
+    pub(crate) fn note_published(&self, period: Period) {
+        let mut index = self.shared.index();
+        (index.is_clock_unchecked, index.published) = (false, index.published.max(period));
     }
 
     /// Whether the newest document on its disk is one that it can't read.
@@ -423,6 +437,7 @@ impl Archive {
             .filter_map(|_| index.parents.pop_first())
             .collect();
         drop(index);
+        self.shared.forget_missing();
         self.shared.drop_unwanted_replies();
         for (period, _) in dropped {
             self.shared.disk.remove(period);

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
+use std::io::{self, Write as _};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use http::HeaderValue;
 use lanternway_format::{Digest, Period};
 use lanternway_net::seal::Outline;
+use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::sync::watch;
 
-use super::Content;
+use super::{Content, Text};
 
 /// Names a reply's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,7 +35,7 @@ pub(crate) enum Form {
 
 /// A body, with the headers that depend on it alone.
 pub(crate) struct Finished {
-    /// Empty for a text that is in a file.
+    /// Empty for a text.
     pub(crate) bytes: Bytes,
     pub(crate) content: Content,
     pub(crate) etag: HeaderValue,
@@ -57,30 +59,34 @@ enum Urgency {
 
 impl Finished {
     pub(crate) fn new(period: Period, bytes: Bytes) -> Arc<Self> {
-        Self::stored(period, bytes, None)
+        Arc::new(Self::hashed(period, bytes))
     }
 
-    /// With a `copy`, it is sent from that and takes no memory.
-    pub(super) fn stored(period: Period, bytes: Bytes, copy: Option<File>) -> Arc<Self> {
+    /// `text` has the same bytes, and is what is sent.
+    pub(super) fn text(period: Period, bytes: Bytes, text: Text) -> Arc<Self> {
+        Arc::new(Self {
+            content: Content::Text(text.into(), 0..bytes.len()),
+            bytes: Bytes::new(),
+            ..Self::hashed(period, bytes)
+        })
+    }
+
+    fn hashed(period: Period, bytes: Bytes) -> Self {
         let tag = Digest::of(&bytes)
             .0
             .first_chunk()
             .copied()
             .map(u64::from_be_bytes);
         let etag = format!("\"{:016x}\"", tag.unwrap_or_default());
-        let (content, bytes) = match copy {
-            Some(file) => (Content::File(file.into(), 0..bytes.len()), Bytes::new()),
-            None => (bytes.clone().into(), bytes),
-        };
-        Arc::new(Self {
+        Self {
+            content: bytes.clone().into(),
             bytes,
-            content,
             etag: etag.try_into().expect("hex digits"),
             period: period.0.into(),
             file: OnceLock::new(),
             outline: OnceLock::new(),
             last_outline: Mutex::default(),
-        })
+        }
     }
 
     /// The outline of this body, which is the snapshot of `period`.
@@ -89,9 +95,13 @@ impl Finished {
             .get_or_init(|| Outline::of(period.0, &self.bytes))
     }
 
-    /// Keeps a file with the same bytes, from which the kernel can send without copying.
-    pub(super) fn keep_copy(&self, file: File) {
+    /// Keeps a file with the same bytes, from which the kernel can send without copying. It is in
+    /// memory, since nothing checks what is sent from it.
+    pub(super) fn keep_copy(&self) -> io::Result<()> {
+        let mut file = File::from(memfd_create("snapshot", MemfdFlags::CLOEXEC)?);
+        file.write_all(&self.bytes)?;
         self.file.get_or_init(|| file);
+        Ok(())
     }
 
     /// If `part` is a slice of the body, and there is such a file: it, and where `part` is in it.
@@ -114,8 +124,14 @@ impl Item {
 }
 
 impl Replies {
-    pub(super) fn get(&self, item: Item) -> Option<Arc<Finished>> {
-        self.slots.get(&item)?.borrow().clone()
+    /// Forgets a text that has been found damaged, so that it is built again.
+    pub(super) fn get(&mut self, item: Item) -> Option<Arc<Finished>> {
+        let finished = self.slots.get(&item)?.borrow().clone()?;
+        if matches!(&finished.content, Content::Text(text, _) if text.is_discarded()) {
+            self.slots.remove(&item);
+            return None;
+        }
+        Some(finished)
     }
 
     /// Has `item` built when nothing is requested, unless it is known already.
@@ -161,10 +177,11 @@ impl Replies {
         }
     }
 
-    /// Drops the finished items that aren't `wanted`. Any still being built go at a later call.
+    /// Drops the items that aren't `wanted`. Any that is awaited, or being built, goes at a later call.
     pub(super) fn retain(&mut self, wanted: impl Fn(Item) -> bool) {
-        self.to_build.retain(|&(urgency, _, item)| {
-            let keep = urgency == Urgency::Requested || wanted(item);
+        self.to_build.retain(|&(_, _, item)| {
+            let is_awaited = (self.slots.get(&item)).is_some_and(|slot| !slot.is_closed());
+            let keep = is_awaited || wanted(item);
             if !keep {
                 self.slots.remove(&item);
             }
@@ -179,10 +196,32 @@ impl Replies {
         let length = |slot: &watch::Sender<Option<Arc<Finished>>>| {
             slot.borrow()
                 .as_ref()
-                .map_or(0, |finished| finished.bytes.len())
+                .map_or(0, |finished| match &finished.content {
+                    Content::Memory(bytes) => bytes.len(),
+                    Content::Text(text, _) => text.memory_bytes(),
+                })
         };
         let is_public = |form| !matches!(form, Form::DeltaFrom(_) | Form::AnnexFrom(Some(_)));
         let public = self.slots.iter().filter(|(item, _)| is_public(item.form));
         public.map(|(_, slot)| length(slot)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_build_that_is_out_of_use_is_dropped_once_nobody_waits_for_it() {
+        let [left, awaited] = [1, 2].map(|base| Item {
+            target: Period(3),
+            form: Form::DeltaFrom(Period(base)),
+        });
+        let mut replies = Replies::default();
+        drop(replies.request(left));
+        let _waiting = replies.request(awaited);
+        replies.retain(|_| false);
+        assert_eq!(replies.next_to_build(), Some(awaited));
+        assert_eq!(replies.next_to_build(), None);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use lanternway_codec::{decode_lean, encode, encode_annex, encode_without_annex, lean_part};
 use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
@@ -11,7 +12,8 @@ use tokio::sync::watch;
 
 use super::disk::Disk;
 use super::replies::{Finished, Form, Item, Replies};
-use super::{ArchiveError, Hints};
+use super::text::SpentFiles;
+use super::{ArchiveError, Hints, Text};
 
 /// The one in use and the next.
 pub(super) const DOCUMENTS_IN_MEMORY: usize = 2;
@@ -20,6 +22,7 @@ pub(super) type Job = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Shared {
     pub(super) disk: Disk,
+    pub(super) spent_files: Arc<SpentFiles>,
     pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
@@ -38,6 +41,10 @@ pub(super) struct Index {
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
     pub(super) builds_ahead: bool,
+    /// Whether no other server has yet shown how far the network has got.
+    pub(super) is_clock_unchecked: bool,
+    /// The latest period whose document another server has shown, though it may have been refused.
+    pub(super) published: Period,
 }
 
 /// Does an archive's blocking work.
@@ -70,6 +77,7 @@ impl Shared {
         let mut jobs = Vec::from_iter(first);
         loop {
             jobs.into_iter().for_each(|job| job());
+            self.spent_files.close();
             let item = self.index().replies.next_to_build();
             if let Some(item) = item {
                 self.drop_unwanted_replies();
@@ -129,7 +137,9 @@ impl Shared {
             _ => document.to_text(),
         };
         let copy = self.disk.unnamed_copy(&text);
-        Finished::stored(item.target, text.into(), copy)
+        let bytes = Bytes::from(text);
+        let text = Text::new(bytes.clone(), copy, self.spent_files.clone());
+        Finished::text(item.target, bytes, text)
     }
 
     pub(super) fn finish(&self, item: Item, finished: Option<Arc<Finished>>) {
@@ -138,9 +148,8 @@ impl Shared {
         if item.form == Form::Snapshot
             && self.index().builds_ahead
             && let Some(finished) = finished
-            && let Some(file) = self.disk.unnamed_copy(&finished.bytes)
         {
-            finished.keep_copy(file);
+            let _sent_by_copying_if_this_fails = finished.keep_copy();
         }
     }
 
@@ -174,7 +183,7 @@ impl Shared {
             let named = document.unverified_body().parent;
             named.map_or(Period(0), |named| named.period) == parent
         };
-        let decode = |snapshot: bytes::Bytes| match lanternway_codec::decode(None, &snapshot) {
+        let decode = |snapshot: Bytes| match lanternway_codec::decode(None, &snapshot) {
             Ok(document) if !has_parent(&document) => {
                 Err(self.disk.damaged(period, "its header names another parent"))
             }
@@ -189,6 +198,19 @@ impl Shared {
             .and_then(decode)
             .map(Some)
             .map_err(|error| self.forget(period, error))
+    }
+
+    /// Finds files that were deleted under it, before a client does.
+    pub(super) fn forget_missing(&self) {
+        let index = self.index();
+        let periods = index.parents.keys().copied();
+        let on_disk = Vec::from_iter(periods.filter(|it| !index.recent.contains_key(it)));
+        drop(index);
+        for period in on_disk {
+            if let Err(error) = self.disk.check_exists(period) {
+                self.forget(period, error);
+            }
+        }
     }
 
     /// Stops offering a document that can't be read, so that it can be fetched again.

@@ -38,10 +38,12 @@ impl Follower {
     /// Opens the gate once caught up, and from then on fills any gap in the history.
     pub(super) async fn keep_history(&self) -> Infallible {
         let (mut newest, mut confirmed) = (self.archive.subscribe(), self.confirmed.subscribe());
-        while !(self.holds_current() || *confirmed.borrow_and_update()) {
+        let mut has_heard = self.has_heard.subscribe();
+        while !self.is_caught_up() {
             tokio::select! {
                 _ = newest.changed() => {}
                 _ = confirmed.changed() => {}
+                _ = has_heard.changed() => {}
             }
         }
         // A cache that reaches nobody for a whole period is of more use without its history than shut.
@@ -134,7 +136,7 @@ impl Follower {
             if let Some(found) = search.pass(order.to_vec(), self.step(), true).await {
                 return Ok(found);
             }
-            if !self.expects_document(&search) {
+            if !self.expects_document(&search.open, search.began) {
                 let is_denied = search.denials.iter().any(|source| self.is_known(source));
                 return Err(if is_denied {
                     Filled::Denied

@@ -6,6 +6,7 @@ mod search;
 pub(crate) mod sources;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
 use std::net::SocketAddr;
@@ -42,8 +43,11 @@ pub struct Follower {
     gate: Gate,
     own_address: Option<Endpoint>,
     trust: Mutex<Trust>,
-    /// Set once a whole search has found nothing newer, and at least one source has said so.
+    /// Set once a whole search has found nothing newer, and a source has said so or the clock does.
     confirmed: watch::Sender<bool>,
+    /// Set once another server has sent a document, or an authority has said that it has no newer.
+    /// Until then only the clock says that the disk is current, and it may have stood still with it.
+    has_heard: watch::Sender<bool>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +56,8 @@ enum SourceError {
     Http(#[from] HttpError),
     #[error("it answered {0}")]
     Status(StatusCode),
+    #[error("it is busy")]
+    Busy,
     #[error("its reply can't be decoded: {0}")]
     Decode(#[from] DecodeError),
     #[error("its document is refused: {0}")]
@@ -85,11 +91,13 @@ impl Follower {
             own_address: own_address.map(Endpoint::from),
             trust: Mutex::new(Trust::new(network)),
             confirmed: watch::Sender::new(false),
+            has_heard: watch::Sender::new(false),
         }
     }
 
     /// Follows new documents, and fetches the history behind them.
     pub async fn run(&self) -> Infallible {
+        self.archive.doubt_clock();
         tokio::select! {
             biased;
             never = self.follow() => never,
@@ -150,27 +158,32 @@ impl Follower {
         let schedule = self.archive.schedule();
         let step = self.step() * if held.is_some() { 1 } else { SNAPSHOT_STEPS };
         let due = schedule.deadline(period_of(held).next());
-        let is_caught_up = || *self.confirmed.borrow() || self.holds_current();
         // In parts, since a clock that is behind may be set right meanwhile.
-        while is_caught_up() && self.archive.now() < due {
+        while self.is_caught_up() && self.archive.now() < due {
             sleep(due.since(self.archive.now()).min(self.longest_retry())).await;
         }
-        sleep(step).await;
+        // The long polls have a step to bring what is due. If nothing is, only a search hears that.
+        if !self.holds_current() {
+            sleep(step).await;
+        }
         let mut search = Search::new(move |source| {
             async move { (self.ask_next(transfers, &source, held, Patience::None)).await }.boxed()
         });
         loop {
             let order = sources.search(&mut rand::rng());
-            if let Some((_, document)) = search.pass(order, step, !is_caught_up()).await {
+            if let Some((_, document)) = search.pass(order, step, !self.is_caught_up()).await {
                 return document;
             }
-            let is_expected = self.expects_document(&search);
-            match (is_expected, search.denials.is_empty()) {
+            let is_expected = self.expects_document(&(&search.open | &search.busy), search.began);
+            match (
+                is_expected,
+                search.denials.is_empty() && !self.holds_current(),
+            ) {
                 (true, _) => {}
                 (false, true) => tracing::warn!("no authority or cache has answered"),
                 (false, false) => drop(self.confirmed.send_replace(true)),
             }
-            let pause = match is_caught_up() {
+            let pause = match self.is_caught_up() {
                 true => schedule.length / 2,
                 false => step,
             };
@@ -181,13 +194,13 @@ impl Follower {
     }
 
     /// Whether a document is on its way. Liars can send for ever, so their word counts only briefly.
-    fn expects_document(&self, search: &Search) -> bool {
+    fn expects_document(&self, claimants: &BTreeSet<Endpoint>, since: Instant) -> bool {
         let senders = self
             .authorities()
             .into_iter()
-            .filter(|it| search.open.contains(it));
-        let is_fresh = search.began.elapsed() < CLAIM_LIFETIME;
-        senders.count() > self.trust().committee().liars() || is_fresh && !search.open.is_empty()
+            .filter(|it| claimants.contains(it));
+        let is_fresh = since.elapsed() < CLAIM_LIFETIME;
+        senders.count() > self.trust().committee().liars() || is_fresh && !claimants.is_empty()
     }
 
     /// A document from the far future would outrank every true one, here and with each client that
@@ -201,6 +214,10 @@ impl Follower {
     ) -> Answer {
         let document = self.ask_after(transfers, source, held, patience).await?;
         let period = period_of(document.as_ref());
+        if document.is_some() || self.authorities().contains(source) {
+            self.archive.note_published(period);
+            self.has_heard.send_replace(true);
+        }
         if period.0 > self.current().0 + u64::from(STALE_PERIODS) {
             let error = SourceError::FarAhead(period);
             tracing::warn!(%source, "{error}");
@@ -268,7 +285,9 @@ impl Follower {
             }
         };
         answer.await.inspect_err(|error| match error {
-            SourceError::Http(_) | SourceError::Status(_) => tracing::debug!(%source, "{error}"),
+            SourceError::Http(_) | SourceError::Status(_) | SourceError::Busy => {
+                tracing::debug!(%source, "{error}")
+            }
             _ => tracing::warn!(%source, "{error}"),
         })
     }
@@ -347,6 +366,10 @@ impl Follower {
 
     fn current(&self) -> Period {
         self.archive.schedule().period_at(self.archive.now())
+    }
+
+    fn is_caught_up(&self) -> bool {
+        *self.confirmed.borrow() || *self.has_heard.borrow() && self.holds_current()
     }
 
     fn holds_current(&self) -> bool {

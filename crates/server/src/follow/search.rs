@@ -20,6 +20,8 @@ pub(super) struct Search<'a> {
     asking: FuturesUnordered<BoxFuture<'a, (Endpoint, Answer)>>,
     /// The sources in `asking`. After a pass, they are those that are still sending a document.
     pub(super) open: BTreeSet<Endpoint>,
+    /// The sources whose last answer was that they have a document, and are too busy to send it.
+    pub(super) busy: BTreeSet<Endpoint>,
     pub(super) began: Instant,
     /// The sources whose last answer was that they have nothing. Silence and "busy" don't say so.
     pub(super) denials: Vec<Endpoint>,
@@ -34,6 +36,7 @@ impl<'a> Search<'a> {
             ask: Box::new(ask),
             asking: FuturesUnordered::new(),
             open: BTreeSet::new(),
+            busy: BTreeSet::new(),
             began: Instant::now(),
             denials: Vec::new(),
         }
@@ -76,10 +79,12 @@ impl<'a> Search<'a> {
                 () = sleep_until(end) => break,
             };
             self.open.remove(&source);
+            self.busy.remove(&source);
             self.denials.retain(|denier| *denier != source);
             match answer {
                 Ok(Some(document)) => return Some((source, document)),
                 Ok(None) => self.denials.push(source),
+                Err(SourceError::Busy) => drop(self.busy.insert(source)),
                 Err(_) => {}
             }
         }

@@ -68,7 +68,13 @@ impl Transfers {
             let body = match reply.status() {
                 StatusCode::OK => reply.into_body(),
                 StatusCode::NO_CONTENT => return Ok(None),
-                status => return Err(SourceError::Status(status)),
+                status => {
+                    let cause = reply.into_body().collect(wire::BUSY.len());
+                    return Err(match timeout(ANSWER_TIMEOUT, cause).await {
+                        Ok(Ok(cause)) if cause == wire::BUSY => SourceError::Busy,
+                        _ => SourceError::Status(status),
+                    });
+                }
             };
             let is_short = (body.remaining_bytes()).is_some_and(|left| left <= PART_BYTES as u64);
             if is_short || self.has_room(request.kind) {
@@ -110,23 +116,17 @@ impl Transfers {
 async fn read(mut body: Body, limit_bytes: usize, turn: Option<&Turn>) -> Result<Bytes, HttpError> {
     let (mut whole, mut deadline) = (BytesMut::new(), Instant::now() + PART_TIMEOUT);
     loop {
-        if body.remaining_bytes().unwrap_or(0) > (limit_bytes - whole.len()) as u64 {
-            return Err(HttpError::TooLarge { limit_bytes });
-        }
-        let chunk = timeout_at(deadline, body.chunk()).await;
-        let Some(chunk) = chunk.map_err(|_| HttpError::Timeout(PART_TIMEOUT))?? else {
+        let parts = whole.len() / PART_BYTES;
+        let more = timeout_at(deadline, body.read_into(&mut whole, limit_bytes)).await;
+        if !more.map_err(|_| HttpError::Timeout(PART_TIMEOUT))?? {
             return Ok(whole.freeze());
-        };
-        if chunk.len() > limit_bytes - whole.len() {
-            return Err(HttpError::TooLarge { limit_bytes });
         }
-        if whole.len() % PART_BYTES + chunk.len() >= PART_BYTES {
+        if whole.len() / PART_BYTES > parts {
             deadline = Instant::now() + PART_TIMEOUT;
         }
         if let Some(turn) = turn {
             *lock(&turn.moved) = Instant::now();
         }
-        whole.extend_from_slice(&chunk);
     }
 }
 

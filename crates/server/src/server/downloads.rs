@@ -4,8 +4,10 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
+use headers::{Expires, HeaderMapExt as _};
 use http::header::{ACCEPT_RANGES, ALLOW, CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
@@ -31,6 +33,8 @@ use crate::{Archive, Metrics};
 const LOST: &str = "a stored document was lost; ask again";
 const OTHER_TAG: &str = "the entity tag differs";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
+/// Varnish would otherwise go on serving a reply for 10 s after it expires.
+const UNTIL_EXPIRY: HeaderValue = HeaderValue::from_static("public,stale-while-revalidate=0");
 
 pub(super) struct Downloads {
     pub(super) archive: Archive,
@@ -137,6 +141,8 @@ impl Downloads {
             Download::Next { held, wait } => self.next(held, wait, request, progress).await,
             Download::Before(child) => match self.archive.before(child) {
                 Some(item) => self.send(item, Lifetime::ForEver, request).await,
+                // A 404 would end the asker's search, and the asker may be this very server.
+                None if !self.gate.is_open() => self.shed("catching up", false),
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "that document or its parent is not held",
@@ -283,16 +289,15 @@ impl Downloads {
         if self.archive.is_in_memory(period) {
             return self.send(item, lifetime, request).await;
         }
-        let missing = || self.refuse(StatusCode::NOT_FOUND, "no document of that period is held");
         if !self.archive.holds(period) {
-            return missing();
+            return self.refuse(StatusCode::NOT_FOUND, "no document of that period is held");
         }
         let Some(slot) = self.old_texts.slot(request.party).await else {
-            return self.shed("busy", false);
+            return self.shed(wire::BUSY, false);
         };
         let load = move |archive: &Archive| archive.old_text(item);
         let Some(finished) = self.archive.work(load).await else {
-            return missing();
+            return self.shed(LOST, false);
         };
         let mut reply = self.send_finished(item, &finished, lifetime, request).await;
         self.old_texts.begin(&slot, &finished.content);
@@ -322,7 +327,7 @@ impl Downloads {
             Selection::Whole => None,
             Selection::Range(range) => Some(range),
             Selection::NotModified => {
-                headers.insert(CACHE_CONTROL, self.cache_control(item, lifetime));
+                self.add_lifetime(&mut headers, item, lifetime);
                 return self.without_body(StatusCode::NOT_MODIFIED, headers);
             }
             Selection::NoMatch => {
@@ -351,7 +356,7 @@ impl Downloads {
             _ => self.uplink.admit(request.party, class),
         };
         let Ok(mut transfer) = admitted else {
-            return self.shed("busy", is_cold);
+            return self.shed(wire::BUSY, is_cold);
         };
         let is_large = !class.goes_whole();
         if !is_large {
@@ -359,8 +364,6 @@ impl Downloads {
             transfer.turn(sent_bytes).await;
         }
 
-        // Only now, since the build and the turn may have taken long.
-        headers.insert(CACHE_CONTROL, self.cache_control(item, lifetime));
         match &range {
             Some(Range { start, end }) => {
                 headers.insert(
@@ -382,6 +385,10 @@ impl Downloads {
                 headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
             }
             None => {}
+        }
+        // Only now, since the build and the turn may have taken long.
+        if !headers.contains_key(CACHE_CONTROL) {
+            self.add_lifetime(&mut headers, item, lifetime);
         }
         match item.form {
             Form::Snapshot | Form::WholeFrom(None) | Form::AnnexFrom(None) => {
@@ -408,18 +415,24 @@ impl Downloads {
     }
 
     /// Lets a proxy keep a reply until its document's period ends. A stale one may go at any time.
-    fn cache_control(&self, item: Item, lifetime: Lifetime) -> HeaderValue {
-        let left = match lifetime {
-            Lifetime::None => None,
-            Lifetime::WhileInUse => self.archive.lifetime(item),
-            Lifetime::ForEver => return FOR_EVER,
+    ///
+    /// That end is given as a time of day. Nginx repeats a `max-age` with no `age`, so a second
+    /// proxy would start the count again.
+    fn add_lifetime(&self, headers: &mut HeaderMap, item: Item, lifetime: Lifetime) {
+        let end = self.archive.schedule().valid_until(item.target);
+        // A proxy counts in whole seconds, and may keep a reply through the one that is named.
+        let last_s = end.as_secs().saturating_sub(1);
+        let may_be_kept =
+            || self.archive.now().as_secs() < last_s && self.archive.stays_the_answer(item);
+        let control = match lifetime {
+            Lifetime::ForEver => FOR_EVER,
+            Lifetime::WhileInUse if may_be_kept() => {
+                headers.typed_insert(Expires::from(UNIX_EPOCH + Duration::from_secs(last_s)));
+                UNTIL_EXPIRY
+            }
+            Lifetime::WhileInUse | Lifetime::None => NO_STORE,
         };
-        // A proxy counts in whole seconds, and may round up.
-        match left.unwrap_or_default().as_secs() {
-            0 | 1 => NO_STORE,
-            // Varnish would otherwise go on serving it for 10 s.
-            seconds => value(format!("max-age={},stale-while-revalidate=0", seconds - 1)),
-        }
+        headers.insert(CACHE_CONTROL, control);
     }
 
     fn unchanged(&self) -> Response<Paced> {

@@ -17,6 +17,7 @@ mod socket;
 mod uplink;
 
 use std::convert::Infallible;
+use std::error::Error as _;
 use std::fmt::Display;
 use std::future::poll_fn;
 use std::io;
@@ -141,10 +142,10 @@ impl Server {
 
         let uplink = Uplink::new(limits.capacity_kb_s);
         let (listener, datagrams) = port::bind(address)?;
-        // Accepted sockets inherit these three. The last frees a closed one that isn't being read.
+        // Accepted sockets inherit these three. The last cuts a peer that takes none of a reply.
         listener.set_tcp_nodelay(true)?;
         listener.set_tcp_notsent_lowat(u32::try_from(uplink.chunk_bytes()).unwrap_or(u32::MAX))?;
-        listener.set_tcp_user_timeout(Some(limits.patience * 2))?;
+        listener.set_tcp_user_timeout(Some(limits.patience))?;
         listener.listen(BACKLOG)?;
         Ok(Self {
             address: listener.local_addr()?.as_socket().unwrap_or(address),
@@ -289,7 +290,11 @@ where
             answer(request)
         });
         // Boxed apart, so that a connection that has sent nothing stays small.
-        let _peers_fault = Box::pin(self.http.serve_connection(socket, service)).await;
+        let ended = Box::pin(self.http.serve_connection(socket, service)).await;
+        let cause = (ended.as_ref().err()).and_then(|error| error.source()?.downcast_ref());
+        if cause.map(io::Error::kind) == Some(io::ErrorKind::TimedOut) {
+            self.downloads.metrics.timed_out.inc();
+        }
     }
 
     async fn reply(
@@ -331,7 +336,7 @@ where
         let sent_bytes = self.downloads.metrics.sent_bytes.clone();
         match self.downloads.uplink.admit(progress.party, Class::Large) {
             Ok(transfer) => reply.map(|bytes| Paced::new(bytes, Some(transfer), sent_bytes)),
-            Err(_) => self.downloads.shed("busy", false),
+            Err(_) => self.downloads.shed(wire::BUSY, false),
         }
     }
 

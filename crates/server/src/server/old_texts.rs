@@ -5,7 +5,6 @@
 //! longest loses it after a few seconds, and can come back for the rest of its text as a range.
 
 use std::collections::{HashMap, VecDeque};
-use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::scheduler::{Party, Range};
-use crate::archive::Content;
+use crate::archive::{Content, Text};
 
 const SLOTS: usize = 4;
 /// How long a slot is safe, and how long a request waits for another from its own range.
@@ -29,8 +28,8 @@ pub(super) struct OldTexts {
     readers: Mutex<VecDeque<Reader>>,
 }
 
-/// When a reply began, its slot, and the file that it is sent from.
-type Reader = (Instant, Weak<Slot>, Weak<File>);
+/// When a reply began, its slot, and the text that it is sent from.
+type Reader = (Instant, Weak<Slot>, Weak<Text>);
 
 /// The right to send one old text.
 pub(super) struct Slot {
@@ -60,21 +59,19 @@ impl OldTexts {
                 let permit = Mutex::new(permit.ok());
                 return Some(Arc::new(Slot { _turn, permit }));
             }
-            if let Some((_, slot, file)) = self.readers().pop_front_if(|it| Some(it.0) == oldest)
-                && let (Some(slot), Some(file)) = (slot.upgrade(), file.upgrade())
-                // This frees the disk now, and the reply fails when it next reads.
-                && file.set_len(0).is_ok()
+            if let Some((_, slot, text)) = self.readers().pop_front_if(|it| Some(it.0) == oldest)
+                && let (Some(slot), Some(text)) = (slot.upgrade(), text.upgrade())
             {
+                text.discard();
                 slot.permit.lock().expect("no panic under the lock").take();
             }
         }
     }
 
-    /// Notes that the text of `slot` is about to be sent. One that the disk had no room for stays
-    /// in memory until it has gone, so it keeps its slot.
+    /// Notes that the text of `slot` is about to be sent.
     pub(super) fn begin(&self, slot: &Arc<Slot>, text: &Content) {
-        if let Content::File(file, _) = text {
-            let reader = (Instant::now(), Arc::downgrade(slot), Arc::downgrade(file));
+        if let Content::Text(text, _) = text {
+            let reader = (Instant::now(), Arc::downgrade(slot), Arc::downgrade(text));
             self.readers().push_back(reader);
         }
     }
@@ -94,5 +91,25 @@ impl OldTexts {
         let turnstile = Arc::new(Semaphore::new(1));
         turnstiles.insert(range, Arc::downgrade(&turnstile));
         turnstile
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_readers_of_texts_that_a_full_disk_left_in_memory_lose_their_slots_too() {
+        let (old_texts, mut readers) = (OldTexts::new(), Vec::new());
+        for range in 0..=SLOTS as u8 {
+            let slot = old_texts.slot(Party::Client([10, range, 0, 1].into()));
+            let slot = timeout(TURN * 2, slot).await.unwrap().unwrap();
+            let text = Text::new("text".into(), None, Arc::default());
+            let content = Content::Text(text.into(), 0..4);
+            old_texts.begin(&slot, &content);
+            readers.push((slot, content));
+        }
+        assert!(readers[0].1.take(4).is_err());
+        assert_eq!(readers[1].1.take(4).unwrap(), "text");
     }
 }

@@ -104,6 +104,12 @@ impl Progress {
         }
     }
 
+    /// A socket takes more only once tens of kilobytes have drained, which on a slow line takes long.
+    /// Only the kernel sees meanwhile whether the peer reads, and its timeout cuts one that doesn't.
+    pub(super) fn leave_to_kernel(&self, is_full: bool) {
+        self.waiting.set_draining(is_full);
+    }
+
     pub(super) fn blocked(&self) {
         self.waiting.start();
     }

@@ -21,7 +21,7 @@ use super::carrier::Accepted;
 use super::progress::Progress;
 
 const READ_BYTES: usize = 4096;
-/// How much of a refused request is read and dropped, so that its sender gets to see the refusal.
+/// How much is read and dropped after the last reply, so that its receiver gets to see it.
 const MAX_DISCARD_BYTES: usize = 4 * 1024 * 1024;
 
 pub(super) struct Socket {
@@ -175,6 +175,7 @@ impl hyper::rt::Write for Socket {
             None => self.poll_io(context, Interest::WRITABLE, send),
         };
         self.is_blocked = poll.is_pending();
+        (self.progress).leave_to_kernel(self.is_blocked && self.carried.is_none());
         match poll {
             Poll::Ready(Ok(_)) => self.progress.wrote(),
             Poll::Ready(Err(_)) => {}
@@ -196,10 +197,11 @@ impl hyper::rt::Write for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.progress.is_closing() || self.carried.is_some() {
+        if self.carried.is_some() {
             return Poll::Ready(Ok(()));
         }
-        // Closing with unread input resets the connection, and the peer may lose the reply.
+        // Input that is unread at the close, or comes after it, resets the connection, and the peer
+        // loses the rest of the reply. Even one that asked for the close may send a stray line end.
         let mut discarded = match self.discarded_bytes {
             Some(bytes) => bytes,
             None => {

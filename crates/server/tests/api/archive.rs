@@ -1,7 +1,7 @@
 use std::fs;
 
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Digest, Document, Period, Timestamp};
+use lanternway_format::{Digest, Document, Period, Timestamp, VoidPeriods};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, ArchiveError, HISTORY_DOCUMENTS};
 use tempfile::TempDir;
@@ -227,4 +227,24 @@ fn a_folder_of_format_1_opens() {
     );
     assert!(stored.digest().to_string().starts_with("8c6b8f5eb276ffa3"));
     assert_eq!(stored.body().entries, same.body().entries);
+}
+
+#[test]
+fn void_documents_are_set_aside_at_the_start_and_removed_a_week_later() {
+    let (folder, documents) = stored(1..=5);
+    let (first, last) = (Period(2), Period(3));
+    let voided = TestNetwork::with(Timestamp::from_secs(1_800_000_000), HOUR, |file| {
+        file.void.push(VoidPeriods { first, last });
+    });
+    let archive = Archive::open(folder.path(), &voided.network, Clock::system()).unwrap();
+    assert_eq!(archive.periods(), [1, 4, 5].map(Period));
+    assert_eq!(archive.newest().as_ref(), documents.last());
+    assert!(folder.path().join("2.snapshot.damaged").exists());
+    for document in chain(&voided, 6..6 + HISTORY_DOCUMENTS as u64, relays(3)) {
+        archive.insert(document).unwrap();
+    }
+    assert_eq!(
+        fs::read_dir(folder.path()).unwrap().count(),
+        HISTORY_DOCUMENTS
+    );
 }

@@ -76,8 +76,7 @@ async fn text_is_served_for_the_document_in_use_and_every_one_held() {
 async fn a_proxy_may_keep_a_reply_only_while_its_document_is_in_use() {
     let (host, _) = host();
     let reply = fetch(host.address, "/v1/update/29").await;
-    let lifetime = reply.headers()["cache-control"].to_str().unwrap();
-    let seconds: u64 = lifetime.split(['=', ',']).nth(1).unwrap().parse().unwrap();
+    let seconds = crate::lifetimes::seconds_kept(&reply);
     assert!((2900..3000).contains(&seconds), "{seconds}");
 
     let test = network_at(3, |_| {});

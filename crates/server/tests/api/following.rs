@@ -38,6 +38,8 @@ pub struct Between {
     pub time_per_part: Duration,
     /// So many requests whose path starts so get 503.
     pub refuses: (&'static str, AtomicUsize),
+    /// With this, they say that the source is busy.
+    pub is_busy: bool,
     pub sent_bytes: AtomicUsize,
     pub link_is_free: Mutex<Option<Instant>>,
 }
@@ -58,6 +60,9 @@ impl Between {
                 let count = || left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_fewer);
                 if path.starts_with(prefix) && count().is_ok() {
                     *reply.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+                    if this.is_busy {
+                        *reply.body_mut() = wire::BUSY.into();
+                    }
                 }
                 let (status, length) = (reply.status(), reply.body().len());
                 let head = format!("HTTP/1.1 {status}\r\ncontent-length: {length}\r\n\r\n");
@@ -190,6 +195,7 @@ async fn a_gap_that_its_sources_share_does_not_keep_a_cache_closed_and_is_filled
     let test = network_at(20, |file| authorities_at(address, file));
     let documents = chain(&test, 18..=20, relays(10));
     let source = Host::closed(address, &test, &documents[1..], Limits::default());
+    source.gate.open();
     let cache = Host::closed(free_address(), &test, &[], Limits::default());
     let following = follow(&test, &cache);
     eventually("it opens", async || cache.gate.is_open()).await;
@@ -197,4 +203,57 @@ async fn a_gap_that_its_sources_share_does_not_keep_a_cache_closed_and_is_filled
     source.archive.insert(documents[0].clone()).unwrap();
     eventually("the gap", async || cache.archive.periods().len() == 3).await;
     following.abort();
+}
+
+#[tokio::test]
+async fn a_fallback_that_asks_itself_by_name_does_not_believe_that_its_history_is_lost() {
+    let ((listener, address), upstream, own) = (listener().await, free_address(), free_address());
+    let test = network_at(20, |file| {
+        authorities_at(address, file);
+        file.fallbacks = vec![format!("http://localhost:{}", own.port())];
+    });
+    let documents = chain(&test, 1..=20, relays(10));
+    let _source = Host::closed(upstream, &test, &documents, Limits::default());
+    let between = Arc::new(Between {
+        refuses: (wire::BEFORE_PREFIX, 27.into()),
+        ..Between::default()
+    });
+    let serving = tokio::spawn(between.serve(listener, upstream));
+    let cache = Host::closed(own, &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it opens", async || cache.gate.is_open()).await;
+    assert!(cache.archive.periods().len() >= 13);
+    following.abort();
+    serving.abort();
+}
+
+#[tokio::test]
+async fn one_stale_cache_does_not_open_another_while_the_authorities_are_busy() {
+    let ((listener, address), upstream, stale) = (listener().await, free_address(), free_address());
+    let test = network_at(3, |file| {
+        authorities_at(address, file);
+        file.fallbacks = vec![format!("http://{stale}")];
+    });
+    let documents = chain(&test, 1..=3, relays(10));
+    let _source = Host::closed(upstream, &test, &documents, Limits::default());
+    let stale = Host::closed(stale, &test, &documents[..2], Limits::default());
+    stale.gate.open();
+    let between = Arc::new(Between {
+        refuses: (wire::NEXT_PREFIX, usize::MAX.into()),
+        is_busy: true,
+        ..Between::default()
+    });
+    let serving = tokio::spawn(between.clone().serve(listener, upstream));
+    let cache = Host::closed(free_address(), &test, &documents[..2], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("a second search", async || {
+        assert!(!cache.gate.is_open());
+        stale.metric("downloads_total{result=\"unchanged\"}") >= 2
+    })
+    .await;
+    between.refuses.1.store(0, Ordering::Relaxed);
+    eventually("it opens", async || cache.gate.is_open()).await;
+    assert_eq!(cache.archive.newest().as_ref(), documents.last());
+    following.abort();
+    serving.abort();
 }

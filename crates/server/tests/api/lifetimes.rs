@@ -1,14 +1,31 @@
 //! A proxy may keep a reply only for as long as it is sure to stay the answer.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use http::StatusCode;
+use bytes::Bytes;
+use headers::{Date, Expires, HeaderMapExt as _};
+use http::{Response, StatusCode};
 use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Period, Timestamp};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server};
 use tokio::time::sleep;
 
+use crate::following::{authorities_at, follow};
 use crate::support::*;
+
+fn expiry(reply: &Response<Bytes>) -> SystemTime {
+    assert_eq!(
+        reply.headers()["cache-control"],
+        "public,stale-while-revalidate=0"
+    );
+    reply.headers().typed_get::<Expires>().unwrap().into()
+}
+
+pub fn seconds_kept(reply: &Response<Bytes>) -> u64 {
+    let date = reply.headers().typed_get::<Date>().unwrap();
+    expiry(reply).duration_since(date.into()).unwrap().as_secs()
+}
 
 async fn lifetime(host: &Host, path: &str) -> String {
     let reply = fetch(host.address, path).await;
@@ -33,11 +50,8 @@ async fn a_server_that_has_the_next_list_and_lacks_the_one_in_use_is_catching_up
     host.archive.insert(documents[1].clone()).unwrap();
     let reply = fetch(host.address, "/v1/update/0").await;
     assert_rebuilds(&reply, None, &documents[1]);
-    assert!(
-        lifetime(&host, "/v1/update/6")
-            .await
-            .starts_with("max-age=6")
-    );
+    let seconds = seconds_kept(&fetch(host.address, "/v1/update/6").await);
+    assert!((6500..6600).contains(&seconds), "{seconds}");
 }
 
 #[tokio::test]
@@ -78,4 +92,40 @@ async fn a_reply_that_waited_past_the_end_of_its_period_is_not_kept() {
     };
     assert_eq!(reply.status(), StatusCode::OK);
     assert_eq!(reply.headers()["cache-control"], "no-store");
+}
+
+#[tokio::test]
+async fn a_lifetime_ends_with_its_period_however_late_a_proxy_repeats_it() {
+    let test = network_at(2, |_| {});
+    let host = Host::open(&test, &chain(&test, 1..=2, relays(1500)), Limits::default());
+    let end = test.network.schedule().valid_until(Period(2));
+    for path in ["/v1/document", "/v1/update/0", "/v1/update/1"] {
+        let expiry = Timestamp::from(expiry(&fetch(host.address, path).await));
+        assert_eq!(expiry.as_secs(), end.as_secs() - 1, "{path}");
+    }
+    let advice = fetch_range(host.address, "/v1/update/0", "bytes=0-").await;
+    assert!(!advice.headers().contains_key("expires"));
+}
+
+/// What a cache that starts with the list of its clock's period first says of that list's lifetime.
+async fn lifetime_after_a_boot(authorities_have: Option<u64>) -> String {
+    let address = free_address();
+    let test = network_at(2, |file| authorities_at(address, file));
+    let documents = chain(&test, 1..=authorities_have.unwrap_or(2), relays(3));
+    let authority =
+        authorities_have.map(|_| Host::closed(address, &test, &documents, Limits::default()));
+    authority.iter().for_each(|host| host.gate.open());
+    let cache = Host::closed(free_address(), &test, &documents[..2], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it opens", async || cache.gate.is_open()).await;
+    let lifetime = lifetime(&cache, "/v1/document").await;
+    following.abort();
+    lifetime
+}
+
+#[tokio::test]
+async fn a_cache_that_boots_at_its_saved_time_lets_nothing_be_kept_until_others_bear_it_out() {
+    assert_eq!(lifetime_after_a_boot(Some(7)).await, "no-store");
+    assert_eq!(lifetime_after_a_boot(None).await, "no-store");
+    assert_ne!(lifetime_after_a_boot(Some(2)).await, "no-store");
 }

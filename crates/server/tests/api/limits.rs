@@ -415,3 +415,24 @@ async fn a_request_that_is_not_http_is_refused_with_a_date() {
     let reply = raw(host.address, b"not HTTP\r\n\r\n").await;
     assert!(reply.contains("\r\ndate: "), "{reply}");
 }
+
+#[tokio::test]
+async fn a_slow_reader_is_not_cut_off_while_the_kernel_still_has_bytes_for_it() {
+    let (host, documents) = host(Limits {
+        capacity_kb_s: 125_000,
+        patience: Duration::from_secs(1),
+        ..Limits::default()
+    });
+    let request = b"GET /v1/document HTTP/1.1\r\nconnection: close\r\n\r\n";
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(2048).unwrap();
+    let mut stream = socket.connect(host.address).await.unwrap();
+    stream.write_all(request).await.unwrap();
+    let mut reply = Vec::new();
+    for _ in 0..40 {
+        (&mut stream).take(2048).read_buf(&mut reply).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    stream.read_to_end(&mut reply).await.unwrap();
+    assert!(reply.ends_with(documents[1].text()), "{}", reply.len());
+}

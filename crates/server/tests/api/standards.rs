@@ -241,3 +241,20 @@ async fn a_refusal_without_hints_is_not_stored() {
     assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(reply.headers()["cache-control"], "no-store");
 }
+
+#[tokio::test]
+async fn a_stray_line_end_after_the_last_request_does_not_cut_the_reply_short() {
+    let (host, documents) = host(12_500);
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut stream = socket.connect(host.address).await.unwrap();
+    // More than this side has room for, and so little that the server's kernel takes all the rest.
+    let request = b"GET /v1/document HTTP/1.1\r\nconnection: close\r\nrange: bytes=0-11999\r\n\r\n";
+    stream.write_all(request).await.unwrap();
+    stream.peek(&mut [0]).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    stream.write_all(b"\r\n").await.unwrap();
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).await.unwrap();
+    assert!(reply.ends_with(&documents[1].text()[..12_000]));
+}

@@ -63,7 +63,7 @@ pub struct Host {
     pub gate: Gate,
     pub metrics: Arc<Metrics>,
     task: JoinHandle<()>,
-    _folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Host {
@@ -105,7 +105,7 @@ impl Host {
             gate,
             metrics,
             task,
-            _folder: folder,
+            folder,
         }
     }
 
