@@ -5,6 +5,9 @@
 //!
 //! One answer is enough, so an item's sources are asked in turn. Each gets its time when it is
 //! first named, and from then on has a timer of its own. Nothing that another source does moves it.
+//!
+//! When our link is full every answer is slow, and copies would only make it slower. So an upload that
+//! another peer owes is asked for again only after twice the time that this peer's own answers take.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -14,7 +17,7 @@ use crate::{
     Message,
     context::Context,
     effects::Effects,
-    message::{Dated, Item},
+    message::{Date, Dated, Item},
 };
 
 /// The most items in one request.
@@ -30,6 +33,7 @@ pub(crate) struct Fetcher {
     /// When each peer may next be asked for a document.
     next_body: BTreeMap<PublicKey, Duration>,
     last_answers: BTreeMap<PublicKey, Answer>,
+    slowest: BTreeMap<PublicKey, Slowest>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,11 +42,20 @@ struct Answer {
     came: Duration,
 }
 
+/// The slowest of a peer's recent answers.
+#[derive(Clone, Copy)]
+struct Slowest {
+    took: Duration,
+    /// When it is forgotten.
+    until: Duration,
+}
+
 struct Want {
     /// Whether it was wanted in this tick.
     live: bool,
     /// When the next source to be named has its turn.
     next_turn: Duration,
+    first_asked: Option<Duration>,
     sources: BTreeMap<PublicKey, Source>,
 }
 
@@ -53,6 +66,8 @@ struct Source {
     asked: Duration,
     times_asked: u32,
     owes_answer: bool,
+    /// Before this it isn't asked, even beside other items.
+    held_back_until: Duration,
 }
 
 impl Source {
@@ -99,8 +114,10 @@ impl Fetcher {
         if peer == cx.identity {
             return;
         }
+        let copy_wait = self.copy_wait(cx, item, &peer, turn);
         let want = self.wants.entry(item).or_insert(Want {
             live: true,
+            first_asked: None,
             next_turn: cx.now.monotonic,
             sources: BTreeMap::new(),
         });
@@ -113,12 +130,17 @@ impl Fetcher {
                 asked: Duration::ZERO,
                 times_asked: 0,
                 owes_answer: false,
+                held_back_until: Duration::ZERO,
             }
         });
         if turn.is_zero() && source.times_asked == 0 {
             source.due = Duration::ZERO;
         }
-        if !effects.wait_until(source.due) {
+        let (asked, wait) = copy_wait
+            .filter(|_| source.times_asked == 0)
+            .unwrap_or_default();
+        source.held_back_until = asked + wait;
+        if !effects.wait_until(source.due.max(asked + 2 * wait)) {
             return;
         }
         // A peer answers in order. While its earlier answers are still coming, asking again would only
@@ -141,6 +163,38 @@ impl Fetcher {
         }
         request.push(item);
         source.ask(cx, effects);
+        want.first_asked.get_or_insert(cx.now.monotonic);
+    }
+
+    /// If this upload is already on its way, and this peer's answers have lately taken longer than a turn and a
+    /// round trip: when it was first asked for, and how long they took.
+    fn copy_wait(
+        &self,
+        cx: &Context,
+        item: Item,
+        peer: &PublicKey,
+        turn: Duration,
+    ) -> Option<(Duration, Duration)> {
+        let (Item::Descriptor(Dated { descriptor, .. }), Some(last)) =
+            (item, self.slowest.get(peer))
+        else {
+            return None;
+        };
+        if turn.is_zero() || last.took <= cx.timing.grace || last.until <= cx.now.monotonic {
+            return None;
+        }
+        // Catching up and each vote may want it under dates of their own.
+        let date = Date::default();
+        let later = self
+            .wants
+            .range(Item::Descriptor(Dated { descriptor, date })..);
+        let is_same =
+            |item: &Item| matches!(item, Item::Descriptor(it) if it.descriptor == descriptor);
+        let same = later.take_while(|(item, _)| is_same(item));
+        Some((
+            same.filter_map(|(_, want)| want.first_asked).min()?,
+            last.took,
+        ))
     }
 
     /// Sends this tick's requests, and forgets what is no longer wanted.
@@ -155,9 +209,11 @@ impl Fetcher {
                 for (item, want) in self.wants.iter_mut().filter(|(item, _)| is_upload(item)) {
                     if let Some(source) = want.sources.get_mut(&peer)
                         && source.times_asked == 0
+                        && source.held_back_until <= cx.now.monotonic
                         && items.len() < MAX_ITEMS_AT_ONCE
                     {
                         source.ask(cx, effects);
+                        want.first_asked.get_or_insert(cx.now.monotonic);
                         items.push(*item);
                     }
                 }
@@ -184,7 +240,17 @@ impl Fetcher {
         source.owes_answer = false;
         let (asked, came) = (source.asked, cx.now.monotonic);
         self.last_answers.insert(from, Answer { asked, came });
+        self.expect_delay(cx, from, came - asked);
         true
+    }
+
+    /// Takes it that this peer's answers take so long, for twice that time.
+    pub fn expect_delay(&mut self, cx: &Context, peer: PublicKey, took: Duration) {
+        let is_slower = |it: &Slowest| it.took > took && it.until > cx.now.monotonic;
+        if !self.slowest.get(&peer).is_some_and(is_slower) {
+            let until = cx.after(2 * took);
+            self.slowest.insert(peer, Slowest { took, until });
+        }
     }
 
     /// The same for a descriptor in a certificate of this date, which answers older requests too.

@@ -250,6 +250,29 @@ fn an_upload_is_fetched_once_whoever_tells_of_it_and_however_often() {
 }
 
 #[test]
+fn a_peer_whose_answers_are_slow_is_asked_for_a_copy_only_after_twice_their_time() {
+    let slow = GRACE + millis(400);
+    for (took, copy_after) in [(GRACE, GRACE / 2), (slow, 2 * slow)] {
+        let mut rig = Rig::new();
+        let [first, second] = [0, 1].map(|it| [rig.certify(rig.batch(&[rig.relay(it)]))]);
+        tell(&mut rig, 6, &first);
+        rig.wait(took);
+        tell(&mut rig, 5, &second);
+        rig.wait(INSTANT);
+        rig.hear(6, rig.told(1, digests(&second))).unwrap();
+        // What a peer tells of is asked for a grace later.
+        rig.wait(GRACE - INSTANT);
+        serve(&mut rig, 6, &first);
+        let item = rig.item(upload_of(&second[0]));
+        let is_asked = |rig: &Rig| [5, 6].map(|seat| rig.fetched(seat).contains(&item));
+        rig.wait(copy_after - INSTANT);
+        assert_eq!(is_asked(&rig), [true, false]);
+        rig.wait(INSTANT);
+        assert_eq!(is_asked(&rig), [true, true]);
+    }
+}
+
+#[test]
 fn a_liar_that_tells_first_cannot_make_it_ask_an_honest_peer_for_each_upload_apart() {
     let mut rig = Rig::new();
     let relays = rig.relays(0..4000);
