@@ -55,7 +55,7 @@ pub fn run(options: Options, output: &Output) -> anyhow::Result<()> {
     }
     let may_be_lost = WHAT_MAY_BE_LOST;
     let text = format!(
-        "The authority has the order. If it is waiting, five peers of any kind will now do, and /health shows when it has caught up. This may lose {may_be_lost}."
+        "The authority has the order. If it has lost its data, five peers of any kind will now do, and /health shows when it has caught up. This may lose {may_be_lost}. One that has kept its data goes on waiting for five peers that aren't lost, so the order must go to those that are."
     );
     output.report(&Told { may_be_lost }, text)
 }
