@@ -46,6 +46,8 @@ pub enum Check {
     Answers,
     /// What an honest authority stores and holds in memory stays within its limits.
     Space,
+    /// Each reading that a script limits is taken, and is within that limit.
+    Readings,
     /// No panic, busy loop or unreadable message.
     Robust,
 }

@@ -28,7 +28,7 @@ use crate::{
     process::{Role, Source},
     relays::{Relays, is_in_crowd},
     search::{Post, Uploads, population},
-    verdict::Verdict,
+    verdict::{Verdict, ensure},
 };
 
 /// What the scheduler and the checks take over each happening, in real time.
@@ -67,7 +67,19 @@ impl Plan {
                 Role::Liar(liar) => Some(liar.vocabulary()),
                 Role::Honest(_) => None,
             });
-        let result = match verdict {
+        let readings = world.gauges.readings();
+        let within = |(name, limit): (&String, &u64)| {
+            let reading = readings.iter().find(|it| it.0 == name).map(|it| *it.1);
+            let holds = reading.is_some_and(|it| it <= *limit);
+            ensure!(
+                holds,
+                Readings,
+                "{reading:?} {name}, where the limit is {limit}"
+            );
+            Ok(())
+        };
+        let mut limits = self.script.iter().flat_map(|script| &script.at_most);
+        let result = match verdict.and_then(|()| limits.try_for_each(within)) {
             Ok(()) => Ok(Report {
                 counts: world.checks.counts.clone(),
                 fingerprint: world.fingerprint.finish(),
@@ -80,7 +92,7 @@ impl Plan {
         };
         Outcome {
             result,
-            readings: world.gauges.readings(),
+            readings,
             vocabulary: liars.flatten().collect(),
             effort: world.gauges.effort,
             is_cut_short: world.is_too_long(),

@@ -10,7 +10,7 @@ use lanternway_files::config::read_network;
 use lanternway_format::{Height, Period};
 use lanternway_testnet::{Ports, Process};
 
-use crate::net::{await_document, document};
+use crate::net::{await_document, await_some, document};
 use crate::support::{command, succeed};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/authority-v1");
@@ -46,6 +46,8 @@ fn its_chain_its_hand_over_and_its_promise_go_on() {
         runtime.path().display()
     );
     fs::write(dir.join("authority.toml"), config).unwrap();
+    let pledge = dir.join("keys/pledge-1.pledge");
+    let bare = fs::read(&pledge).unwrap();
     // Its signing key expired in 2020.
     succeed(dir, "keys rotate --identity identity.key --keys keys");
     let authority = command(dir, "authority --config authority.toml --log-level error");
@@ -68,6 +70,11 @@ fn its_chain_its_hand_over_and_its_promise_go_on() {
     succeed(dir, &format!("audit merge {source} --period 5"));
     let receipt = succeed(dir, &format!("audit receipt {source} relay"));
     assert_eq!(receipt["verdict"], "honoured");
+    // Its documents are now of a format that 0.1 can't read, so the pledge gets a checksum and a second copy.
+    let protected = lanternway_files::checked::wrap(&bare).repeat(2);
+    await_some("a protected pledge", || {
+        (fs::read(&pledge).unwrap() == protected).then_some(())
+    });
     let record = dir.join("identity.key.approved-1.toml");
     lanternway_files::keyring::read_handover(&record, &network).unwrap();
 }

@@ -97,6 +97,55 @@ fn it_takes_the_child_of_a_document_that_passed_over_its_own() {
 /// Seats 7 and 8 lie, and no fallback cache answers. They make two documents with seats 0 to 3, while seats 4 to 6 are cut off. Then seats
 /// 0 to 2 are cut off, seat 3 comes back on an old disk, and the liars make these rounds' with seats 3 to 6.
 fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), rounds: u64) {
+    // The marker and the revocations come back with a snapshot, so nothing shows the loss.
+    old_disk_changes_sides(nine, &["marker", "revoked"]);
+    between(nine);
+    let last = ROUND + 1 + rounds;
+    nine.wait_until(nine.cut(last) + secs(30));
+    assert_eq!(nine.newest_periods()[2..4], [22, last]);
+    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+}
+
+/// The same with its key folder as it was. Seat 3 waits beside its five peers, and the liars fall silent.
+fn final_document_stays(nine: &mut Nine, between: impl FnOnce(&mut Nine)) {
+    old_disk_changes_sides(nine, &[]);
+    between(nine);
+    nine.wait_until(nine.cut(ROUND + 3) + secs(30));
+    assert_eq!(nine.newest_periods(), [22, 22, 22, 20, 20, 20, 20, 20, 20]);
+    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+    let last = nine.hosts[0].newest.clone().unwrap();
+    assert_publishes_again(nine, SEVEN);
+    let newest = nine.hosts[4].newest.as_ref().unwrap();
+    let since = nine.hosts[0]
+        .published
+        .range(last.period().next()..)
+        .count();
+    assert_eq!(newest.body().height, last.body().height.after(since as u64));
+}
+
+#[test]
+fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_revocation() {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(|_, _, _| false);
+    revoke_first_key(&mut nine, 8);
+    final_document_stays(&mut nine, |_| {});
+    let newest = nine.hosts[4].newest.as_ref().unwrap();
+    assert!(newest.body().revocations().any(|it| it.seat.0 == 8));
+}
+
+#[test]
+fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_handover() {
+    let handover = |rank| Rig::new().handover(ROUND + 2, rank);
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(|from, to, _| !(4..=6).contains(&from) && !(4..=6).contains(&to));
+    nine.give(0, Input::Handover(handover(1)));
+    final_document_stays(&mut nine, |it| it.give(4, Input::Handover(handover(2))));
+    let recorded = &nine.hosts[4].newest.as_ref().unwrap().body().handovers;
+    assert_eq!(*recorded, [handover(1).handover]);
+}
+
+/// Seat 3 loses these records of its key folder too.
+fn old_disk_changes_sides(nine: &mut Nine, lost: &[&str]) {
     let is_away = |seat| (4..=6).contains(&seat);
     nine.connect(move |from, to, message| {
         is_away(from) == is_away(to) && !matches!(message, Message::Revocation { .. })
@@ -110,8 +159,7 @@ fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), 
         (from < 3) == (to < 3) && !(from >= 7 && matches!(message, Message::Handover { .. }))
     });
     nine.stop(3);
-    // The marker and the revocations come back with the old disk, so nothing shows the loss.
-    (nine.host(3).stored).retain(|(_, key), _| key != "marker" && key != "revoked");
+    (nine.host(3).stored).retain(|(_, key), _| !lost.contains(&&key[..]));
     for liar in [7, 8] {
         nine.host(liar).lies = true;
         nine.host(liar).stored.clear();
@@ -121,11 +169,6 @@ fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), 
     [3, 7, 8]
         .into_iter()
         .for_each(|seat| nine.start_afresh(seat));
-    between(nine);
-    let last = ROUND + 1 + rounds;
-    nine.wait_until(nine.cut(last) + secs(30));
-    assert_eq!(nine.newest_periods()[2..4], [22, last]);
-    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
 }
 
 const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];

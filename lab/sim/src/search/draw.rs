@@ -131,7 +131,7 @@ impl Dice {
             liars: seats[..liars].to_vec(),
             down: seats[liars..liars + down].to_vec(),
             liars_ahead_ms: self.pick(&[0, 500, 1500]),
-            moves: Vec::new(),
+            ..Script::default()
         }
     }
 

@@ -1,6 +1,6 @@
 //! All that the adversary does in one short run, as data.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use lanternway_format::Period;
 use lanternway_liars::{
@@ -42,6 +42,9 @@ pub struct Script {
     pub down: Vec<usize>,
     /// How far the liars set their clocks ahead, so that they speak first.
     pub liars_ahead_ms: i64,
+    /// Limits on the run's readings, by name, for a fault that no check is strict enough to show.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub at_most: BTreeMap<String, u64>,
     /// What happens.
     pub moves: Vec<Move>,
 }
@@ -92,6 +95,7 @@ impl Default for Script {
             liars: Vec::new(),
             down: Vec::new(),
             liars_ahead_ms: 0,
+            at_most: BTreeMap::new(),
             moves: Vec::new(),
         }
     }
