@@ -2,6 +2,7 @@
 
 pub mod approvals;
 pub mod confirmations;
+mod cut_off;
 mod new_committee;
 mod releases;
 

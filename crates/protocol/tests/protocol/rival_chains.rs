@@ -1,7 +1,5 @@
 //! Revocations and hand-overs that only some authorities have seen.
 
-use std::time::Duration;
-
 use lanternway_format::{Body, Epoch, Period, RankedHandover, VoidPeriods, testing};
 use lanternway_protocol::{Input, Message, Topic};
 
@@ -352,100 +350,6 @@ fn it_hands_over_once_operators_have_voided_one_coming_period() {
 #[test]
 fn control_it_hands_over_if_the_liars_confirm_one() {
     divided_committee_hands_over(true);
-}
-
-// A hand-over that is cut off from some members, as in `lanternway-sim handovers --first 7008`.
-
-/// Nobody lies. Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's
-/// first round, and these seats go down before it.
-fn handover_cut_off(pledgers: u8, down: &[u8]) {
-    let mut nine = Nine::without(&[], |_| 0);
-    nine.connect(move |_, to, it| to < pledgers || !matches!(it, Message::Handover { .. }));
-    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
-    nine.wait_until(nine.cut(ROUND + 2) - secs(20));
-    down.iter().for_each(|seat| nine.stop(*seat));
-    nine.wait(secs(26));
-    nine.heal();
-    nine.wait_until(nine.cut(ROUND + 3) - SKEW);
-    let running = Vec::from_iter((0..9).filter(|seat| !down.contains(seat)));
-    assert!(
-        nine.served_after(&running, ROUND + 2).is_some(),
-        "52 s after the heal the newest documents are {:?}",
-        nine.newest_periods(),
-    );
-}
-
-#[test]
-fn a_handover_that_four_or_five_have_released_loses_no_period() {
-    handover_cut_off(5, &[]);
-    handover_cut_off(4, &[]);
-}
-
-#[test]
-fn a_handover_that_three_of_eight_have_released_loses_no_period() {
-    handover_cut_off(3, &[7]);
-}
-
-#[test]
-fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
-    handover_cut_off(1, &[6, 7, 8]);
-    handover_cut_off(2, &[6, 7, 8]);
-    handover_cut_off(2, &[7, 8]);
-}
-
-#[test]
-fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
-    handover_cut_off(3, &[]);
-    handover_cut_off(6, &[]);
-}
-
-/// Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's first round. Seats 7 and 8 lie:
-/// they say nothing in that round, but may vote. Returns how long after its cut the seven have published.
-fn handover_cut_off_beside_liars(pledgers: u8, liars_vote: bool) -> Option<Duration> {
-    let mut nine = Nine::without(&[], |_| 0);
-    let hears = move |to, it: &Message| to < pledgers || !matches!(it, Message::Handover { .. });
-    nine.connect(move |_, to, it| hears(to, it));
-    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
-    nine.wait_until(nine.cut(ROUND + 2) - secs(20));
-    assert_eq!(nine.newest_periods(), [ROUND + 1; 9]);
-    nine.connect(move |from, to, it| {
-        let is_vote = matches!(it, Message::Vote(_) | Message::VoteInBrief(_));
-        hears(to, it) && (from < 7 || liars_vote && is_vote)
-    });
-    nine.wait(secs(26));
-    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
-    nine.heal();
-    nine.wait_until(nine.cut(ROUND + 3) + DEADLINE);
-    assert!(nine.served_after(SEVEN, ROUND + 3).is_some());
-    nine.served_after(SEVEN, ROUND + 2)
-}
-
-#[test]
-fn a_handover_that_two_have_released_beside_silent_liars_is_on_time() {
-    let time = handover_cut_off_beside_liars(2, false).unwrap();
-    assert!(time <= DEADLINE, "it is late, after {time:?}");
-}
-
-#[test]
-fn a_handover_that_two_have_released_loses_no_period_to_liars_that_vote_and_stall() {
-    let time = handover_cut_off_beside_liars(2, true);
-    assert!(time.is_some(), "the period is lost");
-}
-
-/// A known issue: the five can't tell that the liars' votes will lead to nothing, until a whole round's time has passed.
-#[test]
-#[should_panic(expected = "it is late")]
-fn a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall() {
-    let time = handover_cut_off_beside_liars(2, true).unwrap();
-    assert!(time <= DEADLINE, "it is late, after {time:?}");
-}
-
-#[test]
-fn control_one_that_four_have_released_is_on_time_beside_either_kind_of_liar() {
-    for liars_vote in [false, true] {
-        let time = handover_cut_off_beside_liars(4, liars_vote).unwrap();
-        assert!(time <= DEADLINE, "{time:?}");
-    }
 }
 
 // A document that only liars can complete.

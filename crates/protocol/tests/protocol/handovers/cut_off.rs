@@ -1,0 +1,113 @@
+//! A hand-over that is cut off from some members, as in `lanternway-sim handovers --first 7008`.
+
+use std::time::Duration;
+
+use lanternway_protocol::{Input, Message, Topic};
+
+use crate::{rig::*, rounds::*};
+
+const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
+
+/// Nobody lies. Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's
+/// first round, and these seats go down before it.
+fn handover_cut_off(pledgers: u8, down: &[u8]) {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(move |_, to, it| to < pledgers || !matches!(it, Message::Handover { .. }));
+    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
+    nine.wait_until(nine.cut(ROUND + 2) - secs(20));
+    down.iter().for_each(|seat| nine.stop(*seat));
+    nine.wait(secs(26));
+    nine.heal();
+    nine.wait_until(nine.cut(ROUND + 3) - SKEW);
+    let running = Vec::from_iter((0..9).filter(|seat| !down.contains(seat)));
+    assert!(
+        nine.served_after(&running, ROUND + 2).is_some(),
+        "52 s after the heal the newest documents are {:?}",
+        nine.newest_periods(),
+    );
+}
+
+#[test]
+fn a_handover_that_four_or_five_have_released_loses_no_period() {
+    handover_cut_off(5, &[]);
+    handover_cut_off(4, &[]);
+}
+
+#[test]
+fn a_handover_that_three_of_eight_have_released_loses_no_period() {
+    handover_cut_off(3, &[7]);
+}
+
+#[test]
+fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
+    handover_cut_off(1, &[6, 7, 8]);
+    handover_cut_off(2, &[6, 7, 8]);
+    handover_cut_off(2, &[7, 8]);
+}
+
+#[test]
+fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
+    handover_cut_off(3, &[]);
+    handover_cut_off(6, &[]);
+}
+
+/// Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's first round. Seats 7 and 8 lie:
+/// in that round they say only what `says` allows. Returns how long after its cut the seven have published.
+fn handover_cut_off_beside_liars(pledgers: u8, says: fn(&Message) -> bool) -> Option<Duration> {
+    let mut nine = Nine::without(&[], |_| 0);
+    let hears = move |to, it: &Message| to < pledgers || !matches!(it, Message::Handover { .. });
+    nine.connect(move |_, to, it| hears(to, it));
+    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
+    nine.wait_until(nine.cut(ROUND + 2) - secs(20));
+    assert_eq!(nine.newest_periods(), [ROUND + 1; 9]);
+    nine.connect(move |from, to, it| hears(to, it) && (from < 7 || says(it)));
+    nine.wait(secs(26));
+    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+    nine.heal();
+    nine.wait_until(nine.cut(ROUND + 3) + DEADLINE);
+    assert!(nine.served_after(SEVEN, ROUND + 3).is_some());
+    nine.served_after(SEVEN, ROUND + 2)
+}
+
+fn is_vote(message: &Message) -> bool {
+    matches!(message, Message::Vote(_) | Message::VoteInBrief(_))
+}
+
+#[test]
+fn a_handover_that_two_have_released_beside_silent_liars_is_on_time() {
+    let time = handover_cut_off_beside_liars(2, |_| false).unwrap();
+    assert!(time <= DEADLINE, "it is late, after {time:?}");
+}
+
+#[test]
+fn a_handover_that_two_have_released_loses_no_period_to_liars_that_vote_and_stall() {
+    let time = handover_cut_off_beside_liars(2, is_vote);
+    assert!(time.is_some(), "the period is lost");
+}
+
+/// A known issue: the five can't tell that the liars' votes will lead to nothing, until a whole round's time has passed.
+#[test]
+#[should_panic(expected = "it is late")]
+fn a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall() {
+    let time = handover_cut_off_beside_liars(2, is_vote).unwrap();
+    assert!(time <= DEADLINE, "it is late, after {time:?}");
+}
+
+/// A known issue: the five have committed and the two have left, so neither committee has six.
+#[test]
+#[should_panic(expected = "the period is lost")]
+fn a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit() {
+    let time = handover_cut_off_beside_liars(2, |message| match message {
+        Message::Claim(it) => matches!(it.claim.topic, Topic::Prepare(_)),
+        _ => is_vote(message) || matches!(message, Message::Ready(_)),
+    });
+    assert!(time.is_some(), "the period is lost");
+}
+
+#[test]
+fn control_one_that_four_have_released_is_on_time_beside_either_kind_of_liar() {
+    for says in [|_: &Message| false, is_vote] {
+        let time = handover_cut_off_beside_liars(4, says).unwrap();
+        assert!(time <= DEADLINE, "{time:?}");
+    }
+}
