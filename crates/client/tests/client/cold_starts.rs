@@ -207,7 +207,7 @@ fn after_many_dead_fallbacks_an_authority_gives_the_outline_and_hinted_caches_th
         let run = net.cold(0);
         assert_eq!(run.report.outcome, Outcome::Current);
         let mut to_authorities = run.requests.iter().filter(|(_, to, _)| *to == AUTHORITY);
-        assert!(to_authorities.all(|(.., request)| !matches!(request, Request::Range(_))));
+        assert!(to_authorities.all(|(.., request)| !matches!(request, Request::Range(..))));
     });
 }
 
@@ -266,7 +266,7 @@ fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_
             );
             assert!(run.requests.iter().all(|(.., request)| matches!(
                 request,
-                Request::Sealed(0, _) | Request::Outline | Request::Range(_)
+                Request::Sealed(0, _) | Request::Outline | Request::Range(..)
             )));
         }
     });

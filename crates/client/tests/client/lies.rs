@@ -221,7 +221,7 @@ fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
                         assert_eq!(named, held.unwrap_or(0), "{case}")
                     }
                     Request::Plain(named) => assert_eq!(named, 0, "{case}"),
-                    Request::Outline | Request::Range(_) => {
+                    Request::Outline | Request::Range(..) => {
                         assert_eq!(held, None, "{case}")
                     }
                 }
@@ -321,5 +321,5 @@ fn a_guard_that_calls_a_delta_a_snapshot_does_not_decide_what_others_are_asked()
     let run = net.download(Some(LARGE_BASE), 0);
     assert_eq!(run.report.outcome, Outcome::Current);
     let mut of_others = run.requests.iter().filter(|(_, cache, _)| *cache != 0);
-    assert!(!of_others.any(|(.., request)| matches!(request, Request::Range(_))));
+    assert!(!of_others.any(|(.., request)| matches!(request, Request::Range(..))));
 }

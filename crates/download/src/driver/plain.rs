@@ -24,10 +24,12 @@ pub(super) async fn exchange(
         Request::Plain(held) => wire::update_path(held),
         _ => wire::update_path(0),
     });
-    if let Request::Range(range) = &request {
+    if let Request::Range(period, range) = &request {
         let value = format!("bytes={}-{}", range.start, range.end - 1);
         get.headers_mut()
             .insert(RANGE, value.try_into().expect("plain ASCII"));
+        // Another period may have begun since the outline was given.
+        get.headers_mut().insert(wire::PERIOD, (*period).into());
     }
     let (reply, mut body) = client::send_on(stream, server, get).await?.into_parts();
     portal::check_head(reply.status, &reply.headers)?;

@@ -108,8 +108,8 @@ pub enum Request {
     Plain(u64),
     /// The snapshot's outline, as plain HTTP.
     Outline,
-    /// These bytes of the snapshot, as plain HTTP.
-    Range(Range<u64>),
+    /// These bytes of the snapshot of a period, as plain HTTP.
+    Range(u64, Range<u64>),
 }
 
 /// What happened on a link.

@@ -173,7 +173,9 @@ impl<'a> Session<'a> {
                 key,
                 range,
             },
-            _ => Request::Range(range),
+            (Subject::Snapshot { period } | Subject::Delta { period, .. }, _) => {
+                Request::Range(period, range)
+            }
         }
     }
 

@@ -80,7 +80,8 @@ impl Shared {
             self.spent_files.close();
             let item = self.index().replies.next_to_build();
             if let Some(item) = item {
-                self.drop_unwanted_replies();
+                // Slow downloads ask for replaced snapshots, which are so built at most once a period.
+                self.drop_replies_but(Some(Form::Snapshot));
                 self.build(item);
             }
             jobs = queue.try_iter().flatten().collect();
@@ -92,6 +93,10 @@ impl Shared {
 
     /// Keeps replies for the document in use and later ones, and each document's way to its parent.
     pub(super) fn drop_unwanted_replies(&self) {
+        self.drop_replies_but(None);
+    }
+
+    fn drop_replies_but(&self, spared: Option<Form>) {
         let mut index = self.index();
         let in_use = index.in_use(self.trust.network().schedule().period_at(self.clock.now()));
         let Index {
@@ -103,6 +108,7 @@ impl Shared {
         replies.retain(|Item { target, form }| match form {
             Form::WholeFrom(Some(child)) if target < child => parents.contains_key(&target),
             Form::Text | Form::AnnexText | Form::AnnexFrom(_) => recent.contains_key(&target),
+            _ if Some(form) == spared => true,
             _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
         });
     }

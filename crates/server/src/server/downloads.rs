@@ -149,10 +149,16 @@ impl Downloads {
                 ),
             },
             _ if !self.has_caught_up() => self.too_early(true),
-            Download::Update(held) => match self.update(held, self.archive.now()) {
-                Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
-                None => self.unchanged(),
-            },
+            Download::Update(held) => {
+                let is_range = held == Period(0) && head.headers.contains_key(http::header::RANGE);
+                let begun = wire::number(&head.headers, &wire::PERIOD).filter(|_| is_range);
+                let replaced = begun.and_then(|period| self.replaced_snapshot(Period(period)));
+                match (replaced, self.update(held, self.archive.now())) {
+                    (Some(item), _) => self.send(item, Lifetime::None, request).await,
+                    (_, Some(item)) => self.send(item, Lifetime::WhileInUse, request).await,
+                    (None, None) => self.unchanged(),
+                }
+            }
             Download::Outline => self.plain_outline(head).await,
             Download::TextInUse => {
                 let (schedule, now) = (self.archive.schedule(), self.archive.now());
@@ -205,6 +211,17 @@ impl Downloads {
                 .newest_period()
                 .filter(|newest| *newest > current)?,
         )
+    }
+
+    /// The snapshot of a list that is usable, though no longer the one in use. Without it a download
+    /// would start again at the top of each period, and a slow one would never end.
+    pub(super) fn replaced_snapshot(&self, target: Period) -> Option<Item> {
+        let (schedule, now) = (self.archive.schedule(), self.archive.now());
+        let is_served = Some(target) < self.archive.in_use(schedule.period_at(now))
+            && self.archive.holds(target)
+            && now <= schedule.usable_until(target);
+        let form = Form::Snapshot;
+        is_served.then_some(Item { target, form })
     }
 
     /// The outline of a snapshot, with a fresh draw of hints.

@@ -31,10 +31,10 @@ impl Wire<'_> {
             Request::Sealed(held, _) | Request::Plain(held) | Request::SealedRange { held, .. } => {
                 held
             }
-            Request::Outline | Request::Range(_) => 0,
+            Request::Outline | Request::Range(..) => 0,
         };
         let (period, mut body) = match conduct {
-            Conduct::ForgedRanges(old) if matches!(request, Request::Range(_)) => {
+            Conduct::ForgedRanges(old) if matches!(request, Request::Range(..)) => {
                 (self.net.wanted, update(0, old))
             }
             _ => self.content(conduct, held),
@@ -45,7 +45,7 @@ impl Wire<'_> {
             length: (conduct != Conduct::Endless || by_datagram).then_some(body.len() as u64),
             wait,
         };
-        if let (Request::Range(_), Conduct::ForgedLength(length)) = (&request, conduct) {
+        if let (Request::Range(..), Conduct::ForgedLength(length)) = (&request, conduct) {
             let length = Some(length);
             return self.tell(at, id, Event::Answer(Answer::Body(Head { length, ..head })));
         }
@@ -70,11 +70,11 @@ impl Wire<'_> {
             }
             _ if by_datagram && body.len() > FIRST_WINDOW_BYTES => Answer::TooLarge(head),
             _ if conduct == Conduct::Full => Answer::Busy(Vec::new()),
-            Request::Range(_) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
-            Request::Range(range) if range.start >= body.len() as u64 => {
+            Request::Range(..) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
+            Request::Range(_, range) if range.start >= body.len() as u64 => {
                 return self.tell(at, id, Event::Failed(Offence::Status(416)));
             }
-            Request::Range(range) | Request::SealedRange { range, .. }
+            Request::Range(_, range) | Request::SealedRange { range, .. }
                 if !matches!(conduct, Conduct::Mirror | Conduct::Endless) =>
             {
                 let sent = range.start..range.end.min(body.len() as u64);
@@ -109,7 +109,7 @@ impl Wire<'_> {
     pub fn pull(&mut self, id: LinkId, subject: Subject, mut range: Range<u64>, is_first: bool) {
         let (number, at) = (self.links[&id].0, self.now + self.net.round_trip);
         let (held, wanted, request) = match subject {
-            Subject::Snapshot { period } => (0, period, Request::Range(range.clone())),
+            Subject::Snapshot { period } => (0, period, Request::Range(period, range.clone())),
             Subject::Delta { held, period } => (held, period, Request::Sealed(held, KEY)),
         };
         let is_deaf = |it: &Conduct| {
