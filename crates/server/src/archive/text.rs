@@ -27,7 +27,7 @@ enum Store {
     Memory(Bytes),
 }
 
-/// Closing a file with no name waits for the disk, so only the archive's thread does it.
+/// Closing a file with no name may wait for the disk, so only the archive's thread does it.
 #[derive(Default)]
 pub(crate) struct SpentFiles(Mutex<Vec<File>>);
 
@@ -114,5 +114,21 @@ impl SpentFiles {
 
     fn files(&self) -> MutexGuard<'_, Vec<File>> {
         self.0.lock().expect("no panic under the lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_drops_a_text_leaves_its_file_for_the_archives_thread_to_close() {
+        let (path, spent) = (tempfile::NamedTempFile::new().unwrap(), Arc::default());
+        let file = path.reopen().unwrap();
+        file.lock().unwrap();
+        drop(Text::new(Bytes::new(), Some(file), Arc::clone(&spent)));
+        assert!(path.as_file().try_lock().is_err());
+        spent.close();
+        path.as_file().try_lock().unwrap();
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{NetworkFile, Period};
+use lanternway_format::{NetworkFile, Period, UnknownLine};
 use lanternway_net::{Clock, wire};
 use lanternway_server::{Follower, Limits};
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
@@ -256,4 +256,36 @@ async fn one_stale_cache_does_not_open_another_while_the_authorities_are_busy() 
     assert_eq!(cache.archive.newest().as_ref(), documents.last());
     following.abort();
     serving.abort();
+}
+
+#[tokio::test]
+async fn a_cache_passes_on_the_lines_of_a_later_release_unchanged() {
+    let address = free_address();
+    let test = network_at(4, |file| authorities_at(address, file));
+    let mut documents = Vec::new();
+    for period in 1..=4 {
+        let mut body = test.body(Period(period), documents.last(), relays(10));
+        let text = format!("weather {period}");
+        body.unknown_annex_lines.push(text.clone());
+        body.unknown_lines.push(UnknownLine { after: 2, text });
+        documents.push(test.sign(body));
+    }
+    let _source = Host::closed(address, &test, &documents, Limits::default());
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it opens", async || cache.gate.is_open()).await;
+    for document in &documents {
+        let path = |kind| format!("/v1/{kind}/{}", document.period());
+        assert_eq!(
+            fetch(cache.address, &path("document")).await.body(),
+            document.text()
+        );
+        assert_eq!(
+            *fetch(cache.address, &path("annex")).await.body(),
+            document.annex_text()
+        );
+    }
+    let delta = fetch(cache.address, "/v1/update/1").await;
+    assert_rebuilds(&delta, documents.first(), &documents[3]);
+    following.abort();
 }
