@@ -380,6 +380,15 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One fallback's old list ended the wait for another's](an-old-fallback-outran-the-current-one.md).
 - [A fallback that couldn't read its lists said that it had none](an-unreadable-list-passed-for-none.md).
 - [A killed server kept its half-written documents](drafts-with-a-new-ending-stayed.md).
+- [A second proxy behind nginx kept the previous list](a-second-proxy-kept-the-previous-list.md).
+- [A cache that booted at its saved time made nginx keep an expired list](a-boot-at-the-saved-time-poisoned-a-proxy.md).
+- [A fallback believed its own 404](a-fallback-believed-its-own-404.md).
+- [One stale cache outweighed nine busy authorities](a-stale-cache-outweighed-busy-authorities.md).
+- [A damaged copy was served under the right tag](a-damaged-copy-was-served.md).
+- [With a full disk, four slow readers kept every slot for old texts](a-full-disk-kept-the-slots-for-old-texts.md).
+- [Builds that nobody waited for were never dropped](builds-that-nobody-waited-for.md).
+- [Void documents stayed in the archive, and were called damaged](void-files-stayed-in-the-archive.md).
+- [Files that were deleted under a cache were still counted](deleted-files-were-still-counted.md).
 
 ### The public port
 
@@ -392,6 +401,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A gauge showed the period that a sealed client held](a-gauge-showed-the-period-held.md).
 - [A range of an empty body underflowed](a-range-of-an-empty-body.md).
 - [Three replies differed from the manual](three-replies-that-differed-from-the-manual.md).
+- [Servers stopped when nobody read their logs](servers-stopped-when-nobody-read-their-logs.md).
+- [A stray byte cut a reply short](a-stray-byte-cut-a-reply-short.md).
+- [Slow readers were cut off while they read](slow-readers-were-cut-off.md).
+- [Replies to absent neighbours blocked all datagrams](absent-neighbours-blocked-all-datagrams.md).
+- [One datagram from port 0 ended a socket's batching](one-datagram-ended-a-sockets-batching.md).
+- [Long replies gave a range three times its share](long-replies-outran-a-ranges-share.md).
 
 ### Commands and pages
 
