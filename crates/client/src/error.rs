@@ -47,6 +47,8 @@ pub struct NoList {
     pub faults: Vec<Fault>,
     /// Whether the servers were those of the network file, rather than one named by the caller.
     pub from_network_file: bool,
+    /// Whether some server answered under its key, whatever came of that.
+    pub was_reached: bool,
     /// When the network's first period starts, if by this machine's clock it hasn't yet.
     pub network_starts: Option<Timestamp>,
 }
@@ -89,6 +91,7 @@ impl NoList {
             gone && self.from_network_file
         };
         !self.faults.is_empty()
+            && (!self.was_reached || self.faults.iter().any(foreign))
             && self.faults.iter().all(|fault| {
                 gone(fault)
                     || self

@@ -255,6 +255,7 @@ impl Client {
                 elsewhere: newest_named
                     .and_then(|period| self.schedule().check_usable(period, self.now()).err()),
                 faults: report.faults,
+                was_reached: report.times.iter().any(|it| it.is_sealed),
                 from_network_file: settings.only.is_none(),
                 network_starts: Some(self.schedule().genesis).filter(|start| *start > self.now()),
             }))),

@@ -211,3 +211,20 @@ async fn what_comes_without_a_key_confirms_no_list_and_no_clock() {
     assert_eq!(refresh.directory.period().0, 98);
     assert!(!refresh.report.corroborated && refresh.report.times.is_empty());
 }
+
+/// Its answer comes, and its blocks never do, as on a link that is too slow.
+#[tokio::test(start_paused = true)]
+async fn the_network_file_is_not_blamed_for_a_server_that_answers_and_is_too_slow() {
+    let stage = Stage::new(HOUR, 10..11);
+    stage.put(10, |mut call| async move {
+        let Ok(opened) = key(10).open(&call.body) else {
+            return std::future::pending().await;
+        };
+        let kind = AnswerKind::Outline(Outline::of_parts(100, &[0; 99_000], 0, &[]));
+        let reply = opened.reply(&Answer { now_s: 0, kind }, &[]);
+        call.reply(200, "", &reply).await
+    });
+    let refresh = stage.client().build().unwrap().refresh().await;
+    let error = refresh.unwrap_err().to_string();
+    assert!(!error.contains("no server of this network"), "{error}");
+}
