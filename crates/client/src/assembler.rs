@@ -37,6 +37,8 @@ pub(crate) struct Assembler<'a> {
     /// The list in use, if that is what a client that holds the next one is after.
     pub parent: Option<DocumentId>,
     pub wanted: Period,
+    /// When the download began, by a clock that stands still while the machine sleeps.
+    pub began: tokio::time::Instant,
     /// How the newest document came.
     pub via: Via,
     /// The documents that are set aside until the download ends, and how each came.
@@ -83,7 +85,10 @@ impl Receiver for Assembler<'_> {
         }
         self.trust.learn(&document);
         (self.newest, self.via) = (Some(period), via);
-        let is_stale = period < self.wanted || self.client.is_overtaken(period, self.wanted);
+        let is_stale = period < self.wanted
+            || self
+                .client
+                .is_overtaken(period, self.wanted, self.began.elapsed());
         if is_stale && self.parent.is_none() {
             self.client.held().keep_base();
         }

@@ -79,8 +79,12 @@ impl Client {
 
     /// Whether a list would have done for a download, but is so old by now that a cache had several to
     /// choose from. The machine has slept meanwhile.
-    pub(crate) fn is_overtaken(&self, period: Period, wanted: Period) -> bool {
-        period >= wanted && period.next() < self.schedule().period_at(self.now())
+    ///
+    /// The very list that was asked for is no cache's choice, so the time `awake` that it took to come
+    /// doesn't count. On a slow link each list would otherwise be fetched whole.
+    pub(crate) fn is_overtaken(&self, period: Period, wanted: Period, awake: Duration) -> bool {
+        let excused = awake * u32::from(period == wanted);
+        period >= wanted && period.next() < self.schedule().period_at(self.now() - excused)
     }
 
     /// The period that the next download goes on from.
@@ -155,7 +159,9 @@ impl Client {
                 attempt.wanted,
             )
         };
+        let began = tokio::time::Instant::now();
         let mut assembler = Assembler {
+            began,
             client: self,
             trust,
             base,
@@ -211,8 +217,8 @@ impl Client {
             .unwrap_or(assembler.via);
         report.source.take_if(|_| via == Via::Unchanged);
         let mut held = self.held();
-        let is_overtaken =
-            (report.held).is_some_and(|held| self.is_overtaken(held, attempt.wanted));
+        let is_overtaken = (report.held)
+            .is_some_and(|held| self.is_overtaken(held, attempt.wanted, began.elapsed()));
         if report.corroborated && !is_overtaken {
             held.name_newest();
         }

@@ -199,3 +199,17 @@ async fn the_path_can_not_make_a_client_drop_its_list_if_the_authorities_have_ke
         assert_eq!(is_kept, behind > 0, "{file_has_keys}, {behind}");
     }
 }
+
+/// The one server that answers had three lists to choose from by then.
+#[tokio::test(start_paused = true)]
+async fn the_list_that_was_asked_for_before_a_sleep_is_not_named_on_one_servers_word() {
+    let stage = Stage::new(HOUR, 10..18);
+    stage.sleep_until(stage.top_of(102)).await;
+    stage.serve(10..11, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE);
+    let (woken, wakes) = (stage.clone(), Instant::now() + SECOND / 100);
+    let clock = move || woken.now() - 2 * HOUR * u32::from(Instant::now() < wakes);
+    let client = stage.client().clock(clock).build().unwrap();
+    let directory = client.refresh().await.unwrap().directory;
+    let error = client.with_annex(&directory, None).await.unwrap_err();
+    assert!(error.to_string().contains("none was asked"), "{error}");
+}

@@ -256,3 +256,21 @@ async fn a_first_list_that_has_expired_on_its_way_is_brought_up_to_date() {
         "{period:?} after {took:?}"
     );
 }
+
+/// The snapshot comes two periods after it was asked for, though the machine hasn't slept.
+#[tokio::test(start_paused = true)]
+async fn a_slow_first_list_is_brought_up_to_date_by_a_delta() {
+    let stage = Stage::new(12 * SECOND, 10..11);
+    let [first, later] = [100, 102].map(|period| stage.list(period, &[], 0..600));
+    stage.serve(10..11, &holding(&[&first]), 26 * SECOND);
+    let client = stage.client().build().unwrap();
+    let publish = async {
+        sleep(26 * SECOND).await;
+        stage.serve(10..11, &holding(&[&first, &later]), NO_QUEUE);
+    };
+    let (refresh, ()) = tokio::join!(client.refresh(), publish);
+    let (refresh, snapshot) = (refresh.unwrap(), holding(&[&first])(0).1.unwrap());
+    assert_eq!(refresh.directory.period().0, 102);
+    let read = refresh.report.wire_bytes as usize;
+    assert!(read < snapshot.len() * 3 / 2, "{read}");
+}
