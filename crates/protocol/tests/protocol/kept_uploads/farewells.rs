@@ -36,7 +36,9 @@ fn one_who_does_not_know_of_a_move_may_leave_from_the_listed_address() {
     let moved = rig.profile(1, |it| {
         (it.revision, it.ipv4) = (2, testing::entry(9).profile.ipv4)
     });
-    rig.hold(&rig.certificate(moved)).unwrap();
+    rig.reachable = Some(true);
+    rig.upload(&moved).unwrap();
+    rig.reachable = Some(false);
     let farewell = with_standing(&rig, 3, Standing::Leaving);
     assert_eq!(rig.upload(&farewell).err(), None);
 }
