@@ -275,7 +275,7 @@ impl Authority {
         if is_lost {
             self.memory.note_loss(cx, effects);
         }
-        let uploads = self.held.for_catch_up(cx, seat);
+        let uploads = self.held.for_catch_up(cx, seat, is_lost);
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
         // hold up the certificates, so none goes while this one may be on its way.
         let bytes = uploads.len() * size_of::<Digest>();

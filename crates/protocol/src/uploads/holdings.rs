@@ -428,7 +428,7 @@ impl Holdings {
     ///
     /// A liar can have us stamp one relay under any number of descriptors and dates, and the peer would
     /// have to fetch them all. So this leaves out what another upload of that relay stands in for.
-    pub fn for_catch_up(&self, cx: &Context, asker: Seat) -> Vec<Dated> {
+    pub fn for_catch_up(&self, cx: &Context, asker: Seat, is_lost: bool) -> Vec<Dated> {
         let is_open = |(_, upload): &(&Digest, &Upload)| !is_shown(final_body(cx), upload);
         let mut best_first: Vec<_> = self.uploads.iter().filter(is_open).collect();
         best_first.sort_by_key(|(_, upload)| (upload.relay, Reverse(upload.rank)));
@@ -450,13 +450,14 @@ impl Holdings {
                     let date = proof.date;
                     if !named.iter().any(|other| other.outlasts(date)) {
                         named.push(date);
-                        let its = by_certificate.entry((!is_its_own, &proof.record));
+                        let its = by_certificate.entry((is_its_own == is_lost, &proof.record));
                         its.or_default().push(Dated { descriptor, date });
                     }
                 }
             }
         }
-        // What the peer had stamped comes first, in case it takes only a share. After that each authority
+        // What the peer had stamped comes first, in case it takes only a share. One that is lost takes
+        // everything, and gets that last, since all its peers name it. Apart from that each authority
         // has an order of its own, so that the peer asks each for different certificates.
         let mut lots: Vec<_> = by_certificate.into_iter().collect();
         lots.sort_by_cached_key(|((is_later, _), lot)| {
