@@ -132,6 +132,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A lying origin gathered its stamps across a lost disk](a-lying-origin-gathered-stamps-across-a-loss.md).
 - [A restored backup passed for a reboot](a-restored-backup-passed-for-a-reboot.md).
 - [A host on a copy of both folders didn't take the seat](a-copied-host-took-no-number.md).
+- [An old host that no peer reached was never told to stop](an-old-host-was-never-told.md).
 - [A host's number lapsed with its key](a-number-lapsed-with-its-key.md).
 - [Old disks passed over the list of a silent fallback](old-disks-outran-a-silent-fallback.md).
 - [A newcomer whose leaver is dead waits while three others are down](a-newcomer-whose-leaver-is-dead.md).
