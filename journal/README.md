@@ -323,6 +323,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A host that became a daemon kept the state folder's lock](a-daemon-kept-the-state-folders-lock.md).
 - [`--out` waited for another program's lock on its folder](out-waited-for-a-lock-on-its-folder.md).
 - [A paused client could set a shared `--out` back](a-paused-client-set-out-back.md).
+- [A paused client could remove a newer `--out`](a-paused-client-removed-a-newer-list.md).
+- [The C library's threads took the host's signals](the-library-took-its-hosts-signals.md).
+- [`verify.py` took network files that the product refuses](the-verifier-took-a-bad-network-file.md).
+- [One cache could choose the list that directory guards were drawn from](guards-from-an-expired-list.md).
+- [With short periods, honest witnesses agreed with a slow clock](honest-witnesses-agreed-with-a-slow-clock.md).
+- [The path could make a client with a slow clock drop its list](the-path-made-a-client-drop-its-list.md).
 - [A kill left a draft beside `--out`](a-kill-left-a-draft-beside-out.md).
 - [`fetch --out /dev/stdout` added its report to a list in a pipe](a-report-after-the-list-in-a-pipe.md).
 - [A stalled reader of a pipe got half a list joined to the next](half-a-list-joined-to-the-next.md).
@@ -362,6 +368,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A fallback with a host name lifted the size limit by itself](a-named-fallback-lifted-the-size-limit.md).
 - [The path could steer a client to a server without a key, and read its period](steered-to-a-server-without-a-key.md).
 - [A cold `fetch` on a slow link gave up while every server was up](a-first-list-expired-on-its-way.md).
+- [A question that was replayed for a week showed the period held](a-replayed-question-showed-the-period-held.md).
+- [Two guards could set a bit that a third server read](two-guards-set-a-bit.md).
+- [A client over 3.6 s away was seen by witnesses](a-very-far-client-was-seen-by-witnesses.md).
+- [One or two prompt liars kept a client a period behind](prompt-denials-kept-a-client-a-period-behind.md).
+- [A new identity at an old URL locked new clients out](a-lost-sealing-key-locked-new-clients-out.md).
+- [A new client's question told its clock](a-cold-question-told-the-clock.md).
+- [A hinted cache that ignored ranges was blamed](a-cache-behind-nginx-was-blamed.md).
+- [A slow first download began again at the top of each period](a-snapshot-began-again-at-the-top.md).
 - [Three limits of a client's privacy that remain](what-a-client-cannot-hide.md).
 
 ### Following and serving

@@ -22,4 +22,4 @@ My first plan was to write the draft during the turn. On a disk that takes over 
 
 ## Cost
 
-The file is read twice for each new list, and clients that write at the same moment may each write a draft in vain. A removal has no draft to cancel. A client checks just before it that it still has its turn, but one that is paused for three seconds exactly between the two can remove a newer list or annex, until the next delivery.
+The file is read twice for each new list, and clients that write at the same moment may each write a draft in vain. Removals were [given drafts later](a-paused-client-removed-a-newer-list.md).

@@ -18,7 +18,7 @@ A late source is still replaced at that time, but is listened to until the limit
 
 `one_prompt_denial_does_not_cut_slow_honest_answers_off`, `two_prompt_denials_do_not_cost_a_client_a_second_period` and `one_guard_that_denies_the_list_does_not_cut_every_short_delta_off_on_a_slow_link`.
 
-The case that remains, two prompt liars against a client that lacks only the newest list, is the expected failure `two_prompt_denials_do_not_cost_a_client_the_newest_list`.
+The cases of one and two denials were [fixed later](prompt-denials-kept-a-client-a-period-behind.md).
 
 ## Cost
 

@@ -22,6 +22,6 @@ In a network whose file has keys, such a server is told the period only if it is
 
 A client that is two or more lists behind gets a snapshot from a stock mirror, where it got a delta. Such a mirror doesn't say which period it has, so in a long outage each client that asks it reads the snapshot again.
 
-## What can't be fixed
+## A wrong claim
 
-In a network file without keys, the path can forge the witnesses' clocks, and so make a client with a slow clock drop its list. Nothing in those answers is authenticated. So the client gets the same bytes as one that truly holds a list of the far future, and that one must drop it or be shut out until its date.
+I held that in a network file without keys, nothing can keep the path from forging the witnesses' clocks. [The list's own keys do](the-path-made-a-client-drop-its-list.md).
