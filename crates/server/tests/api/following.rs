@@ -169,10 +169,14 @@ async fn a_cache_whose_disk_is_too_old_for_a_delta_does_not_fill_its_link_with_s
     );
 }
 
-#[tokio::test]
-async fn a_cache_that_loses_its_route_for_a_moment_opens_with_its_history_and_gets_the_rest() {
-    let ((listener, address), upstream) = (listener().await, free_address());
-    let test = network_at(20, |file| authorities_at(address, file));
+async fn loses_its_route_for_a_moment(is_a_named_fallback: bool) {
+    let ((listener, address), upstream, own) = (listener().await, free_address(), free_address());
+    let test = network_at(20, |file| {
+        authorities_at(address, file);
+        if is_a_named_fallback {
+            file.fallbacks = vec![format!("http://localhost:{}", own.port())];
+        }
+    });
     let documents = chain(&test, 1..=20, relays(10));
     let _source = Host::closed(upstream, &test, &documents, Limits::default());
     let between = Arc::new(Between {
@@ -180,13 +184,23 @@ async fn a_cache_that_loses_its_route_for_a_moment_opens_with_its_history_and_ge
         ..Between::default()
     });
     let serving = tokio::spawn(between.serve(listener, upstream));
-    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let cache = Host::closed(own, &test, &[], Limits::default());
     let following = follow(&test, &cache);
     eventually("it opens", async || cache.gate.is_open()).await;
     assert!(cache.archive.periods().len() >= 13);
     eventually("the rest", async || cache.archive.periods().len() == 20).await;
     following.abort();
     serving.abort();
+}
+
+#[tokio::test]
+async fn a_cache_that_loses_its_route_for_a_moment_opens_with_its_history_and_gets_the_rest() {
+    loses_its_route_for_a_moment(false).await;
+}
+
+#[tokio::test]
+async fn a_fallback_that_asks_itself_by_name_does_not_believe_that_its_history_is_lost() {
+    loses_its_route_for_a_moment(true).await;
 }
 
 #[tokio::test]
@@ -203,28 +217,6 @@ async fn a_gap_that_its_sources_share_does_not_keep_a_cache_closed_and_is_filled
     source.archive.insert(documents[0].clone()).unwrap();
     eventually("the gap", async || cache.archive.periods().len() == 3).await;
     following.abort();
-}
-
-#[tokio::test]
-async fn a_fallback_that_asks_itself_by_name_does_not_believe_that_its_history_is_lost() {
-    let ((listener, address), upstream, own) = (listener().await, free_address(), free_address());
-    let test = network_at(20, |file| {
-        authorities_at(address, file);
-        file.fallbacks = vec![format!("http://localhost:{}", own.port())];
-    });
-    let documents = chain(&test, 1..=20, relays(10));
-    let _source = Host::closed(upstream, &test, &documents, Limits::default());
-    let between = Arc::new(Between {
-        refuses: (wire::BEFORE_PREFIX, 27.into()),
-        ..Between::default()
-    });
-    let serving = tokio::spawn(between.serve(listener, upstream));
-    let cache = Host::closed(own, &test, &[], Limits::default());
-    let following = follow(&test, &cache);
-    eventually("it opens", async || cache.gate.is_open()).await;
-    assert!(cache.archive.periods().len() >= 13);
-    following.abort();
-    serving.abort();
 }
 
 #[tokio::test]
