@@ -140,6 +140,28 @@ fn a_receipt_that_was_given_among_void_periods_is_judged_by_the_true_documents()
 }
 
 #[test]
+fn a_void_receipt_stays_honoured_when_its_relay_is_dropped_and_returns() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let (first, last) = (Period(PARENT + 30), Period(PARENT + 32));
+    let mut file = saved.net.network.file().clone();
+    file.void.push(VoidPeriods { first, last });
+    saved.write("network.toml", file.to_toml());
+    let mut newest = saved.child.clone();
+    for (after, entries) in [(2, vec![]), (33, vec![]), (34, vec![testing::entry(1)])] {
+        let body = (saved.net).body(Period(PARENT + after), Some(&newest), entries);
+        newest = saved.net.sign(body);
+        saved.put(&newest);
+    }
+    promise(&saved, 1, first, |_| {});
+    assert_eq!(succeed(dir, &line)["verdict"], "honoured");
+
+    // Without the document that honoured it, nobody can be blamed.
+    fs::remove_file(dir.join(format!("{}.txt", saved.child.period()))).unwrap();
+    fail(dir, &line, 1, "too old to check");
+}
+
+#[test]
 fn a_document_that_was_passed_over_honours_no_receipt() {
     let saved = listing();
     let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));

@@ -69,8 +69,8 @@ impl Authority {
         // journal's last vote counts even if a hand-over has since started its round again.
         let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
-        let mut held = Holdings::restore(&cx, &mut effects, &stored)?;
-        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
+        let mut held = Holdings::restore(&cx, &mut effects, &stored, seating.learned())?;
+        let reserve = Reserve::restore(&cx, &mut effects, &stored, seating.learned(), &mut held)?;
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,

@@ -18,7 +18,7 @@ use lanternway_format::{
     binary::{self, BinaryError},
 };
 
-use super::{Reserve, may_recover};
+use super::{Reserve, may_recover, redated::Redated, reserve::is_beyond_proof};
 use crate::{
     Certified, Stored,
     certified::{Date, Dated},
@@ -50,6 +50,7 @@ pub(crate) struct Holdings {
     /// Those that our newest document doesn't show or supersede.
     unlisted: BTreeSet<Digest>,
     proofs: BTreeMap<Record, Arc<Proof>>,
+    redated: Redated,
 }
 
 /// One certified descriptor. Only what is needed to choose among them is kept in decoded form.
@@ -69,7 +70,10 @@ pub(crate) struct Upload {
 /// A certificate as it is stored, which carries only the descriptors that we needed it for.
 pub(crate) struct Proof {
     record: Record,
+    /// The batch's, unless we have stamped it and it is [redated](super::redated).
     date: Date,
+    /// The batch's own.
+    signed: Date,
     /// The period from which our votes name its descriptors, unless it was only fetched.
     stamped_from: Option<Period>,
     /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
@@ -148,8 +152,12 @@ impl Holdings {
         cx: &Context,
         effects: &mut Effects,
         stored: &Stored,
+        learned: &Trust,
     ) -> Result<Self, StartError> {
-        let mut holdings = Self::default();
+        let mut holdings = Self {
+            redated: Redated::restore(stored)?,
+            ..Self::default()
+        };
         let kinds = [
             (STAMPED, Ground::Stamped(RECOVERED)),
             (FETCHED, Ground::Fetched),
@@ -160,6 +168,10 @@ impl Holdings {
                 else {
                     return Err(record.unreadable(BinaryError::Content));
                 };
+                if is_beyond_proof(cx, learned, &certified) {
+                    effects.forget(record);
+                    continue;
+                }
                 let all: Vec<_> = certified.descriptors.iter().collect();
                 holdings.index(cx, effects, &certified, &all, ground, |_| record);
             }
@@ -177,8 +189,9 @@ impl Holdings {
         descriptors: impl IntoIterator<Item = &'a SignedDescriptor>,
         ground: Ground,
     ) -> Vec<Digest> {
+        let date = self.date_of(cx, effects, certified, ground);
         let is_new = |descriptor: &&SignedDescriptor| {
-            let (descriptor, date) = (descriptor.digest(), certified.date);
+            let descriptor = descriptor.digest();
             match ground {
                 Ground::Stamped(_) => !self.has_stamped(Dated { descriptor, date }),
                 Ground::Fetched => {
@@ -199,6 +212,25 @@ impl Holdings {
         new.into_iter().map(SignedDescriptor::digest).collect()
     }
 
+    /// A peer's vote is judged by the batch's own date, as auditors will judge it.
+    fn date_of(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        certified: &Certified,
+        ground: Ground,
+    ) -> Date {
+        match ground {
+            Ground::Stamped(_) => self.redated.date_of(cx, effects, certified),
+            Ground::Fetched => certified.date,
+        }
+    }
+
+    /// Whether our votes name this batch for less long than a new stamp would promise.
+    pub fn is_redated(&self, batch: &Digest) -> bool {
+        self.redated.has(batch)
+    }
+
     fn index(
         &mut self,
         cx: &Context,
@@ -217,7 +249,8 @@ impl Holdings {
         let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
         let proof = Arc::new(Proof {
             record: record(&sealed),
-            date: certified.date,
+            date: self.date_of(cx, effects, certified, ground),
+            signed: certified.date,
             stamped_from,
             is_suspect: certificate.has_revoked_key(&cx.trust, cx.height()),
             sealed,
@@ -297,6 +330,7 @@ impl Holdings {
         for record in unused.into_keys() {
             effects.forget(record);
         }
+        self.redated.prune(cx, effects);
     }
 
     /// Drops each stamped proof whose promise another keeps, by naming the same descriptor or one
@@ -352,6 +386,12 @@ impl Holdings {
     /// Whether our votes will name this upload for as long as a certificate of this date lasts.
     pub fn has_stamped(&self, upload: Dated) -> bool {
         (self.proofs_of(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
+    }
+
+    /// Whether we hold what a peer names in catching up. Each may have redated it to another height.
+    pub fn has_recovered(&self, upload: Dated) -> bool {
+        let mut stamped = (self.get(&upload.descriptor).into_iter()).flat_map(Upload::stamped);
+        stamped.any(|proof| proof.signed.outlasts(upload.date) && !proof.is_suspect)
     }
 
     /// What our vote in this period names: of each relay's stamped uploads that our newest document

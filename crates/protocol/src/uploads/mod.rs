@@ -18,6 +18,7 @@ mod probes;
 mod queue;
 mod quota;
 mod receipts;
+mod redated;
 mod reserve;
 mod retirements;
 mod revisions;

@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use lanternway_format::{Digest, Fingerprint, Height, Period, binary::BinaryError};
+use lanternway_format::{Digest, Fingerprint, Height, Period, Trust, binary::BinaryError};
 
 use super::{Ground, Holdings, RECOVERED, stamper::is_too_far_ahead};
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
-const DOCUMENTS_KEPT: u64 = 168;
+pub(super) const DOCUMENTS_KEPT: u64 = 168;
 
 /// The period and height of the document that made us drop it, and a certificate.
 type Reserved = (Period, Height, Certificate);
@@ -41,6 +41,7 @@ impl Reserve {
         cx: &Context,
         effects: &mut Effects,
         stored: &Stored,
+        learned: &Trust,
         held: &mut Holdings,
     ) -> Result<Self, StartError> {
         let mut reserve = Self::default();
@@ -52,7 +53,9 @@ impl Reserve {
             };
             if cx.network().is_void(period) {
                 let ground = Ground::Stamped(RECOVERED);
-                held.hold(cx, effects, &certified, &certified.descriptors, ground);
+                if !is_beyond_proof(cx, learned, &certified) {
+                    held.hold(cx, effects, &certified, &certified.descriptors, ground);
+                }
                 effects.forget(record);
             } else {
                 reserve.0.push(Lot::new(record, height, &certified));
@@ -110,6 +113,16 @@ impl Lot {
             uploads: profiles.map(|it| (it.identity.id(), it.rank())).collect(),
         }
     }
+}
+
+/// Whether only void documents could prove it. Peers would refuse every vote that named it, and nothing
+/// expires without a document. A revoked key is another matter, since an older parent may still allow that.
+///
+/// `learned` is what the true documents have seated. We may know of void hand-overs too, but peers and auditors needn't.
+pub(super) fn is_beyond_proof(cx: &Context, learned: &Trust, certified: &Certified) -> bool {
+    certified.date.may_follow_void(cx.network())
+        && !(certified.certificate()).has_revoked_key(learned, cx.height())
+        && certified.verify_on(learned, cx.height()).is_err()
 }
 
 /// Whether a certificate of this date is handed on, and taken, in catching up.

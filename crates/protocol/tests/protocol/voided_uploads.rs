@@ -1,7 +1,7 @@
 //! Whether what was acknowledged or final outlasts the voiding of the documents that showed it.
 
 use lanternway_format::{
-    Epoch, Handover, Period, Rank, RankedHandover, Seat, SignedDescriptor, VoidPeriods,
+    Epoch, Handover, Period, Rank, RankedHandover, Seat, SignedDescriptor, Standing, VoidPeriods,
     testing::{self, TestNetwork},
 };
 use lanternway_protocol::{
@@ -163,16 +163,124 @@ fn a_revocation_that_only_void_documents_showed_is_in_the_next_though_its_owner_
     assert_eq!(revoked_below(&nine), 2);
 }
 
+#[test]
+fn a_vote_in_a_true_round_without_a_document_is_no_news_after_a_voiding() {
+    let mut nine = after_a_document();
+    nine.stop(8);
+    nine.is_lost = |_, _, message| matches!(message, Message::Propose(_));
+    nine.split(&[&ALL[..8]]);
+    let last_true = nine.newest(0).period();
+    nine.pass(2);
+    assert_eq!(nine.newest(0).period(), last_true);
+    // Seats 6 and 7 have seen those votes, and see no later ones.
+    nine.is_lost = |_, _, _| false;
+    nine.split(&[&ALL[..6]]);
+    (6..8).for_each(|host| nine.stop(host));
+    let first = go_ahead(&mut nine, 60);
+    void_from(&mut nine, Period(first.0 - 2));
+    nine.split(&[&ALL[..8]]);
+    (6..8).for_each(|host| nine.restart(host));
+    next_document(&mut nine, 3);
+    assert!(nine.hosts.iter().all(|it| it.awaited.is_none()));
+}
+
+/// A relay uploads after 22 void documents, and seats 7 and 8 miss the voiding. Returns once it is listed, and has left.
+fn left_after_a_late_upload() -> (Nine, SignedDescriptor) {
+    let mut nine = after_a_document();
+    let first = go_ahead(&mut nine, 200);
+    nine.pass(18);
+    let upload = descriptor(&nine, 2, |_| {});
+    assert!(nine.upload_to(&[0], &upload)[0].is_ok());
+    nine.pass(3);
+    (7..9).for_each(|host| nine.stop(host));
+    void_from(&mut nine, first);
+    next_document(&mut nine, 2);
+    assert!(is_listed(&nine, &upload));
+    let farewell = descriptor(&nine, 2, |it| {
+        (it.standing, it.revision) = (Standing::Leaving, it.revision + 1)
+    });
+    assert!(nine.upload_to(&[0], &farewell)[0].is_ok());
+    (nine, upload)
+}
+
+fn is_listed(nine: &Nine, upload: &SignedDescriptor) -> bool {
+    (nine.newest(0).body().entry(&upload.profile().identity)).is_some()
+}
+
+fn wait_until_dropped(nine: &mut Nine, upload: &SignedDescriptor) {
+    nine.pass(28);
+    assert!(!is_listed(nine, upload));
+}
+
+#[test]
+fn a_certificate_from_void_periods_brings_back_no_relay_that_has_left() {
+    let (mut nine, upload) = left_after_a_late_upload();
+    wait_until_dropped(&mut nine, &upload);
+    // Seat 7 has the certificate in hand, takes the newest document, and crashes before it drops anything.
+    nine.split(&[&ALL[..7]]);
+    nine.restart(7);
+    nine.wait(PING);
+    let newest = nine.newest(0);
+    nine.hosts[7].documents.push(newest);
+    // It then catches up from seat 8, which stays behind.
+    nine.restart(7);
+    nine.restart(8);
+    nine.is_lost = |_, to, message| {
+        to == 8 && !matches!(message, Message::CatchUp { .. } | Message::Fetch { .. })
+    };
+    nine.split(&[&ALL[..8], &[7, 8]]);
+    nine.wait(millis(3000));
+    nine.is_lost = |_, _, _| false;
+    nine.split(&[ALL]);
+    nine.pass(3);
+    assert!(nine.newest(0).body().voters.len() == 9);
+    assert!(!is_listed(&nine, &upload), "the relay is back");
+}
+
+#[test]
+fn it_catches_up_with_peers_that_count_a_void_certificate_from_a_later_document() {
+    let mut nine = after_a_document();
+    let old = nine.newest(0).period();
+    nine.pass(2);
+    let first = go_ahead(&mut nine, 60);
+    let uploads = promise(&mut nine);
+    // Seat 0 has missed the last true documents.
+    (nine.hosts[0].documents).retain(|it| it.period() <= old);
+    nine.split(&[&ALL[..6]]);
+    void_from(&mut nine, Period(first.0 - 5));
+    next_document(&mut nine, 1);
+    next_document(&mut nine, 2);
+    assert_eq!(shown(&nine, &uploads), [true; 2]);
+}
+
+/// A known issue: no document says when the voiding was, so a peer's vote is judged by the certificate's own height.
+#[test]
+#[should_panic(expected = "the relay is back")]
+fn a_liar_brings_back_no_relay_with_a_certificate_from_void_periods() {
+    let (mut nine, upload) = left_after_a_late_upload();
+    wait_until_dropped(&mut nine, &upload);
+    let newest = nine.newest(0);
+    nine.hosts[8].documents.push(newest);
+    nine.restart(8);
+    nine.pass(3);
+    assert!(!is_listed(&nine, &upload), "the relay is back");
+}
+
 /// Seat 8 is to be handed over in this period. Returns the newcomer's host.
 fn approve_handover(nine: &mut Nine, from: u64) -> (usize, Handover) {
-    let identity = testing::key("authority", 9);
+    approve_nth_handover(nine, 1, from)
+}
+
+/// The first is of seat 8, the next of seat 7, and so on.
+fn approve_nth_handover(nine: &mut Nine, epoch: u8, from: u64) -> (usize, Handover) {
+    let identity = testing::key("authority", (8 + epoch).into());
     let newcomer = nine.add(testing::signer(&identity, 1, 0), None);
-    nine.split(&[&[ALL, &[newcomer]].concat()]);
+    nine.split(&[&Vec::from_iter(0..=newcomer)]);
     let handover = Handover {
-        epoch: Epoch(1),
+        epoch: Epoch(epoch.into()),
         from: Period(from),
-        seat: Seat(8),
-        member: testing::member(9, &identity),
+        seat: Seat(9 - epoch),
+        member: testing::member((8 + epoch).into(), &identity),
         approvals: Vec::new(),
     };
     let (number, approvals) = (0, Vec::new());
@@ -261,24 +369,78 @@ fn what_a_committee_acknowledged_that_only_void_documents_seated_is_in_the_next_
 }
 
 #[test]
-fn such_a_certificate_needs_five_true_members_and_a_date_among_the_void_periods() {
-    let is_taken = |period, strangers: u8| {
-        let (first, last) = (Period(100), Period(110));
-        let net = TestNetwork::with(GENESIS, PERIOD, |it| {
-            it.void.push(VoidPeriods { first, last })
-        });
-        let mut rig = Rig::stopped_in(net, START, |_| {}).started();
-        let relay = [rig.relay(1)];
-        let mut batch = rig.batch(&relay);
-        (batch.header.epoch, batch.header.period) = (Epoch(1), Period(period));
-        let mut certificate = rig.certify(batch);
-        for acceptance in &mut certificate.acceptances[..strangers.into()] {
-            acceptance.endorsement.certificate = rig.net.signers[8].certificate;
+fn a_certificate_that_is_three_void_handovers_on_stops_no_publication() {
+    // It is still held after no document, and in the reserve after three.
+    for documents in [0, 3] {
+        let mut nine = after_a_document();
+        let first = go_ahead(&mut nine, 60);
+        for epoch in 1..=3 {
+            let from = nine.newest(0).period().0 + 3;
+            let (newcomer, _) = approve_nth_handover(&mut nine, epoch, from);
+            nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
+            nine.pass(7);
+            assert_eq!(nine.newest(0).body().epoch(), Epoch(epoch.into()));
         }
-        rig.hear(1, rig.told(0, vec![relay[0].digest()])).unwrap();
-        rig.wait(GRACE);
-        rig.hear(1, Message::Certificate(certificate)).is_ok() && rig.held_of(&relay) == 1
-    };
+        nine.split(&[&[0, 1, 2, 3, 4, 9, 10, 11]]);
+        assert!(nine.upload_to(&[0], &retirement(&nine, 1))[0].is_ok());
+        nine.pass(documents);
+        void_from(&mut nine, first);
+        nine.split(&[ALL]);
+        next_document(&mut nine, 2);
+    }
+}
+
+fn with_void(first: u64, last: u64) -> Rig {
+    let (first, last) = (Period(first), Period(last));
+    let net = TestNetwork::with(GENESIS, PERIOD, |it| {
+        it.void.push(VoidPeriods { first, last })
+    });
+    Rig::stopped_in(net, START, |_| {}).started()
+}
+
+/// Whether it takes as a vote's proof a certificate of this date, with so many acceptances that are no member's.
+fn takes(mut rig: Rig, epoch: u32, period: u64, strangers: usize) -> bool {
+    let relay = [rig.relay(1)];
+    let mut batch = rig.batch(&relay);
+    (batch.header.epoch, batch.header.period) = (Epoch(epoch), Period(period));
+    let mut certificate = rig.certify(batch);
+    for acceptance in &mut certificate.acceptances[..strangers] {
+        acceptance.endorsement.certificate = rig.net.signers[8].certificate;
+    }
+    rig.hear(1, rig.told(0, vec![relay[0].digest()])).unwrap();
+    rig.wait(GRACE);
+    rig.hear(1, Message::Certificate(certificate)).is_ok() && rig.held_of(&relay) == 1
+}
+
+fn handed_over(mut rig: Rig) -> Rig {
+    rig.publish_handover();
+    rig
+}
+
+#[test]
+fn a_network_that_was_never_voided_takes_no_certificate_with_fewer_than_six_acceptances() {
+    assert!(takes(handed_over(Rig::new()), 1, START + 2, 0));
+    for (epoch, strangers) in (0..4).flat_map(|epoch| [(epoch, 1), (epoch, 2)]) {
+        assert!(!takes(Rig::new(), epoch, START + 2, strangers));
+        assert!(!takes(handed_over(Rig::new()), epoch, START + 2, strangers));
+    }
+}
+
+/// A known issue: it passes for the certificate of another committee of that epoch, which void documents seated.
+#[test]
+#[should_panic(expected = "five acceptances prove an upload")]
+fn a_true_committee_needs_six_acceptances_beside_void_periods() {
+    let rig = || handed_over(with_void(START + 4, START + 4));
+    assert!(takes(rig(), 1, START + 2, 0));
+    assert!(
+        !takes(rig(), 1, START + 2, 1),
+        "five acceptances prove an upload"
+    );
+}
+
+#[test]
+fn such_a_certificate_needs_five_true_members_and_a_date_among_the_void_periods() {
+    let is_taken = |period, strangers| takes(with_void(100, 110), 1, period, strangers);
     assert_eq!(
         [1, 2].map(|strangers| is_taken(105, strangers)),
         [true, false]

@@ -35,9 +35,9 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     let is_voided = [from.previous(), from]
         .iter()
         .any(|it| source.network.is_void(*it));
-    let shown = match is_voided {
+    let (shown, unseen) = match is_voided {
         true => first_to_show(&source, &newest, &descriptor, &receipt).await?,
-        false => None,
+        false => (None, None),
     };
     let trust = source.trust_at(shown.as_ref().unwrap_or(&newest));
     // Only void documents seated its committee. Nobody is blamed, so its stamps can go unchecked.
@@ -112,6 +112,9 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         }
         return report("honoured", Some(period), text);
     }
+    if let Some(lacking) = unseen {
+        bail!(too_old(lacking));
+    }
     let committee = trust
         .committee_at(receipt.batch.epoch)
         .expect("it was verified");
@@ -142,16 +145,17 @@ fn is_surely_later(document: &Document, receipt: &Receipt) -> bool {
         || document.body().height > receipt.batch.height.after(MAX_STAMPERS_LEAD + 1)
 }
 
-/// The first document that honours a receipt which was given among void periods.
+/// The first document that honours a receipt which was given among void periods. Also the period of one that
+/// is not to be had, if an earlier one may have honoured it.
 ///
 /// Nothing signed says which document was the first after the voiding, and the relay may have been dropped
-/// since. So this goes back until the documents are older than both the descriptor and the batch.
+/// since, and have returned. So this goes back until the documents are older than both the descriptor and the batch.
 async fn first_to_show(
     source: &Source<'_>,
     newest: &Document,
     descriptor: &SignedDescriptor,
     receipt: &Receipt,
-) -> anyhow::Result<Option<Document>> {
+) -> anyhow::Result<(Option<Document>, Option<Period>)> {
     let made = (source.network.schedule()).period_at(descriptor.descriptor().published);
     let (mut document, mut shown) = (newest.clone(), None);
     loop {
@@ -159,15 +163,17 @@ async fn first_to_show(
             document.period() <= made && document.body().height <= receipt.batch.height;
         if honours(&document, descriptor) {
             shown = Some(document.clone());
-        } else if shown.is_some() || is_earlier && !source.network.is_void(made) {
-            return Ok(shown);
+        } else if is_earlier && !source.network.is_void(made) {
+            return Ok((shown, None));
         }
         let Some(earlier) = document.body().parent else {
-            return Ok(shown);
+            return Ok((shown, None));
         };
         document = match source.parent(&document).await? {
             Some(parent) => parent,
-            None if shown.is_some() || !is_surely_later(newest, receipt) => return Ok(shown),
+            None if shown.is_some() || !is_surely_later(newest, receipt) => {
+                return Ok((shown, Some(earlier.period)));
+            }
             None => bail!(too_old(earlier.period)),
         };
     }
