@@ -19,6 +19,14 @@ pub struct Draft {
 impl Draft {
     /// Writes `.NAME.XXXXXXXX.draft` beside `target`, with the owner and permissions that it has.
     pub fn write(target: &Path, content: &[u8]) -> Result<Self, FileError> {
+        Self::write_with(target, |file| file.write_all(content))
+    }
+
+    /// The same, for content that depends on the new file itself.
+    pub fn write_with(
+        target: &Path,
+        fill: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> Result<Self, FileError> {
         let path = new_path(target);
         let write = || -> io::Result<Self> {
             let mut file = File::create_new(&path)?;
@@ -36,7 +44,7 @@ impl Draft {
                 &old.or_else(|_| fs::metadata(folder_of(&draft.target)))?,
             )?;
             permissions.map_or(Ok(()), |it| file.set_permissions(it))?;
-            file.write_all(content)?;
+            fill(&mut file)?;
             file.sync_all()?;
             Ok(draft)
         };

@@ -163,26 +163,33 @@ fn the_marker_outlives_a_lost_disk_and_a_damaged_one_is_none() {
     assert!(!folders.open().unwrap().1.contains_key(&name));
 }
 
+impl Folders {
+    fn write_marker(&self) {
+        let marker = change(StoragePlace::Keys, MARKER_KEY, Some("count"));
+        self.open().unwrap().0.apply(&[marker]).unwrap();
+    }
+
+    fn has_copied_marker(&self) -> bool {
+        let name = (StoragePlace::Keys, COPIED_KEY.into());
+        self.open().unwrap().1.contains_key(&name)
+    }
+}
+
 #[test]
 fn a_marker_that_is_put_back_from_a_backup_is_known_for_a_copy_until_it_is_written() {
     let folders = Folders::new();
-    let (path, name) = (
-        folders.config.keys.join(MARKER_KEY),
-        (StoragePlace::Keys, COPIED_KEY.into()),
-    );
-    let write = || {
-        let marker = change(StoragePlace::Keys, MARKER_KEY, Some("count"));
-        folders.open().unwrap().0.apply(&[marker]).unwrap();
-    };
-    let is_copy = || folders.open().unwrap().1.contains_key(&name);
-    write();
-    for is_in_place in [true, false] {
+    let path = folders.config.keys.join(MARKER_KEY);
+    folders.write_marker();
+    // A file system may give every second marker the same inode, and a removed one's to its copy.
+    for (later_writes, is_in_place) in [(1, true), (2, true), (0, false), (1, false)] {
         let (backup, modified) = (
             fs::read(&path).unwrap(),
             path.metadata().unwrap().modified(),
         );
-        std::thread::sleep(Duration::from_millis(2 * marker::WRITING_TIME_MS as u64));
-        assert!(!is_copy());
+        // No restore is within the kernel's tick in which its original was made.
+        std::thread::sleep(Duration::from_millis(20));
+        (0..later_writes).for_each(|_| folders.write_marker());
+        assert!(!folders.has_copied_marker());
         if !is_in_place {
             fs::remove_file(&path).unwrap();
         }
@@ -190,10 +197,34 @@ fn a_marker_that_is_put_back_from_a_backup_is_known_for_a_copy_until_it_is_writt
         (File::open(&path).unwrap())
             .set_modified(modified.unwrap())
             .unwrap();
-        assert!(is_copy() && is_copy());
-        write();
+        assert!(folders.has_copied_marker() && folders.has_copied_marker());
+        folders.write_marker();
     }
-    assert!(!is_copy());
+    assert!(!folders.has_copied_marker());
+}
+
+#[test]
+fn a_marker_that_is_copied_at_once_is_known_for_a_copy() {
+    let (folders, standby) = (Folders::in_memory(), Folders::in_memory());
+    standby.write_marker();
+    folders.write_marker();
+    let [from, to] = [&folders, &standby].map(|it| it.config.keys.join(MARKER_KEY));
+    fs::copy(from, to).unwrap();
+    assert!(standby.has_copied_marker() && !folders.has_copied_marker());
+}
+
+#[test]
+fn a_marker_whose_mode_times_or_path_have_changed_is_no_copy() {
+    let mut folders = Folders::new();
+    folders.write_marker();
+    std::thread::sleep(Duration::from_millis(300));
+    let file = File::open(folders.config.keys.join(MARKER_KEY)).unwrap();
+    (file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o400))).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let moved = folders.config.keys.with_file_name("moved");
+    fs::rename(&folders.config.keys, &moved).unwrap();
+    folders.config.keys = moved;
+    assert!(!folders.has_copied_marker());
 }
 
 #[test]
