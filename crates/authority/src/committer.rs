@@ -12,7 +12,7 @@ use std::{
 
 use lanternway_format::{Document, Format};
 use lanternway_protocol::{Action, Event, StoragePlace, Work};
-use lanternway_server::Archive;
+use lanternway_server::{Archive, Gate};
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, error};
 
@@ -34,6 +34,7 @@ pub struct Committer {
     pub archive: Archive,
     /// Cancelled once the archive has all that catching up brought.
     pub caught_up: CancellationToken,
+    pub gate: Gate,
     pub links: Arc<Links>,
     pub uploads: Arc<Uploads>,
     pub state: Arc<State>,
@@ -91,16 +92,13 @@ impl Committer {
             Action::Reply { ticket, result } => self.uploads.answer(ticket, result),
             Action::Publish(document) => self.publish(&document)?,
             Action::Event(event) => {
-                // A fallback that has just started says that it has nothing newer only once an authority has.
-                if matches!(
-                    event,
-                    Event::CaughtUp
-                        | Event::Awaits {
-                            or_fallbacks: true,
-                            ..
-                        }
-                ) {
-                    self.caught_up.cancel();
+                match event {
+                    Event::CaughtUp => self.caught_up.cancel(),
+                    // A fallback that has just started says that it has nothing newer only once an authority has.
+                    Event::Awaits {
+                        or_fallbacks: true, ..
+                    } => self.gate.open_to_followers(),
+                    _ => {}
                 }
                 self.state.record().add_event(event, self.state.clock.now());
             }

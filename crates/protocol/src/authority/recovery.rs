@@ -49,7 +49,7 @@ impl Authority {
         let (cx, effects) = (&self.cx, &mut self.effects);
         // No document is newer than the open round's.
         let has_newest = cx.newest_period() >= cx.network().schedule().round_at(cx.now.wall);
-        let may_lack_document = cx.newest().is_some() && !has_newest && !self.fallbacks_checked;
+        let may_lack_document = !has_newest && !self.fallbacks_checked;
         let has_caught_up = |catch_up: &mut CatchUp| {
             let knowledge = (&self.held, &self.witness);
             catch_up.tick(

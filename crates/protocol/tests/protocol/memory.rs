@@ -381,6 +381,26 @@ fn authorities_that_all_come_back_old_build_on_the_list_of_a_fallback_that_was_s
 }
 
 #[test]
+fn a_backup_that_is_restored_after_all_started_empty_waits_for_a_silent_fallback() {
+    let mut nine = nine();
+    let backup = back_up(&nine, 0);
+    nine.pass(3);
+    let newest = nine.newest(0);
+    nine.are_fallbacks_silent = true;
+    (0..9).for_each(|host| nine.wipe(host));
+    nine.pass(2);
+    restore(&mut nine, 0, backup, true);
+    nine.pass(2);
+    assert!(!publish(&mut nine, ALL), "the newest list is passed over");
+    nine.give(0, Input::Document((*newest).clone()));
+    nine.wait(PING + RESEND);
+    (0..9).for_each(|host| nine.give(host, Input::FallbacksChecked));
+    assert!(publish(&mut nine, ALL));
+    let parents = nine.hosts[8].documents.iter().map(|it| it.body().parent);
+    assert!(Vec::from_iter(parents).contains(&Some(newest.id())));
+}
+
+#[test]
 fn six_operators_can_go_on_without_that_fallback_and_the_rest_follow() {
     let (mut nine, _) = all_come_back_old(9);
     (0..6).for_each(|host| nine.give(host, Input::GoOnWithoutPeers));

@@ -287,7 +287,7 @@ impl Downloads {
             // Authorities that lost their disks would take either answer for all that we have.
             _ if self.archive.hides_a_newer_document() => self.too_early(false),
             Some(item) => self.send(item, Lifetime::None, request).await,
-            None if self.gate.is_open() => self.unchanged(),
+            None if self.gate.is_open_to_followers() => self.unchanged(),
             None => self.shed("catching up", false),
         }
     }

@@ -91,17 +91,30 @@ impl Default for Limits {
 
 /// Keeps clients' downloads out until the host has caught up. It starts closed.
 #[derive(Clone, Debug, Default)]
-pub struct Gate(Arc<AtomicBool>);
+pub struct Gate {
+    to_clients: Arc<AtomicBool>,
+    to_followers: Arc<AtomicBool>,
+}
 
 impl Gate {
     /// Lets downloads in, for good.
     pub fn open(&self) {
-        self.0.store(true, Ordering::Release);
+        self.open_to_followers();
+        self.to_clients.store(true, Ordering::Release);
     }
 
     /// Whether [`open`](Self::open) has been called.
     pub fn is_open(&self) -> bool {
-        self.0.load(Ordering::Acquire)
+        self.to_clients.load(Ordering::Acquire)
+    }
+
+    /// Lets other servers be told that the host has nothing newer, while clients are still kept out.
+    pub fn open_to_followers(&self) {
+        self.to_followers.store(true, Ordering::Release);
+    }
+
+    fn is_open_to_followers(&self) -> bool {
+        self.to_followers.load(Ordering::Acquire)
     }
 }
 

@@ -218,6 +218,12 @@ async fn a_closed_gate_stops_clients_but_not_uploads_or_followers() {
             .body(),
         "hello"
     );
+    host.gate.open_to_followers();
+    let status = async |path| fetch(host.address, path).await.status();
+    assert_eq!(status("/v1/next/1?now").await, StatusCode::NO_CONTENT);
+    for path in ["/v1/update/0", "/v1/document"] {
+        assert_eq!(status(path).await, StatusCode::SERVICE_UNAVAILABLE);
+    }
     host.gate.open();
     assert_rebuilds(
         &fetch(host.address, "/v1/update/0").await,
