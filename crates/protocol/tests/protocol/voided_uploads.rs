@@ -184,6 +184,17 @@ fn a_vote_in_a_true_round_without_a_document_is_no_news_after_a_voiding() {
     assert!(nine.hosts.iter().all(|it| it.awaited.is_none()));
 }
 
+#[test]
+fn a_void_vote_that_only_the_journal_holds_bars_no_true_round() {
+    let mut nine = after_a_document();
+    let first = go_ahead(&mut nine, 60);
+    (nine.hosts[0].stored).retain(|(place, _), _| *place != Disk);
+    nine.hosts[0].documents.clear();
+    void_from(&mut nine, first);
+    nine.pass(3);
+    assert!(nine.newest(1).body().voters.contains(&Seat(0)));
+}
+
 /// A relay uploads after 22 void documents, and seats 7 and 8 miss the voiding. Returns once it is listed, and has left.
 fn left_after_a_late_upload() -> (Nine, SignedDescriptor) {
     let mut nine = after_a_document();
@@ -366,6 +377,29 @@ fn what_a_committee_acknowledged_that_only_void_documents_seated_is_in_the_next_
     next_document(&mut nine, 2);
     assert_eq!(nine.newest(0).body().epoch(), Epoch(0));
     assert_eq!(shown(&nine, &uploads), [true; 2]);
+}
+
+/// A known issue: seats 6 and 7 lie. The newcomer is one of the four honest stampers, and the leaver has its seat back
+/// without its stamps.
+#[test]
+#[should_panic(expected = "a document lacks the upload")]
+fn two_liars_break_no_receipt_that_a_void_newcomer_stamped() {
+    let mut nine = after_a_document();
+    let last_true = nine.newest(0);
+    let (newcomer, _) = approve_handover(&mut nine, START + 50);
+    let first = go_ahead(&mut nine, 60);
+    assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
+    nine.split(&[&[3, 4, 5, 6, 7, newcomer]]);
+    let upload = retirement(&nine, 1);
+    assert!(nine.upload_to(&[3], &upload)[0].is_ok());
+    void_from(&mut nine, first);
+    let [six, seven] = [6, 7].map(|seat| nine.twin(seat, &last_true));
+    nine.split(&[&[0, 1, 2, 8, six, seven]]);
+    nine.pass(3);
+    assert!(
+        nine.newest(0).id() == last_true.id() || is_retired(&nine, 0, 1),
+        "a document lacks the upload"
+    );
 }
 
 #[test]
