@@ -147,7 +147,7 @@ impl Trust {
         document: &Verified<D>,
     ) -> Result<(), VerifyError> {
         let body = document.0.unverified_body();
-        let extended = (self.against(body.period)).extended_as_recorded(&body.handovers)?;
+        let extended = self.extended_as_recorded(&body.handovers)?;
         let committee = &extended.committees[body.handovers.len()];
         let invented = Revocations::of(body, committee, &self.revocations).remove_invented();
         invented.map_or(Ok(()), |seat| Err(VerifyError::InventedRevocation(seat)))
@@ -164,15 +164,11 @@ impl Trust {
     /// What we hold against a document of this period.
     ///
     /// A reader with no recent document takes one of any age. If it [has lapsed](Self::has_lapsed), it must
-    /// not shut out the true ones: by revoking every key, or by recording a hand-over that was withdrawn.
+    /// not shut out the true ones by revoking every key. Its hand-overs stand, since nothing shows which are false.
     fn against(&self, period: Period) -> Cow<'_, Self> {
         let mut trust = Cow::Borrowed(self);
         if self.newest > Period(0) && self.has_lapsed(&self.signatures, period) {
-            let trust = trust.to_mut();
-            trust.revocations.remove_invented();
-            if trust.handovers.pop().is_some() {
-                trust.committees.pop();
-            }
+            trust.to_mut().revocations.remove_invented();
         }
         trust
     }
@@ -183,7 +179,7 @@ impl Trust {
         if body.period <= self.newest {
             return;
         }
-        let Ok(extended) = (self.against(body.period)).extended_as_recorded(&body.handovers) else {
+        let Ok(extended) = self.extended_as_recorded(&body.handovers) else {
             return;
         };
         let committee = &extended.committees[body.handovers.len()];

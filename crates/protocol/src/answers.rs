@@ -29,12 +29,17 @@ impl Context {
     /// With us they include one of the four honest holders of each document that was final by then. So we
     /// know its revocations, however many keys are stolen.
     pub fn is_level_with_peers(&self) -> bool {
+        self.peers_not_past(self.newest_period()) >= self.enough_peers()
+    }
+
+    /// How many peers have answered within a period, and had no document after this one.
+    pub fn peers_not_past(&self, last: Period) -> usize {
         let period = self.network().schedule().length;
         let is_level = |peer: &PublicKey| {
             self.answers.0.get(peer).is_some_and(|(asked, newest)| {
-                self.now.monotonic <= *asked + period && *newest <= self.newest_period()
+                self.now.monotonic <= *asked + period && *newest <= last
             })
         };
-        self.peers().into_iter().filter(is_level).count() >= self.enough_peers()
+        self.peers().into_iter().filter(is_level).count()
     }
 }

@@ -2,13 +2,15 @@
 
 use lanternway_format::{Document, Period, UnverifiedDocument, VerifyError};
 
-use super::Authority;
-use crate::{Action, Work};
+use super::{Authority, seating::Expectation};
+use crate::{Action, Offence, Work};
 
 impl Authority {
     /// Publishes a peer's document, unless the round puts it off.
     pub(super) fn adopt(&mut self, document: UnverifiedDocument) -> Result<(), VerifyError> {
-        match self.round.would_take(&self.cx, document.period()) {
+        // Votes of another committee don't count in our round, so no leader could bring its document in.
+        let is_later = document.unverified_body().epoch() > self.round.epoch();
+        match is_later || self.round.would_take(&self.cx, document.period()) {
             true => self.adopt_at_once(document),
             // Its sender is still to blame for a bad one.
             false => self.seating.verify(document).map(drop),
@@ -27,24 +29,41 @@ impl Authority {
         let document = self.seating.verify(document)?;
         if !self.may_be_forged(&document) {
             self.publish(document);
+        } else if (self.doubted.as_ref()).is_none_or(|it| it.period() <= document.period()) {
+            (self.effects).refuse(None, Offence::LapsedDocument(document.period()));
+            self.doubted = Some(document);
         }
         Ok(())
     }
 
+    /// Publishes the doubted document if peers have backed it since, as a fallback gives it only once.
+    /// Returns whether it did.
+    pub(super) fn resolve_doubt(&mut self) -> bool {
+        let is_backed = (self.doubted.as_ref()).is_some_and(|it| !self.may_be_forged(it));
+        let backed = self.doubted.take_if(|_| is_backed);
+        backed.map(|document| self.publish(document)).is_some()
+    }
+
     /// Whether keys that have expired may have made it, to have us confirm a hand-over that was withdrawn.
-    /// After an outage that outlasts the keys the true document looks the same, but an honest peer has that.
+    /// After an outage that outlasts the keys the true document looks the same. So we take it on an honest
+    /// peer's word: that it holds this one, or, if we know of no rival hand-over, that it has none newer.
     fn may_be_forged(&self, document: &Document) -> bool {
         let cx = &self.cx;
         let present = cx.network().schedule().period_at(cx.now.wall);
         let holders = (self.peers.values()).filter(|peer| peer.newest == Some(document.id()));
-        cx.trust.has_lapsed(document.signatures(), present)
-            && self.seating.is_surprised_by(document.body())
-            && holders.count() <= cx.committee.liars()
+        let witnesses = match self.seating.expectation_of(document.body()) {
+            Expectation::Met => return false,
+            Expectation::Lacking => holders.count().max(cx.peers_not_past(document.period())),
+            Expectation::Contradicted => holders.count(),
+        };
+        cx.trust.has_lapsed(document.signatures(), present) && witnesses <= cx.committee.liars()
     }
 
     /// This must be the last step of an input. The next begins with [`Self::recount`], which takes long
     /// enough that the driver should be serving the document meanwhile.
     pub(super) fn publish(&mut self, document: Document) {
+        // It was verified by what we knew before this one. Peers offer it again if it is still newer.
+        self.doubted = None;
         // The loss is stored before the document, which would not show it a second time.
         let signed = self.signed.map_or(Period(0), |id| id.period);
         if let Some(loss) = self.memory.loss_shown_by(&self.cx, &document, signed) {

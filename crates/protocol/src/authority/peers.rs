@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{Digest, DocumentId, PublicKey, Purpose};
+use lanternway_format::{Digest, DocumentId, Epoch, PublicKey, Purpose};
 
 use super::Authority;
 use crate::Message;
@@ -26,6 +26,14 @@ pub(super) struct Peer {
     pub(super) next_tenure: Duration,
     pub(super) next_published: Duration,
     pub(super) next_answers: BTreeMap<Digest, Duration>,
+}
+
+impl Peer {
+    /// Whether it claims to act in a later committee than this.
+    pub(super) fn acts_after(&self, epoch: Epoch) -> bool {
+        let mut claims = self.early.iter().filter_map(|(_, it)| it.round_claim());
+        claims.any(|claim| claim.epoch > epoch)
+    }
 }
 
 impl Authority {

@@ -50,7 +50,8 @@ impl Authority {
             Err(Waiting::Lost)
         } else if self.catch_up.is_some() {
             Err(Waiting::CatchingUp)
-        } else if self.cx.newest().is_none() && !self.fallbacks_checked {
+        } else if self.cx.newest().is_none() && (!self.fallbacks_checked || self.doubted.is_some())
+        {
             // If every authority has lost its disk, only the caches have the list. Voting on no
             // parent then would start again from an empty one.
             Err(Waiting::NoDocument)

@@ -84,6 +84,7 @@ impl Authority {
             heard: None,
             catch_up: None,
             fallbacks_checked: false,
+            doubted: None,
             has_told_first_round: false,
             first_round: records::read(&stored, FIRST_ROUND)?,
             entered,

@@ -180,6 +180,28 @@ fn once_it_has_voted_it_takes_an_old_document_only_if_the_leader_or_four_vote_on
 }
 
 #[test]
+fn it_puts_off_no_document_of_a_later_committee() {
+    for is_later in [true, false] {
+        let mut rig = voting_in(28);
+        let mut body = rig.child(Period(26));
+        if is_later {
+            body.handovers.push(rig.handover(26, 0).handover);
+        }
+        let document = rig.net.sign_by(body, 0..6);
+        let (id, signatures) = (document.id(), document.signatures().to_vec());
+        let mut vote = rig.vote(2, |_| {});
+        vote.signed.claim.epoch = lanternway_format::Epoch(1);
+        vote.signed = (vote.signed.claim).sign(&rig.net.network, &rig.net.signers[2], Seat(2));
+        rig.hear(2, Message::Vote(vote)).unwrap();
+        rig.hear(2, Message::Published { id, signatures }).unwrap();
+        rig.wait(GRACE);
+        assert!(!rig.fetched(2).is_empty());
+        rig.hear(2, body_message(&document)).unwrap();
+        assert_eq!(rig.newest().period() == Period(26), is_later);
+    }
+}
+
+#[test]
 fn it_takes_a_document_that_it_has_put_off_once_the_deadline_has_passed() {
     let mut rig = voting_in(28);
     assert!(!takes(&mut rig, 26, &[2]));
