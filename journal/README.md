@@ -226,6 +226,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Two chains stopped publication, and operators had no way out](two-chains-had-no-way-out.md).
 - [A thief was one of the six peers that a lost disk needs](a-thief-answered-a-lost-disk.md).
 - [An old document by expired keys brought back a withdrawn hand-over, and shut new readers out](expired-keys-brought-back-a-hand-over.md).
+- [A true list whose keys had expired was thrown away](a-lapsed-list-was-thrown-away.md).
+- [Three that had missed a hand-over put its list off until the deadline](a-later-committees-list-was-put-off.md).
 - [A committee that was divided between two hand-overs could never hand over](a-committee-divided-between-two-hand-overs.md).
 - [Liars can keep the document that they complete](liars-can-keep-the-document-that-they-complete.md).
 - [What the looser rule for signatures let pass](a-descriptor-needed-no-secret-key.md).

@@ -12,14 +12,16 @@
 
 **Fix.** A document has *lapsed* once at most two of its signing keys are unexpired, since none of those need be honest.
 
-- Against a later document, a reader holds neither the last hand-over of a lapsed one, nor any revocation that the identity key's own certificate doesn't back.
-- An authority takes a lapsed document that records or names a hand-over which it doesn't expect only if three peers hold that document. A confirmation can't be undone later, so the first rule is too late for it.
+- Against a later document, a reader holds no revocation of a lapsed one that the identity key's own certificate doesn't back.
+- An authority takes a lapsed document that records or names a hand-over which it doesn't expect only on three peers' word, since a confirmation can't be undone later.
+
+The first form of both rules [lost a true list](a-lapsed-list-was-thrown-away.md).
 
 Refusing every lapsed document was dropped. After an outage that outlasts the keys, the only true one looks the same, and a fallback may be its only holder.
 
 **Tests.** `an_old_document_that_names_a_withdrawn_handover_does_not_bring_it_back`, `an_old_document_that_records_a_withdrawn_handover_shuts_nobody_out`,
-`it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document`, `expired_keys_cannot_shut_a_new_reader_out_with_a_revocation_or_a_withdrawn_handover` and
+`it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document`, `expired_keys_cannot_shut_a_new_reader_out_with_a_revocation` and
 `a_true_revocation_outlasts_the_keys_that_signed_its_document`. The search's seeds from 4,000,000 draw these forgeries, and honest keys that run out.
 
-**Cost.** A client that is away until its document has lapsed would take one from the committee before the last hand-over, as a new client would. That still needs six of that committee's keys, of which eight are sitting members'.
-A forged document with two withdrawn hand-overs in a row would still shut a new client out. Operators would have had to approve the second before the first began.
+**What is left.** A forged document that records a withdrawn hand-over still shuts out a new client or cache. It looks to them like a true one, whose hand-over they have promised never to drop.
+`expired_keys_cannot_shut_a_new_reader_out_with_a_withdrawn_handover` is expected to fail.
