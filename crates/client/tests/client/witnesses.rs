@@ -151,67 +151,6 @@ async fn a_hinted_cache_that_sends_the_whole_snapshot_for_a_range_is_not_blamed(
     assert!(refresh.report.faults.is_empty(), "{:?}", refresh.report);
 }
 
-/// The file's key for the first authority is one that its successor at that address never had.
-fn with_a_lost_key() -> Stage {
-    Stage::with(HOUR, 10..12, |file| {
-        file.sealing_keys.insert(url(AUTHORITY), key(999).public());
-    })
-}
-
-fn plain_requests(stage: &Stage) -> Vec<String> {
-    let requests = stage.requests.lock().unwrap();
-    let lines = requests.iter().filter_map(|(_, head)| head.lines().next());
-    Vec::from_iter(lines.filter(|it| !it.contains("sealed")).map(String::from))
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_witness_that_has_lost_its_key_gives_a_client_with_no_usable_list_a_snapshot() {
-    for (held, expected) in [(None, 100), (Some(57), 100), (Some(98), 98)] {
-        let stage = with_a_lost_key();
-        let [old, new] = [held.unwrap_or(1), 100].map(|period| stage.list(period, &[], 0..600));
-        stage.serve(AUTHORITY..AUTHORITY + 1, &holding(&[&old, &new]), NO_QUEUE);
-        let client = match held {
-            Some(_) => stage.client().holding(old),
-            None => stage.client(),
-        };
-        assert_eq!(refresh(&client.build().unwrap()).await.0, Some(expected));
-        let asked = (expected == 100).then_some("GET /v1/update/0 HTTP/1.1");
-        assert_eq!(plain_requests(&stage), Vec::from_iter(asked));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_witness_is_asked_without_its_key_while_another_has_a_usable_list() {
-    let stage = with_a_lost_key();
-    let [stale, new] = [99, 100].map(|period| holding(&[&stage.list(period, &[], 0..9)]));
-    stage.serve(AUTHORITY..AUTHORITY + 1, &new, NO_QUEUE);
-    stage.serve(10..11, &stale, NO_QUEUE);
-    assert_eq!(refresh(&stage.client().build().unwrap()).await.0, Some(99));
-    let requests = stage.requests.lock().unwrap();
-    let mut to_it = requests.iter().filter(|(to, _)| *to == AUTHORITY);
-    assert!(to_it.all(|(_, head)| head.contains("sealed")));
-}
-
-/// The path refuses every sealed question, and then answers for each server with a stale list and a time.
-#[tokio::test(start_paused = true)]
-async fn what_comes_without_a_key_confirms_no_list_and_no_clock() {
-    let stage = Stage::new(HOUR, 10..18);
-    for number in 10..18 {
-        let stale = holding(&[&stage.list(98, &[], 0..9)]);
-        stage.put(number, move |mut call| {
-            let snapshot = stale(0).1.unwrap();
-            async move {
-                let headers = period_header(98) + "date: Thu, 01 Jan 2015 00:00:00 GMT\r\n";
-                let status = if call.held() == Some(0) { 200 } else { 400 };
-                call.reply(status, &headers, &snapshot).await
-            }
-        });
-    }
-    let refresh = stage.client().build().unwrap().refresh().await.unwrap();
-    assert_eq!(refresh.directory.period().0, 98);
-    assert!(!refresh.report.corroborated && refresh.report.times.is_empty());
-}
-
 /// Its answer comes, and its blocks never do, as on a link that is too slow.
 #[tokio::test(start_paused = true)]
 async fn the_network_file_is_not_blamed_for_a_server_that_answers_and_is_too_slow() {

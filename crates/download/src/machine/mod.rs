@@ -198,14 +198,7 @@ impl<'a> Download<'a> {
                 return;
             }
             self.offers.advance(true, session);
-            if self.offers.leader(session).is_some() {
-                return;
-            }
-            if !session.is_usable(session.report.held)
-                && let Some(source) = session.roster.next_without_key(session.now)
-            {
-                self.questions.ask(source, session);
-            } else {
+            if self.offers.leader(session).is_none() {
                 let is_current = session.report.held >= Some(session.job.wanted);
                 self.outcome = Some(match is_current && self.deliverer.is_some() {
                     true => Outcome::Current,

@@ -152,9 +152,7 @@ impl Questions {
             }
             return true;
         }
-        // An outline has hints, and the path mustn't choose whom the client dials.
-        let may_outline = !session.roster.is_without_key(source);
-        self.open_stream(source, State::OnTime, may_outline, session);
+        self.open_stream(source, State::OnTime, true, session);
         // A warm client's next request would go to its next guard, and a cold one's to this source.
         if is_first && session.job.policy.spare_connections {
             let cold = Some(source).filter(|_| session.job.base.is_none());
@@ -281,9 +279,7 @@ impl Questions {
         let question = self.open[index];
         let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
         // The network file may be newer than a list that has expired.
-        let is_unreadable = matches!(offence, Offence::Seal(SealError::Unreadable));
-        session.roster[question.source].lacks_key = is_unreadable;
-        let has_other_key = is_unreadable
+        let has_other_key = matches!(offence, Offence::Seal(SealError::Unreadable))
             && !session.is_usable(session.report.held)
             && session.roster.take_file_key(question.source);
         // A stock web server has no outline.

@@ -48,8 +48,6 @@ pub(super) struct Source {
     pub is_guard: bool,
     /// Whether it is asked under the network file's key, having failed to read the list's.
     pub uses_file_key: bool,
-    /// Whether it, or someone on the path, has said that it can't read what was sealed to it.
-    pub lacks_key: bool,
     /// Whether it is a witness that was asked out of its turn, as no guard had answered.
     stands_in: bool,
     role: Role,
@@ -263,26 +261,6 @@ impl<'a> Roster<'a> {
         is_other
     }
 
-    /// The last resort of a client with no list to use: a witness that may have lost the file's key, to
-    /// be asked in plain text. Whoever answers may be on the path. So it is a source of its own, which
-    /// as a hinted cache is told nothing, and whose word counts for nothing.
-    pub fn next_without_key(&mut self, now: Duration) -> Option<SourceId> {
-        let witness = self.find(|it| it.lacks_key && it.is_witness() && it.has_failed())?;
-        self[witness].lacks_key = false;
-        let server = Server {
-            key: None,
-            ..self[witness].server.clone()
-        };
-        let id = self.add(server, Role::HintedBy(witness), false);
-        Some(self.mark_asked(id, now))
-    }
-
-    /// Whether this source is one that [`next_without_key`](Self::next_without_key) gave.
-    pub fn is_without_key(&self, id: SourceId) -> bool {
-        (self.guide(id))
-            .is_some_and(|guide| self[guide].server.endpoint == self[id].server.endpoint)
-    }
-
     /// After a download that ran out of time, the next must not begin with the same dead witnesses.
     pub fn forget_failed_witnesses(&mut self) {
         for source in self.sources.iter().filter(|it| it.has_failed()) {
@@ -477,7 +455,6 @@ impl<'a> Roster<'a> {
             state,
             is_guard,
             uses_file_key: false,
-            lacks_key: false,
             stands_in: false,
             role,
             asked_at,
