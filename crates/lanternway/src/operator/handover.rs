@@ -9,17 +9,18 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::config::{self, FileError};
 use lanternway_files::founding;
-use lanternway_files::keyring::{Keyring, handover_text, read_handover};
+use lanternway_files::keyring::{Keyring, SEALING_KEY_FILE, handover_text, read_handover};
 use lanternway_format::{
     Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
-    Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
+    PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
+use lanternway_net::seal::SealingKey;
 use lanternway_net::system_time;
 use serde_json::json;
 use tracing::warn;
 
 use super::{check_absent, consent::Consent};
-use crate::output::Output;
+use crate::output::{Output, remark};
 
 pub const EXAMPLE: &str = "Example:
   lanternway handover draft --network network.toml --document current.txt \\
@@ -180,14 +181,30 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let handover = read_handover(&path, trust.network())?;
             check_finished(&trust, &handover).map_err(|error| FileError::new(&path, error))?;
             check_not_too_late(&document, Some(&handover.handover))?;
-            let keyring = Keyring::new(keys);
+            let keyring = Keyring::new(&keys);
             // A folder without a signing key is no authority's.
-            keyring.signer()?;
+            let owner = keyring.signer()?.identity;
             // A newcomer learns from the earlier ones who its peers are.
             for earlier in trust.handovers() {
                 keyring.add_past_handover(trust.network(), earlier)?;
             }
             let written = keyring.add_handover(trust.network(), &handover)?;
+            let newcomer = &handover.handover.member;
+            // This is no reason to refuse, since the old key may be lost.
+            if owner == newcomer.identity
+                && let Some(key) = trust.network().sealing_key(&newcomer.url)
+                && !holds_sealing_key(&keys, key)
+            {
+                remark(format_args!(
+                    "warning: the network file has the sealing key {key} for {url}, and {keys} doesn't hold it. \
+                     New clients with that file won't be able to use this authority.\n\
+                     Before the old keys are destroyed, copy the old {SEALING_KEY_FILE} into {keys} as sealing-retired-1.key \
+                     (or the next free number), and restart this authority. If the old authority has replaced that key, \
+                     it is in one of its sealing-retired-N.key files. Run this command again to check.",
+                    url = newcomer.url,
+                    keys = keys.display(),
+                ));
+            }
             (trust, handover, written)
         }
     };
@@ -276,6 +293,14 @@ fn check_finished(trust: &Trust, ranked: &RankedHandover) -> Result<(), Handover
     trust.extended(std::slice::from_ref(&ranked.handover))?;
     let before = trust.committee_at(ranked.handover.epoch.previous());
     ranked.check(before.unwrap_or(trust.committee()), trust.network().id())
+}
+
+/// Whether a server with this key folder opens what is sealed to `key`. A file that can't be read opens nothing.
+fn holds_sealing_key(keys: &Path, key: PublicKey) -> bool {
+    let own = config::read_key(&keys.join(SEALING_KEY_FILE)).map(|it| it.expose_seed());
+    let retired = Keyring::new(keys).retired_sealing_secrets();
+    let mut secrets = retired.into_iter().flatten().chain([own]).flatten();
+    secrets.any(|secret| SealingKey::from_secret(secret).public() == key)
 }
 
 fn approve(

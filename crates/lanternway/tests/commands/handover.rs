@@ -91,6 +91,55 @@ fn six_approvals_make_a_handover() {
 }
 
 #[test]
+fn a_newcomer_at_an_old_url_is_told_to_keep_the_old_sealing_key() {
+    let folder = drafted();
+    let dir = folder.path();
+    let finish = |draft: &str| {
+        let files = approvals(dir, &NAMES[3..], draft);
+        succeed(
+            dir,
+            &format!("handover combine {CURRENT} --out {draft}-done {files}"),
+        );
+    };
+    let is_told = |name: &str, draft: &str| {
+        let line = format!("handover install {CURRENT} --keys {name}/keys {draft}-done");
+        let outcome = run(dir, &line);
+        assert_eq!(outcome.code, Some(0), "{outcome:?}");
+        assert!(dir.join(name).join("keys/handover-1.toml").exists());
+        let step = format!("copy the old sealing.key into {name}/keys as sealing-retired-1.key");
+        outcome.stderr.contains(&step)
+    };
+    finish("draft");
+    assert!(!is_told("j", "draft"), "its URL is new");
+
+    succeed(dir, &init("k").replace("k.example.org", "c.example.org"));
+    succeed(
+        dir,
+        &format!(
+            "handover draft {CURRENT} --replace c --with k.toml --from 30 --replaces draft --out same"
+        ),
+    );
+    finish("same");
+    assert!(is_told("k", "same"), "it lacks the old key");
+    assert!(!is_told("a", "same"), "it isn't the newcomer");
+
+    let [old, own, retired] = [
+        "c/keys/sealing.key",
+        "k/keys/sealing.key",
+        "k/keys/sealing-retired-1.key",
+    ]
+    .map(|it| dir.join(it));
+    fs::copy(dir.join("d/keys/sealing.key"), &retired).unwrap();
+    assert!(is_told("k", "same"), "it has another's key");
+    fs::write(&retired, "damaged").unwrap();
+    assert!(is_told("k", "same"), "its copy is damaged");
+    fs::copy(&old, &retired).unwrap();
+    assert!(!is_told("k", "same"), "it has the key as a retired one");
+    fs::rename(&retired, &own).unwrap();
+    assert!(!is_told("k", "same"), "it has the key as its own");
+}
+
+#[test]
 fn five_approvals_do_not_make_a_handover() {
     let folder = drafted();
     let dir = folder.path();
