@@ -43,7 +43,8 @@ pub struct Follower {
     gate: Gate,
     own_address: Option<Endpoint>,
     trust: Mutex<Trust>,
-    /// Set once a whole search has found nothing newer, and a source has said so or the clock does.
+    /// Set once a whole search has found nothing newer, and a source has said so, or the clock did
+    /// when the search began or ended.
     confirmed: watch::Sender<bool>,
     /// Set once another server has sent a document, or an authority has said that it has no newer.
     /// Until then only the clock says that the disk is current, and it may have stood still with it.
@@ -162,8 +163,9 @@ impl Follower {
         while self.is_caught_up() && self.archive.now() < due {
             sleep(due.since(self.archive.now()).min(self.longest_retry())).await;
         }
+        let began_current = self.holds_current();
         // The long polls have a step to bring what is due. If nothing is, only a search hears that.
-        if !self.holds_current() {
+        if !began_current {
             sleep(step).await;
         }
         let mut search = Search::new(move |source| {
@@ -175,13 +177,16 @@ impl Follower {
                 return document;
             }
             let is_expected = self.expects_document(&(&search.open | &search.busy), search.began);
-            match (
-                is_expected,
-                search.denials.is_empty() && !self.holds_current(),
-            ) {
-                (true, _) => {}
-                (false, true) => tracing::warn!("no authority or cache has answered"),
-                (false, false) => drop(self.confirmed.send_replace(true)),
+            if !is_expected {
+                let is_denied = !search.denials.is_empty();
+                if !is_denied {
+                    tracing::warn!("no authority or cache has answered");
+                }
+                // A search among silent sources is long, and may outlast the period that it began in.
+                let is_usable = self.archive.now() <= schedule.usable_until(period_of(held));
+                if is_denied || self.holds_current() || began_current && is_usable {
+                    self.confirmed.send_replace(true);
+                }
             }
             let pause = match self.is_caught_up() {
                 true => schedule.length / 2,

@@ -9,11 +9,11 @@ use http::StatusCode;
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{NetworkFile, Period, UnknownLine};
 use lanternway_net::{Clock, wire};
-use lanternway_server::{Follower, Limits};
+use lanternway_server::{Archive, Follower, Limits, Server};
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::support::*;
 
@@ -248,6 +248,52 @@ async fn one_stale_cache_does_not_open_another_while_the_authorities_are_busy() 
     assert_eq!(cache.archive.newest().as_ref(), documents.last());
     following.abort();
     serving.abort();
+}
+
+/// Whether a cache that no source answers opens within three searches. It starts with the list of
+/// period `held` in period 2, and its clock moves on by `periods` during the first search.
+async fn opens_unanswered(held: u64, periods: u32) -> bool {
+    let (authority, address) = listener().await;
+    let test = network_at(2, |file| authorities_at(address, file));
+    let (folder, clock) = (tempfile::tempdir().unwrap(), Clock::system());
+    let archive = Archive::open(folder.path(), &test.network, clock.clone()).unwrap();
+    for document in chain(&test, 1..=held, relays(3)) {
+        archive.insert(document).unwrap();
+    }
+    let server = Server::bind(free_address(), archive.clone(), Limits::default()).unwrap();
+    let follower = Follower::new(test.network.clone(), archive, server.gate(), None);
+    let following = tokio::spawn(async move { match follower.run().await {} });
+    // A search asks each of the nine authorities, and they share one address.
+    let (mut questions, began) = (0, Instant::now());
+    while questions < 3 * 9 && !server.gate().is_open() {
+        assert!(began.elapsed() < PATIENCE, "it neither opens nor searches");
+        let Ok(accepted) = timeout(Duration::from_millis(10), authority.accept()).await else {
+            continue;
+        };
+        let mut head = [0; 1024];
+        let (mut stream, _) = accepted.unwrap();
+        let length = stream.read(&mut head).await.unwrap();
+        if String::from_utf8_lossy(&head[..length]).contains(&format!("?{}", wire::NOW_QUERY)) {
+            questions += 1;
+            if questions == 1 {
+                clock.run_from(clock.now() + HOUR * periods);
+            }
+        }
+    }
+    following.abort();
+    server.gate().is_open()
+}
+
+#[tokio::test]
+async fn a_cache_that_restarts_with_the_current_list_opens_though_its_period_ends_in_the_search() {
+    let opened = tokio::join!(opens_unanswered(2, 1), opens_unanswered(2, 3));
+    assert_eq!(opened, (true, true));
+}
+
+#[tokio::test]
+async fn a_cache_that_nobody_answers_stays_closed_if_it_began_behind_or_its_list_has_expired() {
+    let opened = tokio::join!(opens_unanswered(1, 0), opens_unanswered(2, 4));
+    assert_eq!(opened, (false, false));
 }
 
 #[tokio::test]
