@@ -54,6 +54,16 @@ enum Command {
 }
 
 impl Command {
+    /// Whether it must go on though nobody reads what it prints. A command that ends by itself is
+    /// run for its result, and waits for the reader.
+    fn serves_others(&self) -> bool {
+        match self {
+            Self::Node(_) | Self::Up(_) => true,
+            Self::Relay(options) => options.runs_until_stopped(),
+            _ => false,
+        }
+    }
+
     /// Each thread costs memory, and no command has work for more than a few.
     fn runtime(&self) -> Builder {
         let most_threads = match self {
@@ -91,11 +101,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     ) {
         lanternway_allocator::return_freed_memory_at_once();
     }
-    // Others depend on these, whether or not anybody reads what they print.
-    if matches!(
-        command,
-        Command::Node(_) | Command::Relay(_) | Command::Up(_)
-    ) {
+    if command.serves_others() {
         spool::start()?;
     }
     let runtime = command.runtime().enable_all().build()?;

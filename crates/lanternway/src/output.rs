@@ -30,10 +30,13 @@ impl Output {
     /// A command that keeps running may report many times. With `--json` only the first report
     /// goes to standard output, and the later ones are logged.
     pub fn report(&self, object: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        if !self.json || self.reported.swap(true, Ordering::Relaxed) {
-            return self.progress(text);
-        }
-        print_line(serde_json::to_string(object)?)
+        let printed = if !self.json || self.reported.swap(true, Ordering::Relaxed) {
+            self.progress(text)
+        } else {
+            print_line(serde_json::to_string(object)?)
+        };
+        // Otherwise the user would take it for a refusal, and might replace a key twice.
+        printed.context("the work is done, but its result is not printed")
     }
 
     /// Prints news from a command that keeps running. With `--json` it is logged instead.

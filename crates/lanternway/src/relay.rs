@@ -10,7 +10,7 @@ use lanternway_net::Endpoint;
 use lanternway_relay::{Outcome, Relay, Settings};
 use serde_json::json;
 
-use crate::output::Output;
+use crate::output::{Output, remark};
 use crate::signals;
 
 pub const EXAMPLE: &str = "Example:
@@ -77,14 +77,18 @@ pub struct Options {
 }
 
 pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
-    if options.once || options.standing() != Standing::Active {
-        options.run(output).await
-    } else {
+    if options.runs_until_stopped() {
         signals::until_stopped(options.run(output)).await
+    } else {
+        options.run(output).await
     }
 }
 
 impl Options {
+    pub fn runs_until_stopped(&self) -> bool {
+        !self.once && self.standing() == Standing::Active
+    }
+
     async fn run(&self, output: &Output) -> anyhow::Result<()> {
         let (network, standing) = (
             lanternway_files::read_network(&self.network)?,
@@ -168,7 +172,8 @@ fn report(outcome: &Outcome, standing: Standing, output: &Output) {
         format_args!("Relay {id} is {state} from period {listed_from}, at {listed_at}: {authority} gave a receipt"),
     );
     if let Err(error) = printed {
-        tracing::warn!("relay {id} is {state}, but its receipt can't be printed: {error}");
+        // Not a log line: the exit code doesn't tell, so no log level may hide it.
+        remark(format_args!("warning: relay {id} is {state}: {error:#}"));
     }
 }
 

@@ -1,22 +1,32 @@
-//! Servers and agents go on when nobody reads what they print.
+//! Servers and agents go on when nobody reads what they print. A command that ends by itself waits.
 
-use std::io::Write as _;
+use std::fs::File;
+use std::io::{Write as _, read_to_string};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use lanternway_testnet::{Plan, Ports, Process};
+use serde_json::Value;
 
 use crate::net::{Net, PERIOD, await_some, relay_command};
 use crate::support::{PROGRAM, command};
 
-#[test]
-fn an_authority_a_cache_and_a_relay_work_and_can_be_stopped_when_nobody_reads_their_logs() {
-    let (mut full, _unread) = UnixStream::pair().unwrap();
+/// The end that takes no more, and the end to read.
+fn full_pipe() -> (UnixStream, UnixStream) {
+    let (mut full, unread) = UnixStream::pair().unwrap();
     full.set_nonblocking(true).unwrap();
     while full.write(b"\n").is_ok() {}
     full.set_nonblocking(false).unwrap();
+    (full, unread)
+}
+
+#[test]
+fn an_authority_a_cache_and_a_relay_work_and_can_be_stopped_when_nobody_reads_their_logs() {
+    let (full, _unread) = full_pipe();
     let spawn = |mut command: Command| {
         let full = || OwnedFd::from(full.try_clone().unwrap());
         command.stdout(full()).stderr(full());
@@ -47,5 +57,40 @@ fn an_authority_a_cache_and_a_relay_work_and_can_be_stopped_when_nobody_reads_th
     unread.iter_mut().for_each(Process::terminate);
     for mut process in unread {
         assert!(await_some("its end", || process.exit_status()).success());
+    }
+}
+
+#[test]
+fn a_relay_command_that_ends_by_itself_waits_for_the_reader_of_its_result() {
+    let net = Net::start(0);
+    for (ending, standing) in [("--once", "active"), ("--leave", "leaving")] {
+        let (full, unread) = full_pipe();
+        let line = format!("{} {ending} --json", relay_command("late"));
+        let mut relay = command(net.dir(), &line);
+        relay.stdout(OwnedFd::from(full));
+        let receipt = || std::fs::read(net.dir().join("late/receipt")).ok();
+        let before = receipt();
+        let mut relay = Process::spawn(relay).unwrap();
+        await_some("a receipt", || (receipt() != before).then_some(()));
+        // Twice as long as a server waits for its reader when it is stopped.
+        sleep(Duration::from_secs(2));
+        let printed = read_to_string(unread).unwrap();
+        let result: Value = serde_json::from_str(&printed).expect("one object");
+        assert_eq!(result["standing"], standing);
+        assert!(await_some("its end", || relay.exit_status()).success());
+    }
+}
+
+#[test]
+fn a_command_whose_result_cannot_be_written_says_that_its_work_is_done_at_any_log_level() {
+    let net = Net::start(0);
+    let once = format!("{} --once", relay_command("full"));
+    for (line, code) in [(&*once, 0), ("manuals pages", 1)] {
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        let mut command = command(net.dir(), &format!("{line} --json --log-level off"));
+        let ended = command.stdout(full).output().unwrap();
+        let said = String::from_utf8(ended.stderr).unwrap();
+        assert!(said.contains("the work is done"), "{line}: {said}");
+        assert_eq!(ended.status.code(), Some(code), "{line}");
     }
 }
