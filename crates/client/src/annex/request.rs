@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use http::{Request, StatusCode};
 use lanternway_codec::DecodeError;
 use lanternway_download::Server;
@@ -64,7 +64,7 @@ impl AnnexRequest {
             }
             None => {
                 let request = get(&wire::annex_update_path(ask.annex, ask.held));
-                self.fetch(request).await?.into()
+                self.fetch(request).await?
             }
         };
         let base = self.base.as_ref().map(|base| &**base.body());
@@ -73,7 +73,7 @@ impl AnnexRequest {
         Ok(Trust::new(settings.network.clone()).verify(whole)?)
     }
 
-    async fn fetch(&self, request: Request<Bytes>) -> Result<Vec<u8>, Fault> {
+    async fn fetch(&self, request: Request<Bytes>) -> Result<Bytes, Fault> {
         let transport = &*self.client.0.settings.transport;
         let first = send(transport, &self.server.endpoint, request.clone());
         let reply = match (self.unless_silent(first).await, self.server.second) {
@@ -86,16 +86,9 @@ impl AnnexRequest {
             return Err(Fault::Status(reply.status()));
         }
         let limit_bytes = MAX_ANSWER_BYTES + ReplyWriter::sealed_bytes(self.wire_bytes);
-        let (mut body, mut whole) = (reply.into_body(), Vec::new());
-        while (whole.len() as u64).saturating_add(body.remaining_bytes().unwrap_or(0))
-            <= limit_bytes as u64
-        {
-            match self.unless_silent(body.chunk()).await? {
-                Some(chunk) => whole.extend_from_slice(&chunk),
-                None => return Ok(whole),
-            }
-        }
-        Err(HttpError::TooLarge { limit_bytes }.into())
+        let (mut body, mut whole) = (reply.into_body(), BytesMut::new());
+        while (self.unless_silent(body.read_into(&mut whole, limit_bytes))).await? {}
+        Ok(whole.freeze())
     }
 
     async fn unless_silent<T>(
