@@ -337,6 +337,12 @@ impl Clocks {
         ))
     }
 
+    /// The later of our clock and the median of our peers', so it is enough that one of the two is right.
+    pub fn latest(&self, cx: &Context) -> Option<Timestamp> {
+        let offset = own(cx).max(self.median(cx)?.most);
+        Some(timestamp(offset + millis(cx.now.monotonic)))
+    }
+
     /// The first round that no earlier run of ours can have voted in.
     ///
     /// We go by the later of our clock and the median of our peers', so it is enough that one of

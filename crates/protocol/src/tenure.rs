@@ -65,9 +65,13 @@ impl Tenure {
     }
 
     pub(crate) fn is_good(&self, cx: &Context) -> bool {
+        self.is_current(cx) && self.is_signed(cx)
+    }
+
+    /// Whether any key of its authority has signed it, be that revoked or expired.
+    pub(crate) fn is_signed(&self, cx: &Context) -> bool {
         let statement = statement(cx, self.identity, self.number);
-        self.is_current(cx)
-            && self.certificate.is_from(&self.identity)
+        self.certificate.is_from(&self.identity)
             && self.certificate.key.verify(&statement, &self.signature)
     }
 }

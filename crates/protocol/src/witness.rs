@@ -18,6 +18,8 @@ use crate::{
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Witness {
     tenures: BTreeMap<PublicKey, Tenure>,
+    /// The first that it heard of each. A newcomer that has lost its folders may have nothing else to tell it so.
+    first_tenures: BTreeMap<PublicKey, Tenure>,
     votes: BTreeMap<PublicKey, Signed>,
 }
 
@@ -41,6 +43,7 @@ impl Witness {
         if is_news && is_member(cx, &tenure.identity) {
             require(tenure.is_good(cx), Offence::Tenure(tenure.identity))?;
             self.tenures.insert(tenure.identity, tenure);
+            self.first_tenures.entry(tenure.identity).or_insert(tenure);
             self.store(cx, effects);
         }
         Ok(())
@@ -58,6 +61,7 @@ impl Witness {
 
     pub fn store(&mut self, cx: &Context, effects: &mut Effects) {
         self.tenures.retain(|identity, _| is_member(cx, identity));
+        (self.first_tenures).retain(|identity, _| is_member(cx, identity));
         self.votes.retain(|identity, _| is_member(cx, identity));
         effects.store(WITNESSED, self);
     }
@@ -71,9 +75,16 @@ impl Witness {
         (self.tenure_of(cx, peer)).filter(|it| Some(it.number) > number)
     }
 
-    pub fn tenures(&self, cx: &Context) -> Vec<Tenure> {
+    /// Each seat's highest number. But a peer that has just told us its own gets its seat's first in place of that.
+    pub fn tenures(&self, cx: &Context, told: Option<Tenure>) -> Vec<Tenure> {
         let current = self.tenures.values().filter(|it| it.is_current(cx));
-        current.copied().collect()
+        let news = current.map(|it| {
+            let is_told =
+                told.is_some_and(|told| (told.identity, told.number) == (it.identity, it.number));
+            let first = self.first_tenures.get(&it.identity).filter(|_| is_told);
+            *first.unwrap_or(it)
+        });
+        news.collect()
     }
 
     pub fn vote_of(&self, peer: &PublicKey) -> Option<Signed> {

@@ -45,6 +45,7 @@ impl Authority {
             self.lose(Loss::NewSeat);
         }
         self.hear_witnesses();
+        (self.memory).redate_loss(&self.cx, &mut self.effects, || self.clocks.latest(&self.cx));
         let is_joining = self.seating.learned().committee().epoch() < seated;
         let (cx, effects) = (&self.cx, &mut self.effects);
         // No document is newer than the open round's.
@@ -132,6 +133,13 @@ impl Authority {
             (self.catch_up.as_mut()).and_then(|it| it.next_past(&self.cx))
         {
             for tenure in past.tenures {
+                // An earlier host may have stamped. It gave its number to six, and one of them is honest and answers us.
+                if tenure.identity == self.cx.identity
+                    && self.memory.is_preceded_by(tenure.number)
+                    && tenure.is_signed(&self.cx)
+                {
+                    self.lose(Loss::NewHost);
+                }
                 // The peer may not know of a revocation yet.
                 if tenure.is_current(&self.cx)
                     && let Err(offence) = self.take_tenure(tenure)
@@ -281,7 +289,7 @@ impl Authority {
         let bytes = uploads.len() * size_of::<Digest>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
-        let mut tenures = self.witness.tenures(cx);
+        let mut tenures = self.witness.tenures(cx, tenure);
         tenures.extend(self.tenure.filter(|_| self.memory.is_settled()));
         let past = Past {
             recall: self.memory.recall(),

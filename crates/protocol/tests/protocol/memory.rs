@@ -76,6 +76,29 @@ fn both_folders_that_are_copied_back_from_the_same_period_break_no_receipt() {
 }
 
 #[test]
+fn a_backup_of_both_folders_that_left_the_marker_out_breaks_no_receipt() {
+    let without_marker = |stored: &mut Stored| stored.retain(|(_, key), _| key != "marker");
+    assert!(!restored_beside_liars(false, without_marker));
+}
+
+#[test]
+fn a_power_cut_between_the_first_count_and_its_marker_is_no_loss() {
+    let mut nine = nine();
+    nine.split(&[]);
+    (nine.hosts[0].stored).retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
+    nine.restart(0);
+    nine.wait(RESEND);
+    let before = back_up(&nine, 0).0;
+    nine.split(&[&ALL[..6]]);
+    nine.wait(millis(3000));
+    let stored = &mut nine.hosts[0].stored;
+    stored.retain(|(place, _), _| *place == StoragePlace::Disk);
+    stored.extend(before.into_iter().filter(|it| it.0.0 == StoragePlace::Keys));
+    nine.restart(0);
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+#[test]
 fn a_copy_is_no_loss_beside_a_journal_that_it_fits() {
     let mut nine = nine();
     nine.split(&[&ALL[..6]]);
@@ -281,7 +304,35 @@ fn a_stamp_from_just_before_a_loss_breaks_no_receipt() {
     nine.wait(millis(3000));
     nine.pass(2);
     assert_eq!(nine.replies[&ticket], Err(UploadError::NoQuorum));
-    assert!(nine.newest(1).period() == old.period() || shows_it(&nine.newest(1)));
+    assert_eq!(
+        nine.newest(1).period(),
+        old.period(),
+        "it counted answers from while its batch was open"
+    );
+    nine.split(&[&[0, 1, 2, 3, seven, eight], &[0, 5]]);
+    nine.pass(2);
+    assert!(nine.newest(1).period() > old.period() && shows_it(&nine.newest(1)));
+}
+
+#[test]
+fn a_loss_that_was_dated_by_a_clock_far_ahead_holds_stamps_back_no_longer_than_another() {
+    let mut nine = nine();
+    let reboot = |nine: &mut Nine, periods| {
+        for host in &mut nine.hosts {
+            (host.stored).retain(|(place, _), _| *place != StoragePlace::Journal);
+        }
+        nine.restart_ahead(periods);
+    };
+    nine.split(&[&[0, 1]]);
+    reboot(&mut nine, 100);
+    nine.wipe(0);
+    nine.wait(millis(2000));
+    reboot(&mut nine, 0);
+    nine.split(&[ALL]);
+    nine.pass(8);
+    nine.is_lost = |_, _, message| matches!(message, Message::AskBacking(_));
+    nine.split(&[&ALL[..6]]);
+    assert!(nine.receipt(2, &retirement(&nine, 1)).is_some());
 }
 
 /// The committee that it keeps links to beside the newest.
@@ -298,9 +349,8 @@ fn a_leaver_stays_in_reach_for_one_more_document() {
     assert_eq!(epoch_in_reach(&rig), Some(Epoch(1)));
 }
 
-/// Seat 8 is handed over while the newcomer is away, and seats 5 to 7 then go down.
-#[test]
-fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
+/// Seat 8 is handed over while the newcomer is away. Returns the newcomer, which is on no side yet.
+fn with_late_newcomer() -> (Nine, usize) {
     let mut nine = Nine::with(|_| {});
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
     let handover = Handover {
@@ -314,6 +364,39 @@ fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
 
     let newcomer = nine.add(testing::signer(&identity, 1, 0), None);
     nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
+    (nine, newcomer)
+}
+
+#[test]
+fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for_new() {
+    for is_wiped in [false, true] {
+        let (mut nine, newcomer) = with_late_newcomer();
+        nine.is_lost = |from, _, message| from == 9 && message.round_claim().is_some();
+        let six = [newcomer, 0, 1, 2, 3, 4];
+        nine.split(&[&six, &[newcomer, if is_wiped { 5 } else { 0 }]]);
+        nine.wait(millis(12_000));
+        assert_eq!(nine.hosts[newcomer].awaited.is_none(), is_wiped);
+        if is_wiped {
+            nine.hosts[newcomer].stored.clear();
+            nine.wipe(newcomer);
+            // Its peers have now heard a second number.
+            nine.split(&[&six]);
+            nine.wait(millis(30));
+        }
+        nine.restart(newcomer);
+        nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
+        nine.is_lost = |_, _, _| false;
+        // The leaver has none of the stamps that the newcomer gave itself.
+        nine.split(&[&six, &[newcomer, 8]]);
+        nine.wait(millis(15_000));
+        assert_eq!(nine.hosts[newcomer].awaited, is_wiped.then_some(1));
+    }
+}
+
+/// Seats 5 to 7 are down.
+#[test]
+fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
+    let (mut nine, newcomer) = with_late_newcomer();
     let six = [newcomer, 0, 1, 2, 3, 4];
     assert!(!publish(&mut nine, &six));
     assert_eq!(nine.hosts[newcomer].epoch_in_reach, Epoch(0));

@@ -70,6 +70,8 @@ impl World {
                     }
                 }
                 for host in HONEST.iter() {
+                    // A report must not blame what ended with the faults.
+                    self.hosts[host].last_trouble.clear();
                     if let Some(key) = self.hosts[host].reported.take() {
                         self.give_key(host, key);
                     }
