@@ -75,16 +75,12 @@ impl Witness {
         (self.tenure_of(cx, peer)).filter(|it| Some(it.number) > number)
     }
 
-    /// Each seat's highest number. But a peer that has just told us its own gets its seat's first in place of that.
-    pub fn tenures(&self, cx: &Context, told: Option<Tenure>) -> Vec<Tenure> {
+    /// Each seat's highest number, and after them the first of the asker's.
+    pub fn tenures(&self, cx: &Context, asker: &PublicKey) -> Vec<Tenure> {
         let current = self.tenures.values().filter(|it| it.is_current(cx));
-        let news = current.map(|it| {
-            let is_told =
-                told.is_some_and(|told| (told.identity, told.number) == (it.identity, it.number));
-            let first = self.first_tenures.get(&it.identity).filter(|_| is_told);
-            *first.unwrap_or(it)
-        });
-        news.collect()
+        let first =
+            (self.first_tenures.get(asker)).filter(|it| self.tenure_of(cx, asker) != Some(it));
+        current.chain(first).copied().collect()
     }
 
     pub fn vote_of(&self, peer: &PublicKey) -> Option<Signed> {

@@ -289,7 +289,7 @@ impl Authority {
         let bytes = uploads.len() * size_of::<Digest>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
-        let mut tenures = self.witness.tenures(cx, tenure);
+        let mut tenures = self.witness.tenures(cx, &from);
         tenures.extend(self.tenure.filter(|_| self.memory.is_settled()));
         let past = Past {
             recall: self.memory.recall(),
@@ -316,9 +316,10 @@ impl Authority {
         past: Past,
     ) -> Result<(), Offence> {
         let count = past.tenures.len();
-        // During a hand-over there is one member more.
+        // During a hand-over there is one member more, and our own seat may have two numbers.
+        let has_own = (past.tenures.iter()).any(|it| it.identity == self.cx.identity);
         require(
-            count <= Committee::MAX_MEMBERS + 1,
+            count <= Committee::MAX_MEMBERS + 1 + usize::from(has_own),
             Offence::TooManyTenures(count),
         )?;
         let Some(catch_up) = &mut self.catch_up else {

@@ -315,6 +315,30 @@ pub fn a_number_that_its_authority_has_not_signed_is_refused() {
     assert!(rig.has_voted());
 }
 
+/// The answer may reach the old host, which gives way only if it sees the new number.
+#[test]
+fn an_answer_shows_the_askers_highest_number_and_then_its_first() {
+    let mut rig = Rig::voting();
+    let [old, new] = [0, 1].map(|it| tenure(&rig, &rig.net.signers[1], rig.time() + millis(it)));
+    for tenure in [old, new] {
+        let (nonce, tenure, is_lost) = (7, Some(tenure), false);
+        rig.hear(
+            1,
+            Message::CatchUp {
+                nonce,
+                tenure,
+                is_lost,
+            },
+        )
+        .unwrap();
+        rig.wait(RESEND);
+    }
+    let answers = rig.sent(1).into_iter().rev();
+    let mut shown = find!(answers, Message::Holdings { past, .. } => past.tenures.clone()).unwrap();
+    shown.retain(|it| it.identity == old.identity);
+    assert_eq!(shown, [new, old]);
+}
+
 #[test]
 pub fn an_answer_has_at_most_one_number_for_each_member() {
     let (mut rig, most) = (answered_by_four(), Committee::MAX_MEMBERS + 1);
