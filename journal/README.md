@@ -135,6 +135,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An old host that no peer reached was never told to stop](an-old-host-was-never-told.md).
 - [A host's number lapsed with its key](a-number-lapsed-with-its-key.md).
 - [Old disks passed over the list of a silent fallback](old-disks-outran-a-silent-fallback.md).
+- [A prompt copy passed for a reboot](a-prompt-copy-passed-for-a-reboot.md).
+- [A backup after an empty start passed over a silent fallback's list](a-backup-after-an-empty-start-outran-a-fallback.md).
+- [A newcomer that had lost its folders passed for new](a-newcomer-with-lost-folders-passed-for-new.md).
+- [A loss was dated in the future](a-loss-was-dated-in-the-future.md).
 - [A newcomer whose leaver is dead waits while three others are down](a-newcomer-whose-leaver-is-dead.md).
 - [A wiped origin left its own receipts out of its next document](a-wiped-origin-missed-its-own-receipts.md).
 - [One lost disk brought a retired key back](one-lost-disk-revived-a-retired-key.md).

@@ -12,7 +12,7 @@ The marker went back with the data. The argument said that every byte is then as
 
 ## Fix
 
-The kernel sets a file's change time, and `cp`, `tar`, `rsync` and their like can't put it back. So the marker holds the change time that it was written at. If the file's is later, and no journal vouches for the data, the authority is lost, and waits for six peers.
+The kernel sets a file's change time, and `cp`, `tar`, `rsync` and their like can't put it back. So the marker holds the change time that it was written at. If the file's is later, and no journal vouches for the data, the authority is lost, and waits for six peers. That rule [let prompt copies pass](a-prompt-copy-passed-for-a-reboot.md), and the marker now names its file instead.
 
 ## Test
 
@@ -24,7 +24,7 @@ An authority that reboots, and whose marker had its owner or mode changed since 
 
 ## What remains, and why
 
-A snapshot of the whole file system or virtual disk keeps change times. A backup without the marker has none to check. `a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt` and the two that `rival_chains.rs` expects to fail stand for those.
+A snapshot of the whole file system or virtual disk keeps each file as it was. `a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt` and the two that `rival_chains.rs` expects to fail stand for that.
 
 No rule can cure that unless **every** reboot among the last six stops the list.
 

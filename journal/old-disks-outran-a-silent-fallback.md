@@ -14,7 +14,7 @@ Only an authority with no document at all waited for the fallbacks.
 
 A lost authority that hears all eight peers, of which fewer than six have kept their memory, stays lost until every fallback has answered. It needn't wait if it has the open round's document, once others publish, or after `go-on`. With six that remember, one of them voted on the last final document.
 
-It serves meanwhile. A fallback that has just started says that it has nothing newer only once an authority has said so, and the two would wait for each other.
+It answers other servers meanwhile, and [no longer clients](a-backup-after-an-empty-start-outran-a-fallback.md). A fallback that has just started says that it has nothing newer only once an authority has said so, and the two would wait for each other.
 
 ## Test
 
