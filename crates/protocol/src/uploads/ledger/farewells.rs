@@ -12,7 +12,8 @@ use super::Ledger;
 pub(super) enum Farewell {
     /// It changes nothing but the standing.
     Free,
-    /// It has a price, but the key was last known to be active, and has answered at this address.
+    /// It has a price, but the key has been active at this address, and has not yet left it. So each probe that
+    /// is answered there buys one such farewell, and a probe elsewhere buys none.
     EndsARun,
 }
 
@@ -24,10 +25,18 @@ impl Ledger {
         }
         // It replaces the last descriptor that is sure to be listed, or any that came after that.
         let (mut sure, mut later) = (listed.cloned(), Vec::new());
+        let is_here = |known: &Profile| continues(known, profile);
+        let runs_here = |known: &Profile| is_here(known) && known.standing == Standing::Active;
+        // What it does elsewhere doesn't count, since one who has only the list can't know of a move that waits.
+        let mut has_run = listed.is_some_and(|it| runs_here(&it.profile));
         for waiting in self.waiting.of(profile.identity.id()) {
             if !self.revisions.is_certified(&waiting.revision()) {
+                has_run |= runs_here(&waiting.profile);
                 later.push((&waiting.profile, waiting.charge));
                 continue;
+            }
+            if is_here(&waiting.profile) {
+                has_run = runs_here(&waiting.profile);
             }
             let stays_away = |before: &Entry| {
                 [before.profile.standing, waiting.profile.standing] == [Standing::Leaving; 2]
@@ -38,15 +47,11 @@ impl Ledger {
             });
             later.clear();
         }
-        let is_here = |known: &Profile| continues(known, profile);
-        let last = || (sure.iter().map(|it| &it.profile)).chain(later.iter().map(|(it, _)| *it));
+        let mut last = (sure.iter().map(|it| &it.profile)).chain(later.iter().map(|(it, _)| *it));
         let charge = self.budgets.price(sure.as_ref(), &later, profile).charge;
-        if last().any(is_here) && charge == Charge::default() {
+        if last.any(is_here) && charge == Charge::default() {
             return Some(Farewell::Free);
         }
-        // One who has only the list can't know of a move that waits.
-        let was_here = last().any(is_here) || listed.is_some_and(|it| is_here(&it.profile));
-        let has_run = last().any(|it| it.standing == Standing::Active);
-        (was_here && has_run).then_some(Farewell::EndsARun)
+        has_run.then_some(Farewell::EndsARun)
     }
 }

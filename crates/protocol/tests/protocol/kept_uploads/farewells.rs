@@ -1,6 +1,6 @@
 //! When a relay that has stopped may say that it is leaving.
 
-use lanternway_format::{Flags, PublicKey, Standing, testing};
+use lanternway_format::{Flags, PublicKey, SignedDescriptor, Standing, testing};
 use lanternway_protocol::UploadError;
 
 use super::ledger::with_standing;
@@ -118,5 +118,60 @@ fn farewells_keep_no_entry_listed_once_it_has_been_idle_for_eight_documents() {
             rig.upload(&second),
             Err(UploadError::Unreachable(_))
         ));
+    }
+}
+
+/// Relay 1 in another range.
+fn elsewhere(rig: &Rig, revision: u32, standing: Standing) -> SignedDescriptor {
+    rig.profile(1, |it| {
+        (it.revision, it.standing) = (revision, standing);
+        it.ipv4 = testing::entry(9).profile.ipv4;
+    })
+}
+
+#[test]
+fn a_probe_elsewhere_buys_no_farewell_at_an_address_that_it_has_left() {
+    for (is_listed_as_leaving, is_certified) in [(true, true), (true, false), (false, true)] {
+        let mut rig = Rig::with(|body| {
+            list(body, [1]);
+            let entry = &mut body.entries[0];
+            (entry.flags, entry.idle_since) = (Flags::VALID, Some(body.height));
+            if is_listed_as_leaving {
+                entry.profile.standing = Standing::Leaving;
+            }
+        });
+        if !is_listed_as_leaving {
+            rig.upload(&with_standing(&rig, 2, Standing::Leaving))
+                .unwrap();
+        }
+        rig.reachable = Some(true);
+        let moved = elsewhere(&rig, 3, Standing::Active);
+        match is_certified {
+            true => assert!(rig.upload(&moved).is_ok()),
+            false => assert!(rig.accepts(&moved)),
+        }
+        rig.reachable = Some(false);
+        assert!(matches!(
+            rig.upload(&with_standing(&rig, 4, Standing::Leaving)),
+            Err(UploadError::Unreachable(_))
+        ));
+    }
+}
+
+#[test]
+fn after_a_move_it_may_leave_once_from_each_address_in_either_order() {
+    for (old, new) in [(3, 4), (4, 3)] {
+        let mut rig = stopped();
+        rig.reachable = Some(true);
+        rig.upload(&elsewhere(&rig, 2, Standing::Active)).unwrap();
+        rig.reachable = Some(false);
+        let mut farewells = [
+            with_standing(&rig, old, Standing::Leaving),
+            elsewhere(&rig, new, Standing::Leaving),
+        ];
+        farewells.sort_by_key(|it| it.profile().revision);
+        for farewell in &farewells {
+            assert_eq!(rig.upload(farewell).err(), None);
+        }
     }
 }
