@@ -45,8 +45,8 @@ struct Silence {
     /// Those that were failing already are neither counted nor excused, or the dead could excuse each
     /// other for ever. A failure that was excused doesn't count as failing already.
     new_failures: usize,
-    /// Whether one of them had passed its last try. If none had, they may have died in an earlier outage,
-    /// and they aren't excused a second time.
+    /// Whether one of them had passed its last try, or a witness failed with them. If not, they may have
+    /// died in an earlier outage, and they aren't excused a second time.
     has_lost_one: bool,
     /// When the last outage began and ended.
     last_outage: Option<(Instant, Instant)>,
@@ -150,6 +150,22 @@ impl Findings {
     /// Notes an answer whose signature is yet to be checked. It shows that our own network works.
     pub fn heard(&self, question: Question) {
         self.lock().end_silence(question, Instant::now());
+    }
+
+    /// Notes that a relay which had just passed has failed as a witness. That is not held against it.
+    pub fn lose_witness(&self, question: Question) {
+        self.lock().silences[question as usize].has_lost_one = true;
+    }
+
+    /// Whether it passed its last try.
+    pub fn has_passed(&self, asked: Asked) -> bool {
+        self.latest(asked).is_some_and(|(answered, _)| answered)
+    }
+
+    /// Whether its last try failed in an outage of our own.
+    pub fn is_excused(&self, asked: Asked) -> bool {
+        let key = self.hasher.hash_one(asked);
+        self.lock().latest.get(&key).is_some_and(|it| it.is_excused)
     }
 
     /// Whether the key answered, and how long ago.

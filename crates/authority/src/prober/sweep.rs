@@ -42,6 +42,23 @@ pub struct Sweep {
     other_questions: Arc<Semaphore>,
     second_tries: Semaphore,
     unchecked: Mutex<Vec<(Asked, Answer)>>,
+    /// By question.
+    witnesses: [Witness; 3],
+}
+
+/// The last to answer a question. When relays fail again after an outage, it tells a link that has
+/// dropped once more from relays that died meanwhile, since no other that answers may be due for a probe.
+#[derive(Default)]
+struct Witness {
+    last: Mutex<Option<(Target, Asked)>>,
+    /// It is asked one question at a time, however many fail.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Witness {
+    fn last(&self) -> MutexGuard<'_, Option<(Target, Asked)>> {
+        self.last.lock().expect("no holder panics")
+    }
 }
 
 /// How far a sweep has come through one set of keys.
@@ -67,6 +84,7 @@ impl Sweep {
             other_questions: Semaphore::new(MAX_OPEN_PROBES).into(),
             second_tries: Semaphore::new(MAX_OPEN_PROBES),
             unchecked: Mutex::default(),
+            witnesses: Default::default(),
         })
     }
 
@@ -142,16 +160,29 @@ impl Sweep {
         });
     }
 
-    async fn ask(self: Arc<Self>, target: Target, asked: Asked, permit: OwnedSemaphorePermit) {
+    pub(super) async fn ask(
+        self: Arc<Self>,
+        target: Target,
+        asked: Asked,
+        permit: OwnedSemaphorePermit,
+    ) {
         let findings = &self.prober.findings;
         let mut outcome = self.try_once(target, asked).await;
         drop(permit);
-        let passed_before = findings.latest(asked).is_some_and(|(answered, _)| answered);
-        // One lost packet shouldn't end a run of uptime.
-        if passed_before && matches!(outcome, Outcome::Failed | Outcome::Refused) {
+        let passed_before = findings.has_passed(asked);
+        // One lost packet shouldn't end a run of uptime, and an outage of ours has not ended it.
+        if matches!(outcome, Outcome::Failed | Outcome::Refused)
+            && (passed_before || findings.is_excused(asked))
+        {
             sleep(self.prober.timeout() / 4).await;
             let _open = self.second_tries.acquire().await;
-            outcome = self.try_once(target, asked).await;
+            // Both at once, so that a drop which outlasts the one outlasts the other.
+            let witness = async {
+                if !passed_before {
+                    Box::pin(self.ask_witness(asked.2)).await;
+                }
+            };
+            (outcome, ()) = tokio::join!(self.try_once(target, asked), witness);
         }
         match outcome {
             Outcome::NotAsked => {}
@@ -164,6 +195,21 @@ impl Sweep {
                 findings.heard(asked.2);
                 self.unchecked().push((asked, answer));
             }
+        }
+        if findings.has_passed(asked) {
+            *self.witnesses[asked.2 as usize].last() = Some((target, asked));
+        }
+    }
+
+    async fn ask_witness(&self, question: Question) {
+        let (witness, findings) = (&self.witnesses[question as usize], &self.prober.findings);
+        let last = *witness.last();
+        // One that has failed since would excuse the dead for ever.
+        if let Some((target, asked)) = last.filter(|(_, asked)| findings.has_passed(*asked))
+            && let Ok(_turn) = witness.turn.try_lock()
+            && matches!(self.try_once(target, asked).await, Outcome::Failed)
+        {
+            findings.lose_witness(question);
         }
     }
 
