@@ -18,7 +18,7 @@ use serde_json::json;
 use super::check_absent;
 use super::consent::Consent;
 use super::handover::Current;
-use crate::output::Output;
+use crate::output::{Output, remark};
 
 /// Long enough for the operators to reach their offline keys.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -142,7 +142,8 @@ fn approve(trust: &Trust, identity_file: &Path, draft: &Path) -> anyhow::Result<
 
 fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<MergeOrder> {
     let mut combined = merge_order::read(&paths[0], trust.network())?;
-    for path in &paths[1..] {
+    combined.approvals.clear();
+    for path in paths {
         let other = merge_order::read(path, trust.network())?;
         ensure!(
             other.digest() == combined.digest(),
@@ -150,7 +151,15 @@ fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<MergeOrder> {
             paths[0].display(),
             path.display()
         );
-        combined.approvals.extend(other.approvals);
+        // File by file, or a leaver's approval could push out that of its seat's new holder.
+        let counting = other.as_approved_by(trust.committee(), trust.network().id());
+        if counting != other {
+            remark(format_args!(
+                "{} has an approval that no present member signed, which doesn't count; a hand-over voids its leaver's",
+                path.display()
+            ));
+        }
+        combined.approvals.extend(counting.approvals);
     }
     combined.approvals.sort();
     combined.approvals.dedup_by_key(|(seat, _)| *seat);
@@ -181,6 +190,7 @@ fn check_outranks_installed(
     // One that the authority can't read, or would pass over, counts for nothing.
     let counting = merge_order::read(path, trust.network())
         .ok()
+        .map(|installed| installed.as_approved_by(trust.committee(), trust.network().id()))
         .filter(|installed| {
             (installed.check(trust.committee(), trust.network().id())).is_ok()
                 && check_usable(trust, document, installed, true).is_ok()

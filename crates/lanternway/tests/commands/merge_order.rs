@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use lanternway_files::merge_order;
+use lanternway_format::{Seat, testing};
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found};
@@ -72,4 +73,40 @@ fn an_order_that_lasts_more_than_seven_days_is_not_approved() {
         1,
         "more than seven days",
     );
+}
+
+/// Adds to an order the approval of a key that no longer holds `seat`.
+fn add_a_leavers_approval(dir: &Path, path: &Path, seat: u8) {
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let mut order = merge_order::read(path, &network).unwrap();
+    order.approve(network.id(), Seat(seat), &testing::key("leaver", 0));
+    merge_order::write(path, &network, &order).unwrap();
+}
+
+#[test]
+fn a_leavers_approval_counts_for_nothing_and_spoils_no_other() {
+    let folder = founded();
+    let dir = folder.path();
+    draft(dir, "order", 0, 0);
+    let six = approved(dir, "order");
+    // Its seat's new holder is one of the six.
+    add_a_leavers_approval(dir, &dir.join("order"), 5);
+    let seven = format!("{six} order");
+    let five = seven.replace(" f-order", "");
+    fail(dir, &five, 1, "has 5 approvals and needs 6");
+    assert_eq!(
+        succeed(dir, &seven)["approved_by"],
+        serde_json::json!(NAMES[..6])
+    );
+}
+
+#[test]
+fn a_later_order_with_a_leavers_approval_is_not_replaced_either() {
+    let folder = founded();
+    let dir = folder.path();
+    draft(dir, "earlier", 0, 0);
+    draft(dir, "later", 1, 0);
+    succeed(dir, &approved(dir, "later"));
+    add_a_leavers_approval(dir, &merge_order::installed_path(&dir.join("a/keys")), 8);
+    fail(dir, &approved(dir, "earlier"), 1, "holds a later order");
 }
