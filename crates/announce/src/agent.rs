@@ -250,7 +250,7 @@ impl Agent {
         if newest.is_some_and(|it| self.old_key.becomes_overdue(it.body(), own, promised)) {
             tracing::error!("{OLD_KEY}, so probes go unanswered and the relay loses Running");
         }
-        self.probes.withhold_for_old_key(self.old_key.is_overdue());
+        self.probes.withhold_for_old_key(self.old_key.bars_probes());
     }
 
     /// Watches the documents from period `unseen` on, until another upload is needed.
@@ -458,7 +458,7 @@ impl Agent {
         if outcome.is_ok() {
             self.old_key = OldKey::default();
         }
-        self.probes.withhold_for_old_key(self.old_key.is_overdue());
+        self.probes.withhold_for_old_key(self.old_key.bars_probes());
         let acknowledgement = outcome?;
         (self.note_receipt)(&self.signed, &acknowledgement);
         self.acknowledged = Some(self.revision());

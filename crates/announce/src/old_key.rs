@@ -1,6 +1,6 @@
 //! An onion key that stays listed because its successor gets no receipt.
 
-use lanternway_format::{Body, Height, Profile, Standing};
+use lanternway_format::{Body, Flags, Height, Profile, Standing};
 
 pub(crate) const OLD_KEY: &str = "the list has an old onion key, and the new one gets no receipt";
 
@@ -13,6 +13,8 @@ pub(crate) struct OldKey {
     /// The first document in which the agent saw it.
     since: Option<Height>,
     is_overdue: bool,
+    /// The list has it without `Running`. That is all that a new agent knows of an earlier one's count.
+    is_out_of_use: bool,
 }
 
 impl OldKey {
@@ -27,6 +29,8 @@ impl OldKey {
         let last = last_known(body, own, promised);
         let is_old = last.is_some_and(|last| is_rekeyed(last, own));
         self.since = is_old.then(|| self.since.unwrap_or(body.height));
+        let entry = body.entry(&own.identity);
+        self.is_out_of_use = is_old && entry.is_some_and(|it| !it.flags.contains(Flags::RUNNING));
         let is_late = |since| body.height.since(since) >= PATIENCE_DOCUMENTS;
         let was_overdue = std::mem::replace(&mut self.is_overdue, self.since.is_some_and(is_late));
         self.is_overdue && !was_overdue
@@ -34,6 +38,11 @@ impl OldKey {
 
     pub fn is_overdue(&self) -> bool {
         self.is_overdue
+    }
+
+    /// Whether probes must go unanswered. Patience keeps a relay in use, and never brings one back.
+    pub fn bars_probes(&self) -> bool {
+        self.is_overdue || self.is_out_of_use
     }
 }
 

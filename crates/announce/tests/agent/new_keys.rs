@@ -153,8 +153,9 @@ async fn a_relay_whose_new_onion_key_is_refused_for_two_documents_answers_no_pro
 async fn it_answers_them_while_it_uploads_and_once_it_has_a_receipt() {
     static TRIES: AtomicU32 = AtomicU32::new(0);
     // The first try is postponed. The second waits for three silent authorities as the fourth period ends.
+    // It must be due over 237.5 s after genesis, or the agent avoids the round and adds a random wait.
     let script = |_, _| match TRIES.fetch_add(1, Relaxed) {
-        ..9 => Answer::Wait { seconds: 237 },
+        ..9 => Answer::Wait { seconds: 238 },
         9..12 => Answer::Silence,
         _ => GOOD,
     };
@@ -162,4 +163,23 @@ async fn it_answers_them_while_it_uploads_and_once_it_has_a_receipt() {
         withholds(script, false).await,
         [false, false, true, false, false, false]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_agent_does_not_give_running_back_to_a_replaced_onion_key() {
+    for is_replaced in [false, true] {
+        let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
+        let (network, mut idle) = (&authorities.network, testing::entry(0));
+        idle.flags = lanternway_format::Flags::VALID;
+        let newest = network.sign(network.body(LISTED_FROM, None, vec![idle]));
+        let mut wanted = testing::descriptor(0, system_time());
+        if is_replaced {
+            wanted.profile.onion_key = PublicKey([7; 32]);
+        }
+        let agent = authorities.agent_for(wanted.into());
+        let probes = agent.probe_log();
+        let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
+        let _ = tokio::time::timeout(Duration::from_secs(10), run).await;
+        assert_eq!(probes.admit(None), !is_replaced);
+    }
 }
