@@ -212,9 +212,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [`--leave` was refused after a failed return, and when it was repeated](leaving-after-a-failed-return.md).
 - [An overtaken upload waited ten seconds for a 503](an-overtaken-upload-waited-for-nothing.md).
 - [A relay stayed `Running` with an onion key that it had replaced](a-refused-onion-key-left-the-old-one-running.md).
+- [A restart gave `Running` back to a replaced onion key](a-restart-gave-running-back-to-an-old-key.md).
 - [The keys in a relay's own folder weren't watched](the-folders-own-keys-were-not-watched.md).
 - [Agents raced to make a family's key](agents-raced-for-a-family-key.md).
 - [`--leave` from a copy of the key was refused just after a move](leaving-just-after-a-move.md).
+- [A former tenant held its entry, and spent its old range's budget](a-former-tenant-held-its-entry.md).
+- [A second `--leave` was refused just after a move](a-second-leave-after-a-move-was-refused.md).
 - [A first family held up a new onion key](a-first-family-held-up-a-new-key.md).
 - [A revocation in a rival chain could void an upload that had a receipt](a-rival-revocation-voided-a-receipt.md).
 - [An outage blocked a range's budget for 15 documents](an-outage-blocked-a-ranges-budget.md).
@@ -286,6 +289,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An opinion on one revision was applied to another](an-opinion-on-another-revision.md).
 - [Authorities that came back voted their own outage as the relays'](an-authority-voted-its-own-outage.md).
 - [An outage that flapped was voted as the relays'](a-flapping-outage-was-voted-as-the-relays.md).
+- [A link that bounced once more after an outage cost relays `Running`](a-link-that-bounced-after-an-outage.md).
 - [When all relays stopped, some stayed `Running` without end](stopped-relays-stayed-running.md).
 - [A relay escaped a sanction when some votes missed its upload](a-missed-upload-escaped-a-sanction.md).
 - [A newcomer's missing lists voted to lift every sanction](a-newcomer-lifted-every-sanction.md).
@@ -481,6 +485,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A hung disk was healthy, and blamed the firewall](a-hung-disk-was-healthy.md).
 - [Going back to 0.3 after one document stopped publication](going-back-after-one-document.md).
 - [A leaver's approval spoiled a merge order in silence](a-leavers-approval-spoiled-an-order.md).
+- [After a hand-over, `merge-order install` refused a good order and erased a later one](install-stumbled-over-a-leavers-approval.md).
 - [An authority that signed and never voted counted as working](a-signer-that-never-voted-was-working.md).
 - [A revoked key still blamed the peer port](a-revoked-key-still-blamed-the-port.md).
 - [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).

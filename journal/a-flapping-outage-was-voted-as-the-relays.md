@@ -6,6 +6,6 @@ All probes were dropped for three and a half periods, but for 0.6 s in the middl
 The moment of contact [excused the failures so far](an-authority-voted-its-own-outage.md). In the second silence those relays counted as failing already, and such are never excused.
 
 An excused failure now starts afresh. That alone would let eight relays that died in an outage excuse each other for ever, so a silence excuses only if some relay that had answered fails in it.
-If an authority's link fails twice just while the same relays are probed, it takes them for dead, since that is all that it would see if they were.
+A link that failed twice just while the same relays were probed was then still taken for their death, until [a witness was asked](a-link-that-bounced-after-an-outage.md).
 
 The test is `an_outage_that_flaps_is_excused_again_and_relays_that_died_in_it_are_not`.
