@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use lanternway_client::{Client, Via};
+use lanternway_download::Policy;
 use lanternway_format::testing::entry;
 use lanternway_format::{Document, Period};
+use lanternway_net::{Connecting, Endpoint, Transport};
 use tokio::time::Instant;
 
 use crate::mock::Conduct::{Busy, Dawdling, Honest, Silent, Stalling, Trickling};
@@ -145,6 +147,44 @@ async fn one_honest_fallback_of_eight_brings_the_list_by_its_top_whatever_the_ot
             clients.iter().for_each(|client| client.set_dormant(true));
         }
     }
+}
+
+/// A proxy whose packets to the first four caches are dropped.
+struct WithoutGuards(Links);
+
+impl Transport for WithoutGuards {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        match server.port < address(4).port() {
+            true => Box::pin(std::future::pending()),
+            false => self.0.connect(server),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_guards_behind_a_proxy_do_not_keep_the_list_past_its_top() {
+    let (world, links) = (World::new((10..13).map(address)), Links::default());
+    let next = world.only(&world.document(101));
+    (10..13).for_each(|number| drop(links.put(number, Cache::new(&next, Honest))));
+    let start = |_| {
+        let client = world.client().holding(listing(&world.test, 100, 0..4));
+        let client = client
+            .transport(WithoutGuards(links.clone()))
+            .policy(Policy::TUNNELLED);
+        let client = client.build().unwrap();
+        tokio::spawn(client.clone().follow());
+        client
+    };
+    let clients = Vec::from_iter((0..100).map(start));
+    // Until two patiences before the top, a slow tunnel may be the cause, and shows no witness the client.
+    let last_call = world.top_of(101) - Policy::TUNNELLED.patience * 2;
+    world
+        .sleep_until(last_call - Duration::from_millis(10))
+        .await;
+    assert!(links.dialled.lock().unwrap().is_empty());
+    world.sleep_until(world.top_of(101)).await;
+    let is_late = |client: &&Client| client.newest_period() < Some(Period(101));
+    assert_eq!(clients.iter().filter(is_late).count(), 0);
 }
 
 #[tokio::test(start_paused = true)]

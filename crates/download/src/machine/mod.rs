@@ -327,11 +327,17 @@ fn believe_lone_witness(session: &mut Session) -> Option<SourceId> {
 /// running client has left. While none has done wrong, a client that is merely far away asks no more.
 fn is_last_call(questions: &Questions, offers: &Offers, session: &mut Session) -> bool {
     let patience = session.patience();
-    let Some(top) = session.job.time_to_top.filter(|top| session.now < *top) else {
+    let Some(top) = session.job.time_to_top else {
         return false;
     };
+    // A long path may explain why nothing has been heard, but through a proxy the wait for one outlasts
+    // the top. So it ends while there is still time to connect to another source and ask it.
+    if !session.links.has_heard && session.is_past(top.saturating_sub(patience * 2).max(patience)) {
+        return true;
+    }
     let is_no_help = |it: &Source| it.has_failed() || it.is_absent() || it.is_busy();
-    session.is_past(top.saturating_sub(patience * 5).max(patience))
+    session.now < top
+        && session.is_past(top.saturating_sub(patience * 5).max(patience))
         && (session.roster.count(is_no_help) > 0
             || questions.is_any_late(session)
             || (offers.leader(session)).is_some_and(|(_, it)| it.is_late() || it.finish > top))
