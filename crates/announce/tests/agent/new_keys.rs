@@ -183,3 +183,23 @@ async fn a_new_agent_does_not_give_running_back_to_a_replaced_onion_key() {
         assert_eq!(probes.admit(None), !is_replaced);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "probes are still answered for the old key")]
+async fn an_agent_that_restarts_at_each_document_stops_answering_for_a_replaced_onion_key() {
+    let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
+    let (network, mut is_answered) = (&authorities.network, true);
+    for passed in 0..6 {
+        let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
+        body.height = body.height.after(passed);
+        let newest = network.sign(body);
+        let mut wanted = testing::descriptor(0, system_time());
+        wanted.profile.onion_key = PublicKey([7; 32]);
+        let agent = authorities.agent_for(wanted.into());
+        let probes = agent.probe_log();
+        let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
+        let _ = tokio::time::timeout(Duration::from_secs(60), run).await;
+        is_answered = probes.admit(None);
+    }
+    assert!(!is_answered, "probes are still answered for the old key");
+}
