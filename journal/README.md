@@ -434,6 +434,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A range of an empty body underflowed](a-range-of-an-empty-body.md).
 - [Three replies differed from the manual](three-replies-that-differed-from-the-manual.md).
 - [Servers stopped when nobody read their logs](servers-stopped-when-nobody-read-their-logs.md).
+- [A cache that restarted late in a period never opened](a-restarted-cache-never-opened.md).
+- [`relay --once` lost its result when its reader was slow](a-relay-command-lost-its-result.md).
+- [Silent guards made a client behind a proxy late](silent-guards-made-a-proxied-client-late.md).
+- [Behind nginx, a snapshot's download begins again at the top](nginx-restarts-a-download-at-the-top.md).
 - [A stray byte cut a reply short](a-stray-byte-cut-a-reply-short.md).
 - [Slow readers were cut off while they read](slow-readers-were-cut-off.md).
 - [Replies to absent neighbours blocked all datagrams](absent-neighbours-blocked-all-datagrams.md).
