@@ -46,17 +46,20 @@ impl Authority {
 
     /// Whether keys that have expired may have made it, to have us confirm a hand-over that was withdrawn.
     /// After an outage that outlasts the keys the true document looks the same. So we take it on an honest
-    /// peer's word: that it holds this one, or, if we know of no rival hand-over, that it has none newer.
+    /// peer's word: that it holds this one, or has none newer.
     fn may_be_forged(&self, document: &Document) -> bool {
         let cx = &self.cx;
         let present = cx.network().schedule().period_at(cx.now.wall);
         let holders = (self.peers.values()).filter(|peer| peer.newest == Some(document.id()));
-        let witnesses = match self.seating.expectation_of(document.body()) {
+        let needed = match self.seating.expectation_of(document.body()) {
             Expectation::Met => return false,
-            Expectation::Lacking => holders.count().max(cx.peers_not_past(document.period())),
-            Expectation::Contradicted => holders.count(),
+            Expectation::Lacking => cx.committee.liars() + 1,
+            // More than the liars and two others that have lost their disks. It may be ours that was replaced.
+            Expectation::Contradicted => cx.enough_peers(),
         };
-        cx.trust.has_lapsed(document.signatures(), present) && witnesses <= cx.committee.liars()
+        cx.trust.has_lapsed(document.signatures(), present)
+            && holders.count() <= cx.committee.liars()
+            && cx.peers_not_past(document.period()) < needed
     }
 
     /// This must be the last step of an input. The next begins with [`Self::recount`], which takes long

@@ -50,10 +50,12 @@ impl Authority {
             Err(Waiting::Lost)
         } else if self.catch_up.is_some() {
             Err(Waiting::CatchingUp)
-        } else if self.cx.newest().is_none() && (!self.fallbacks_checked || self.doubted.is_some())
-        {
+        } else if self.cx.newest().is_none() && !self.fallbacks_checked {
             // If every authority has lost its disk, only the caches have the list. Voting on no
             // parent then would start again from an empty one.
+            Err(Waiting::NoDocument)
+        } else if self.doubted.is_some() {
+            // It is newer than ours, and may be true.
             Err(Waiting::NoDocument)
         } else {
             Ok(())

@@ -224,53 +224,62 @@ pub fn it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_
     }
 }
 
-#[test]
-fn it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_and_it_knows_no_rival() {
-    for (level, knows_rival, is_taken) in [(3, false, true), (2, false, false), (8, true, false)] {
-        let mut rig = Rig::new();
-        let (handover, rival) = (rig.handover(5, 0).handover, rig.handover(1000, 1));
-        if knows_rival {
-            rig.give(Input::Handover(rival)).unwrap();
-        }
-        rig.newest = None;
-        rig.script(1..=8, |peer| peer.tells_time = false);
-        rig.script(1..=level, |peer| peer.tells_time = true);
-        rig.restart();
-        let mut net = rig.net.clone();
-        net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
-        let mut body = net.body(Period(5), None, Vec::new());
-        body.handovers.push(handover);
-        let outcome = rig.give(Input::Document(net.sign_by(body, 1..7)));
-        assert_eq!(rig.newest.is_some(), is_taken, "{level}, {knows_rival}");
-        assert_eq!(outcome.is_ok(), is_taken);
-    }
-}
-
-#[test]
-fn it_founds_no_list_beside_a_doubted_one_and_takes_that_once_it_is_backed() {
+/// It has no document, and so many peers answer that they have none. Returns a lapsed one with a hand-over.
+fn beside_a_lapsed_document(
+    level: u8,
+    knows_rival: bool,
+) -> (Rig, lanternway_format::UnverifiedDocument) {
     let mut rig = Rig::new();
     let (handover, rival) = (rig.handover(5, 0).handover, rig.handover(1000, 1));
-    rig.give(Input::Handover(rival)).unwrap();
+    if knows_rival {
+        rig.give(Input::Handover(rival)).unwrap();
+    }
     rig.newest = None;
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    rig.script(1..=level, |peer| peer.tells_time = true);
     rig.restart();
     let mut net = rig.net.clone();
     net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
     let mut body = net.body(Period(5), None, Vec::new());
     body.handovers.push(handover);
-    let old = net.sign_by(body, 1..7);
-    assert!(rig.give(Input::Document(old.clone())).is_err());
-    rig.give(Input::FallbacksChecked).unwrap();
-    rig.wait_for_cut();
-    assert_eq!(
-        rig.waiting().last(),
-        Some(&lanternway_protocol::Waiting::NoDocument)
-    );
-    for seat in 1..=3 {
+    (rig, net.sign_by(body, 1..7))
+}
+
+#[test]
+fn it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_or_five_beside_a_rival() {
+    for (level, knows_rival, is_taken) in [
+        (3, false, true),
+        (2, false, false),
+        (5, true, true),
+        (4, true, false),
+    ] {
+        let (mut rig, old) = beside_a_lapsed_document(level, knows_rival);
+        let outcome = rig.give(Input::Document(old));
+        assert_eq!(rig.newest.is_some(), is_taken, "{level}, {knows_rival}");
+        assert_eq!(outcome.is_ok(), is_taken);
+    }
+}
+
+/// A known issue. The sixth is the newcomer, to which it has no link until it takes the document.
+#[test]
+#[should_panic(expected = "it waits")]
+fn one_that_missed_a_replacement_takes_a_lapsed_document_among_the_last_six() {
+    let (mut rig, old) = beside_a_lapsed_document(4, true);
+    for seat in 1..=2 {
         let (id, signatures) = (old.id(), old.signatures().to_vec());
         rig.hear(seat, Message::Published { id, signatures })
             .unwrap();
-        assert_eq!(rig.newest.is_some(), seat == 3);
     }
+    assert!(rig.give(Input::Document(old)).is_ok(), "it waits");
+}
+
+#[test]
+fn it_keeps_a_doubted_document_and_takes_it_once_it_is_backed() {
+    let (mut rig, old) = beside_a_lapsed_document(4, true);
+    assert!(rig.give(Input::Document(old.clone())).is_err());
+    rig.script(1..=8, |peer| peer.tells_time = true);
+    rig.wait_for_cut();
+    assert_eq!(rig.newest().id(), old.id());
 }
 
 #[test]

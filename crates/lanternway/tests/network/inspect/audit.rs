@@ -41,6 +41,10 @@ fn evidence_survives_a_restart_and_a_damaged_copy_is_passed_over() {
         )
         .filter(|saved| saved.len() >= 6)
     });
+    // Until the next round opens, a restart would mend the copy from the journal.
+    net.await_document(&all[0], "a later round with all nine", |document| {
+        document.period() > period && document.body().voters.len() == 9
+    });
     net.cluster.kill(&all);
     let damaged = files.clone().position(|file| file == saved[0]).unwrap();
     fs::write(&saved[0], [1, 2, 3]).unwrap();
