@@ -181,6 +181,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A newcomer forgot its operator's `go-on`](a-newcomer-forgot-go-on.md).
 - [An emptied runtime folder goes unnoticed (open)](an-emptied-runtime-folder-goes-unnoticed.md).
 - [A kill leaves a draft of `uptime` for good (open)](a-draft-of-uptime-stays.md).
+- [Without birth times, every second restore passed for a reboot](a-marker-without-a-birth.md).
+- [A full key disk froze the marker, and an old data folder went unnoticed](a-full-key-disk-froze-the-marker.md).
 
 ### Uploads and relays
 
@@ -256,6 +258,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [`handover approve` refused honest drafts](an-honest-draft-was-refused.md).
 - [An address edited in the network file was ignored after a hand-over](an-edited-address-was-ignored.md).
 - [A pending hand-over silenced an authority's checks of its own ports](a-pending-hand-over-silenced-port-alerts.md).
+- [A replaced hand-over made the true list look forged](a-stale-rival-hid-the-true-list.md).
 
 ### Rounds, clocks and links
 
@@ -494,3 +497,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A revoked key still blamed the peer port](a-revoked-key-still-blamed-the-port.md).
 - [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).
 - [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
+- [A later revocation makes the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).

@@ -16,10 +16,10 @@ All three cases need a hand-over, and an outage that outlasts the signing keys. 
 
 ## Fix
 
-A withdrawn hand-over has a rival, which every key folder keeps and every peer passes on. So an authority that knows no rival also takes the document once three peers have answered with nothing newer: one of them is honest, and would have a later list if this were forged. It keeps a doubted document, says so, and founds no list beside it. Readers keep every hand-over again.
+A withdrawn hand-over has a rival, which every key folder keeps and every peer passes on. So an authority that knows no rival also takes the document once three peers have answered with nothing newer: one of them is honest, and would have a later list if this were forged. It keeps a doubted document, says so, and founds no list beside it. Readers keep every hand-over again. The next tester found that [a rival proves less than I thought](a-stale-rival-hid-the-true-list.md).
 
 My first attempt didn't keep the document, and still failed the third case: a fallback gives its list once, before any peer has answered. Taking every lapsed document and only putting off the confirmation was weighed too. It would stop a committee in which three have pledged.
 
 ## Test
 
-`it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_and_it_knows_no_rival`, `it_founds_no_list_beside_a_doubted_one_and_takes_that_once_it_is_backed` and `a_handover_outlasts_the_keys_that_signed_its_document`. The tester's three scripts pass.
+`it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_or_five_beside_a_rival`, `it_keeps_a_doubted_document_and_takes_it_once_it_is_backed` and `a_handover_outlasts_the_keys_that_signed_its_document`. The tester's three scripts pass.

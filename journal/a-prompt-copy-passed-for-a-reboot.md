@@ -30,4 +30,4 @@ Each commit with a stamp or vote syncs the key folder as well as the marker. Tha
 
 ## What remains
 
-Where a file system tells no birth time, as NFS often doesn't, a copy passes if it gets its original's inode number. Elsewhere it would also have to be born in the same tick of the kernel's clock. A hard link to an old marker is that marker. Snapshots are [as before](a-restored-backup-passed-for-a-reboot.md#what-remains-and-why).
+This fix [failed without birth times](a-marker-without-a-birth.md), and [on a full disk](a-full-key-disk-froze-the-marker.md). A copy now passes only if it gets its original's inode number, and is born in the same tick of the kernel's clock. A hard link to an old marker is that marker. Snapshots are [as before](a-restored-backup-passed-for-a-reboot.md#what-remains-and-why).

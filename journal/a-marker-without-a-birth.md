@@ -1,0 +1,21 @@
+# Without birth times, every second restore passed for a reboot
+
+Found by a model that tested the fixes on real processes.
+
+## How it showed
+
+On ext4 with inodes of 128 bytes, three authorities were restored with `cp -a`, and the next document lacked an upload that had a receipt.
+
+## Cause
+
+[The marker names its file](a-prompt-copy-passed-for-a-reboot.md) by inode and birth time. There it has no birth, and new markers take two inodes in turn.
+
+## Fix
+
+Where there is no birth, the file's change time must be within 2 s of the one that it names. On such a file system a change of mode, or a write that takes longer, makes a reboot count as a loss. That costs about 10 s.
+
+The inode's generation would be exact, and needs an `ioctl` that not every file system has.
+
+## Test
+
+`without_births_a_later_file_with_the_same_inode_is_another`. The tester's script passes.
