@@ -393,6 +393,30 @@ fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for
     }
 }
 
+#[test]
+fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
+    for has_run in [false, true] {
+        let (mut nine, newcomer) = with_late_newcomer();
+        let mut backup = nine.hosts[newcomer].stored.clone();
+        backup.retain(|(place, _), _| *place != lanternway_protocol::StoragePlace::Journal);
+        crate::memory::mark_as_copy(&mut backup);
+        let six = [newcomer, 0, 1, 2, 3, 4];
+        if has_run {
+            nine.is_lost = |from, _, message| from == 9 && message.round_claim().is_some();
+            nine.split(&[&six, &[newcomer, 5]]);
+            nine.wait(millis(12_000));
+        }
+        nine.split(&[]);
+        nine.hosts[newcomer].stored = backup;
+        nine.restart(newcomer);
+        nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
+        nine.is_lost = |_, _, _| false;
+        nine.split(&[&six, &[newcomer, 8]]);
+        nine.wait(millis(15_000));
+        assert_eq!(nine.hosts[newcomer].awaited, has_run.then_some(1));
+    }
+}
+
 /// Seats 5 to 7 are down.
 #[test]
 fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
