@@ -183,6 +183,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A kill leaves a draft of `uptime` for good (open)](a-draft-of-uptime-stays.md).
 - [Without birth times, every second restore passed for a reboot](a-marker-without-a-birth.md).
 - [A full key disk froze the marker, and an old data folder went unnoticed](a-full-key-disk-froze-the-marker.md).
+- [A newcomer that was restored from before its seat passed for new](a-restored-newcomer-passed-for-new.md).
+- [A backup that release 0.3 made passes for a reboot](a-backup-of-0-3-passes-for-a-reboot.md).
 
 ### Uploads and relays
 

@@ -12,7 +12,9 @@ The marker used to be written in place. [Making each a new file](a-prompt-copy-p
 
 ## Fix
 
-If no new file can be made, the old one is written in place, and the alert stays. A backup of both folders that is made and copied back in that state still passes, since the marker is then the same file.
+If no new file can be made, the old one is written in place, and the alert stays. My first form named the change time of the write before, so without birth times the marker was its own copy. The next tester found that.
+
+A backup of both folders still passes if it is copied back before the marker has had room again, since that is then the same file. `a_backup_from_while_the_disk_was_full_is_known_for_a_copy` is expected to fail. Removing the marker when it has no room would make every such reboot a loss, and was not tried.
 
 ## Test
 

@@ -18,4 +18,4 @@ The inode's generation would be exact, and needs an `ioctl` that not every file 
 
 ## Test
 
-`without_births_a_later_file_with_the_same_inode_is_another`. The tester's script passes.
+`without_births_a_later_file_with_the_same_inode_is_another`. The tester's script restores at once, so it passes only when that takes over 2 s. It did so for me, and for the next tester only with a pause of 3 s.

@@ -26,7 +26,7 @@ A count above zero with no marker and no journal is a loss too. A marker of zero
 
 ## Cost
 
-Each commit with a stamp or vote syncs the key folder as well as the marker. That wasn't measured. An authority whose marker is damaged, or whose key folder has never taken a write, is lost at each reboot. A change of owner or mode no longer counts as a loss.
+Each commit with a stamp or vote syncs the key folder as well as the marker. That wasn't measured. An authority whose marker is damaged, or whose key folder has never taken a write, is lost at each reboot. Where files have birth times, a change of owner or mode no longer counts as a loss.
 
 ## What remains
 

@@ -92,7 +92,7 @@ pub enum Offence {
     #[error("another hand-over to epoch {epoch} has a higher rank, or can no longer be replaced")]
     HandoverSuperseded { epoch: Epoch },
     #[error(
-        "the document of period {0} has a hand-over that this authority doesn't expect, and its keys have expired; it waits for three peers to back it, or for that hand-over to be installed"
+        "the document of period {0} has a hand-over that this authority doesn't expect, and its keys have expired; it waits for more peers to back it, or for that hand-over to be installed"
     )]
     LapsedDocument(Period),
     #[error(

@@ -81,6 +81,18 @@ fn a_backup_of_both_folders_that_left_the_marker_out_breaks_no_receipt() {
     assert!(!restored_beside_liars(false, without_marker));
 }
 
+/// A known issue: such a backup looks like a first start of this release after a reboot.
+#[test]
+#[should_panic(expected = "a document lacks the upload")]
+fn a_backup_that_release_0_3_made_breaks_no_receipt() {
+    let of_0_3 =
+        |stored: &mut Stored| stored.retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
+    assert!(
+        !restored_beside_liars(false, of_0_3),
+        "a document lacks the upload"
+    );
+}
+
 #[test]
 fn a_power_cut_between_the_first_count_and_its_marker_is_no_loss() {
     let mut nine = nine();
