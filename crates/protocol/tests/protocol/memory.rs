@@ -407,11 +407,14 @@ fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for
 
 #[test]
 fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
-    for has_run in [false, true] {
+    for (has_run, has_marker) in [(false, true), (true, true), (true, false)] {
         let (mut nine, newcomer) = with_late_newcomer();
         let mut backup = nine.hosts[newcomer].stored.clone();
         backup.retain(|(place, _), _| *place != lanternway_protocol::StoragePlace::Journal);
-        crate::memory::mark_as_copy(&mut backup);
+        match has_marker {
+            true => crate::memory::mark_as_copy(&mut backup),
+            false => backup.retain(|(_, key), _| key != "marker"),
+        }
         let six = [newcomer, 0, 1, 2, 3, 4];
         if has_run {
             nine.is_lost = |from, _, message| from == 9 && message.round_claim().is_some();
