@@ -12,7 +12,7 @@ On ext4 with inodes of 128 bytes, three authorities were restored with `cp -a`, 
 
 ## Fix
 
-Where there is no birth, the file's change time must be within 2 s of the one that it names. On such a file system a change of mode, or a write that takes longer, makes a reboot count as a loss. That costs about 10 s.
+Where there is no birth, the file's change time must be within 2 s of the one that it names. On such a file system a change of mode, or a write that takes longer, makes a reboot count as a loss. That costs about 10 s, and among the last six it stops the list until a seventh returns or the operator says to go on.
 
 The inode's generation would be exact, and needs an `ioctl` that not every file system has.
 

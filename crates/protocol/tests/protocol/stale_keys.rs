@@ -274,6 +274,33 @@ fn one_that_missed_a_replacement_takes_a_lapsed_document_among_the_last_six() {
 }
 
 #[test]
+fn it_does_not_vote_beside_a_doubted_document_and_takes_it_from_three_holders() {
+    let (mut rig, _) = beside_a_lapsed_document(8, true);
+    let mut net = rig.net.clone();
+    net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
+    let mut body = net.body(Period(5), None, Vec::new());
+    body.handovers.push(rig.handover(5, 0).handover);
+    let old = net.sign_by(body, 1..7);
+    // It has caught up. Then four peers fall silent for so long that their answers no longer count.
+    rig.script(5..=8, |peer| peer.tells_time = false);
+    rig.wait(rig.schedule().length * 2);
+    assert!(rig.give(Input::Document(old.clone())).is_err());
+    rig.give(Input::FallbacksChecked).unwrap();
+    rig.forget();
+    rig.wait_for_cut();
+    assert_eq!(
+        rig.waiting().last(),
+        Some(&lanternway_protocol::Waiting::NoDocument)
+    );
+    for seat in 1..=3 {
+        let (id, signatures) = (old.id(), old.signatures().to_vec());
+        rig.hear(seat, Message::Published { id, signatures })
+            .unwrap();
+        assert_eq!(rig.newest.is_some(), seat == 3);
+    }
+}
+
+#[test]
 fn it_keeps_a_doubted_document_and_takes_it_once_it_is_backed() {
     let (mut rig, old) = beside_a_lapsed_document(4, true);
     assert!(rig.give(Input::Document(old.clone())).is_err());
