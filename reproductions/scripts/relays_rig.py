@@ -4,8 +4,20 @@ Importing it starts the script again inside new user, network, mount and process
 leaves them, and every process ends with the script. It needs unshare and ip.
 """
 
-import base64, datetime, hashlib, json, os, re, signal, subprocess, sys, tempfile, threading, time
-import urllib.error, urllib.request
+import base64
+import datetime
+import hashlib
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.error
+import urllib.request
 
 if len(sys.argv) < 2:
     sys.exit(sys.modules["__main__"].__doc__)
@@ -133,36 +145,36 @@ def parse(text, annex):
     one = lambda keyword: next(words for words in lines if words[0] == keyword)
     entries = {}
     for w, a in zip([w for w in lines if w[0] in ("relay", "cache")], [a for a in more if a[0] == "entry"]):
-        entries[w[1]] = dict(
-            role=w[0],
-            onion=w[2],
-            ipv4=w[3],
-            ipv6=w[4],
-            flags=set(w[5].split(",")) - {"-"},
-            weight=int(w[6]),
-            version=w[7],
-            policy=w[8],
-            family=a[5],
-            identity=a[1],
-            nickname=a[2],
-            revision=int(a[3]),
-            standing=a[4],
-            second=a[6],
-            probe_port=a[7],
-            idle_since=a[8],
-            listed_since=int(a[9]),
-            bandwidth=int(a[10]),
-            spent=int(a[11]),
-            contact=a[13],
-        )
-    return dict(
-        period=int(one("period")[1]),
-        height=int(one("height")[1]),
-        entries=entries,
-        votes=len(one("votes")) - 2,
-        network=one("network")[1],
-        retired={a[1] for a in more if a[0] == "retired"},
-    )
+        entries[w[1]] = {
+            "role": w[0],
+            "onion": w[2],
+            "ipv4": w[3],
+            "ipv6": w[4],
+            "flags": set(w[5].split(",")) - {"-"},
+            "weight": int(w[6]),
+            "version": w[7],
+            "policy": w[8],
+            "family": a[5],
+            "identity": a[1],
+            "nickname": a[2],
+            "revision": int(a[3]),
+            "standing": a[4],
+            "second": a[6],
+            "probe_port": a[7],
+            "idle_since": a[8],
+            "listed_since": int(a[9]),
+            "bandwidth": int(a[10]),
+            "spent": int(a[11]),
+            "contact": a[13],
+        }
+    return {
+        "period": int(one("period")[1]),
+        "height": int(one("height")[1]),
+        "entries": entries,
+        "votes": len(one("votes")) - 2,
+        "network": one("network")[1],
+        "retired": {a[1] for a in more if a[0] == "retired"},
+    }
 
 
 def flags(entry):
@@ -180,7 +192,7 @@ class Network:
             sh(f"""{BINARY} keys init --name a{n} --url http://{ip}:{9100 + n} --peer {ip}:{9200 + n} \
                    --identity offline{n}/identity.key --keys keys{n} --out public{n}.toml 2>&1""")
         self.genesis = int(time.time() + lead + period / 2) + 1
-        genesis = datetime.datetime.fromtimestamp(self.genesis, datetime.timezone.utc)
+        genesis = datetime.datetime.fromtimestamp(self.genesis, datetime.UTC)
         sh(f"""{BINARY} network assemble --name test {kind} --period {period}s \
                --genesis {genesis:%Y-%m-%dT%H:%M:%SZ} public?.toml 2>&1""")
         self.configure(settings)
@@ -206,6 +218,7 @@ class Network:
         """Runs --once, --leave or --retire to its end. Returns the exit code and all that it printed."""
         done = subprocess.run(
             [BINARY, "relay", "--json", "--network", "network.toml", "--dir", name, *more],
+            check=False,
             text=True,
             capture_output=True,
             timeout=120,
