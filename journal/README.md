@@ -501,3 +501,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).
 - [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
 - [A later revocation makes the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).
+- [The test of the upgrade from 0.1 failed now and then](the-upgrade-test-failed-now-and-then.md).

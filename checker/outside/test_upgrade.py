@@ -126,11 +126,14 @@ def test_nothing_is_lost_from_the_first_release(bare: Testnet) -> None:
         assert {short_id(words[1]) for words in lines(last, role)} <= listed
     assert short_id(receipt["id"]).encode() in first
 
-    # Stable needs a history of uptime: an authority without one abstains.
-    running = next(words[1] for words in lines(last, "relay") if "Running" in words[5])
-    explained = net.run("explain", "--period", period_of(first), running)
-    (stable,) = (flag for flag in explained["flags"] if flag["flag"] == "Stable")
-    assert stable["yes"] + stable["no"] == len(explained["votes"])
+    # Each authority has kept its history of uptime: it knows a relay for longer than this release has voted.
+    early, late = (
+        {words[1] for words in lines(file, "relay") if "Running" in words[5]}
+        for file in (fetched["file"], last)
+    )
+    explained = net.run("explain", "--period", period_of(first), min(early & late))
+    known = [assessment["known_periods"] for assessment in explained["grounds"]]
+    assert len(known) == 9 and min(known) > net.current() + 1 - period
 
     await_handovers(net, 2)
     for node in net.nodes:
