@@ -15,10 +15,10 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::listing::{self, Listing, Truce};
-use crate::old_key::{self, OLD_KEY, OldKey};
+use crate::probe::Responder;
 use crate::{
-    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, succession,
-    upload_order, upload_to_any,
+    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, old_key,
+    succession, upload_order, upload_to_any,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -37,7 +37,7 @@ type NoteReceipt = dyn Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync;
 /// A listing lasts for as long as the probes are answered, so nothing is uploaded on a timer.
 pub struct Agent {
     trust: Trust,
-    key: Box<dyn Identity>,
+    key: Arc<dyn Identity>,
     description: Description,
     changes: watch::Receiver<Descriptor>,
     signed: SignedDescriptor,
@@ -56,7 +56,6 @@ pub struct Agent {
     promised: Option<Profile>,
     /// The first document on which an onion key may be uploaded alone.
     key_alone_from: Period,
-    old_key: OldKey,
 }
 
 impl Agent {
@@ -73,7 +72,7 @@ impl Agent {
                 .get()
                 .sign_with(&network, |statement| key.sign(statement)),
             trust: Trust::new(network),
-            key: Box::new(key),
+            key: Arc::new(key),
             description,
             acknowledged: None,
             first_choice: None,
@@ -86,7 +85,6 @@ impl Agent {
             note_receipt: Box::new(|_, _| {}),
             promised: None,
             key_alone_from: Period(0),
-            old_key: OldKey::default(),
         }
     }
 
@@ -136,6 +134,16 @@ impl Agent {
     pub fn probe_log(&self) -> Arc<ProbeLog> {
         self.probes.keep();
         self.probes.clone()
+    }
+
+    /// What answers this relay's probes, and notes them in the [log](Self::probe_log).
+    pub fn responder(&self) -> Responder {
+        Responder {
+            network: self.trust.network().clone(),
+            key: self.key.clone(),
+            description: self.description.clone(),
+            log: self.probe_log(),
+        }
     }
 
     /// Runs until `report` breaks.
@@ -194,14 +202,7 @@ impl Agent {
                 match self.stand_down(Event::Retired, newest, report).await? {}
             }
             let mut pause = retry.pause(rand::random());
-            self.heed_old_key(newest());
             let wait = error.wait(&self.trust);
-            if self.old_key.is_overdue() {
-                // Each try lets probes through, and the next vote must rest on a later one.
-                let (schedule, now) = (self.trust.network().schedule(), system_time());
-                let ends = schedule.deadline(schedule.round_at(now).next());
-                pause += ends.since(now).saturating_sub(wait.unwrap_or_default());
-            }
             if let Some(told) = wait {
                 self.upload_key_alone(newest()).await;
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
@@ -215,6 +216,12 @@ impl Agent {
                 is_refusal: error.is_refusal(&self.trust),
                 retry_at: Timestamp::from_secs((system_time() + pause).0.div_ceil(1000)),
             })?;
+            let (own, promised) = (self.signed.profile(), self.promised.as_ref());
+            if newest().is_some_and(|it| old_key::stays_listed(it.body(), own, promised)) {
+                tracing::error!(
+                    "the list has an old onion key, so the relay loses Running until the new one gets a receipt"
+                );
+            }
             let has_changed = match wait {
                 Some(_) => self.wait_for_room(pause, newest).await,
                 None => self.changes_within(pause).await,
@@ -238,19 +245,9 @@ impl Agent {
             if self.changes_within(look).await {
                 return true;
             }
-            self.heed_old_key(newest());
             self.upload_key_alone(newest()).await;
         }
         false
-    }
-
-    /// Takes the relay out of use once documents have gone on showing an onion key that it has replaced.
-    fn heed_old_key(&mut self, newest: Option<Document>) {
-        let (own, promised) = (self.signed.profile(), self.promised.as_ref());
-        if newest.is_some_and(|it| self.old_key.becomes_overdue(it.body(), own, promised)) {
-            tracing::error!("{OLD_KEY}, so probes go unanswered and the relay loses Running");
-        }
-        self.probes.withhold_for_old_key(self.old_key.bars_probes());
     }
 
     /// Watches the documents from period `unseen` on, until another upload is needed.
@@ -405,7 +402,9 @@ impl Agent {
         let Some(document) = newest.filter(|it| it.period() >= self.key_alone_from) else {
             return;
         };
-        let Some(profile) = self.with_key_alone(&document) else {
+        let (own, promised) = (self.signed.profile(), self.promised.as_ref());
+        let alone = old_key::replaced_alone(document.body(), own, promised);
+        let Some(profile) = alone.filter(|_| !self.is_withdrawn(&document)) else {
             return;
         };
         let whole = self.signed.descriptor().clone();
@@ -425,40 +424,17 @@ impl Agent {
         self.sign_above(whole, self.revision());
     }
 
-    /// Its profile without the changes that need room, if it has those and a new onion key.
-    fn with_key_alone(&self, document: &Document) -> Option<Profile> {
-        let own = self.signed.profile();
-        let last = old_key::last_known(document.body(), own, self.promised.as_ref())?.clone();
-        let is_new_key = old_key::is_rekeyed(&last, own);
-        let profile = Profile {
-            nickname: last.nickname,
-            version: last.version,
-            policy: last.policy,
-            contact: last.contact,
-            // A first family takes room. Another takes none, and we lack the old one's consent.
-            family: last.family.and(own.family),
-            ..own.clone()
-        };
-        (is_new_key && profile != *own && !self.is_withdrawn(document)).then_some(profile)
-    }
-
     /// Tries every authority, and once more if their receipts are from a committee that is new to us.
     async fn try_each_committee(&mut self) -> Result<Acknowledgement, NoReceipt> {
         if self.noted.replace(self.revision()) != self.noted {
             (self.note_revision)(self.revision());
         }
-        // A relay that has lost `Running` must answer a probe before its upload is taken.
-        self.probes.withhold_for_old_key(false);
         let outcome = match self.try_each_authority().await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
                 self.try_each_authority().await
             }
             outcome => outcome,
         };
-        if outcome.is_ok() {
-            self.old_key = OldKey::default();
-        }
-        self.probes.withhold_for_old_key(self.old_key.bars_probes());
         let acknowledgement = outcome?;
         (self.note_receipt)(&self.signed, &acknowledgement);
         self.acknowledged = Some(self.revision());

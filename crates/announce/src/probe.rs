@@ -8,16 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
+use hyper::header::HeaderName;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use lanternway_format::{Network, PublicKey};
 use lanternway_net::accept::{self, PeerWait, Room};
-use lanternway_net::probe;
+use lanternway_net::{probe, wire};
 use tokio::net::TcpListener;
 
-use crate::Identity;
+use crate::{Description, Identity, ProbeLog};
 
 /// The most connections open on one listener. Past it, the oldest from the busiest address are closed.
 pub const MAX_CONNECTIONS: usize = 4096;
@@ -25,6 +26,50 @@ pub const MAX_CONNECTIONS: usize = 4096;
 pub const MAX_REQUEST_BYTES: usize = 8192;
 /// How long a connection may take to send a request.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Answers the probes of one [`Agent`](crate::Agent)'s relay or cache.
+///
+/// It disowns any onion key but the description's, so that no client is sent to a key that has been replaced.
+/// That needs no document, upload or memory, and so no restart or refusal can delay it.
+#[derive(Clone)]
+pub struct Responder {
+    pub(crate) network: Arc<Network>,
+    pub(crate) key: Arc<dyn Identity>,
+    pub(crate) description: Description,
+    pub(crate) log: Arc<ProbeLog>,
+}
+
+impl Responder {
+    /// The reply to a request, if that is a probe of this key and is to be answered.
+    pub fn reply<B>(&self, request: &Request<B>) -> Option<Response<Bytes>> {
+        let (identity, nonce) = probe::parse_path(request.uri().path())?;
+        let own = self.description.get().profile;
+        let address = own.address()?;
+        if identity != own.identity || self.log.withheld().is_some() {
+            return None;
+        }
+        self.log.record(header(request, &wire::PROBER));
+        let named = header(request, &wire::ONION_KEY).and_then(|key| key.parse().ok());
+        let (status, statement) = match named.filter(|named| *named != own.onion_key) {
+            Some(other) => (
+                StatusCode::CONFLICT,
+                probe::disowning(&self.network, address, &nonce, &other),
+            ),
+            None => (
+                StatusCode::OK,
+                probe::statement(&self.network, address, &nonce),
+            ),
+        };
+        let mut reply = Response::new(Bytes::copy_from_slice(&self.key.sign(&statement).0));
+        *reply.status_mut() = status;
+        Some(reply)
+    }
+
+    /// Answers probes for ever. Dropping the future closes the listener and its connections.
+    pub async fn serve(self, listener: TcpListener) -> Infallible {
+        listen(listener, move |request| self.reply(request)).await
+    }
+}
 
 /// The body of the reply to a request for `path`, if that is a probe of this key.
 ///
@@ -39,7 +84,7 @@ pub fn answer(
     (identity == key.public()).then(|| key.sign(&probe::statement(network, address, &nonce)).0)
 }
 
-/// Answers probes for ever. Dropping the future closes the listener and its connections.
+/// As [`Responder::serve`], for any number of keys. It disowns no onion key.
 ///
 /// `lookup` gets the identity probed and the name that the prober gives, and returns that
 /// identity's key and announced address, or `None` for a 404.
@@ -51,7 +96,21 @@ pub async fn serve<L, K: Identity>(
 where
     L: Fn(&PublicKey, Option<&str>) -> Option<(K, SocketAddr)> + Send + Sync + 'static,
 {
-    let lookup = Arc::new(lookup);
+    let reply = move |request: &Request<Incoming>| {
+        let path = request.uri().path();
+        let (identity, _) = probe::parse_path(path)?;
+        let (key, address) = lookup(&identity, header(request, &wire::PROBER))?;
+        let signature = answer(&network, &key, address, path)?;
+        Some(Response::new(Bytes::copy_from_slice(&signature)))
+    };
+    listen(listener, reply).await
+}
+
+async fn listen<R>(listener: TcpListener, reply: R) -> Infallible
+where
+    R: Fn(&Request<Incoming>) -> Option<Response<Bytes>> + Send + Sync + 'static,
+{
+    let reply = Arc::new(reply);
     let mut http = http1::Builder::new();
     http.header_read_timeout(None)
         .max_buf_size(MAX_REQUEST_BYTES);
@@ -61,10 +120,11 @@ where
         patience: REQUEST_TIMEOUT,
     };
     let serve = |stream, _, waiting: Arc<PeerWait>| {
-        let (network, lookup) = (network.clone(), lookup.clone());
+        let reply = reply.clone();
         let service = service_fn(move |request| {
             waiting.restart();
-            std::future::ready(Ok::<_, Infallible>(reply(&network, &*lookup, &request)))
+            let reply = reply(&request).unwrap_or_else(not_found);
+            std::future::ready(Ok::<_, Infallible>(reply.map(Full::new)))
         });
         let connection = http.serve_connection(TokioIo::new(stream), service);
         async { drop(connection.await) }
@@ -72,25 +132,12 @@ where
     accept::run(room, || listener.accept(), serve, |_| {}).await
 }
 
-fn reply<K: Identity>(
-    network: &Network,
-    lookup: impl Fn(&PublicKey, Option<&str>) -> Option<(K, SocketAddr)>,
-    request: &Request<Incoming>,
-) -> Response<Full<Bytes>> {
-    let path = request.uri().path();
-    let prober = request
-        .headers()
-        .get(lanternway_net::wire::PROBER)
-        .and_then(|name| name.to_str().ok());
-    let signature = probe::parse_path(path)
-        .and_then(|(identity, _)| lookup(&identity, prober))
-        .and_then(|(key, address)| answer(network, &key, address, path));
-    match signature {
-        Some(signature) => Response::new(Bytes::copy_from_slice(&signature).into()),
-        None => {
-            let mut response = Response::new("not a probe of a relay at this address\n".into());
-            *response.status_mut() = StatusCode::NOT_FOUND;
-            response
-        }
-    }
+fn header<'a, B>(request: &'a Request<B>, name: &HeaderName) -> Option<&'a str> {
+    request.headers().get(name)?.to_str().ok()
+}
+
+fn not_found() -> Response<Bytes> {
+    let mut reply = Response::new("not a probe of a relay at this address\n".into());
+    *reply.status_mut() = StatusCode::NOT_FOUND;
+    reply
 }

@@ -10,8 +10,6 @@ use lanternway_format::{Body, Flags, Profile, Timestamp, Trust, Word};
 use lanternway_net::{Transport, system_time};
 use tokio::time::Instant;
 
-use crate::old_key::OLD_KEY;
-
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Anyone can send a probe under any name, so only the latest names are kept.
@@ -30,7 +28,6 @@ struct State {
     /// The latest first.
     probers: VecDeque<(Word, Instant)>,
     withheld: Option<String>,
-    has_old_key: bool,
     /// Whether anybody notes probes here. A program that answers them by itself need not.
     is_kept: bool,
 }
@@ -61,24 +58,9 @@ impl ProbeLog {
         self.state().withheld = cause;
     }
 
-    /// Why probes must go unanswered: the cause that was last given to [`withhold`](Self::withhold), or
-    /// that the agent can't get a new onion key listed.
+    /// The cause that was last given to [`withhold`](Self::withhold).
     pub fn withheld(&self) -> Option<String> {
-        let state = self.state();
-        (state.withheld.clone()).or_else(|| state.has_old_key.then(|| OLD_KEY.into()))
-    }
-
-    /// Says whether a probe that has just come may be answered, and if so [records](Self::record) it.
-    pub fn admit(&self, prober: Option<&str>) -> bool {
-        let is_answered = self.withheld().is_none();
-        if is_answered {
-            self.record(prober);
-        }
-        is_answered
-    }
-
-    pub(crate) fn withhold_for_old_key(&self, has_old_key: bool) {
-        self.state().has_old_key = has_old_key;
+        self.state().withheld.clone()
     }
 
     pub(crate) fn keep(&self) {

@@ -112,17 +112,16 @@ impl Driver {
                     probe_port,
                 } => {
                     let (prober, inbox) = (self.prober.clone(), self.state.inbox.clone());
+                    let list = self.state.list.borrow().clone();
+                    let listed = list.as_ref().and_then(|list| list.entry(&identity));
+                    let target = Target {
+                        identity,
+                        address,
+                        probe_port,
+                        onion_key: listed.map(|entry| entry.profile.onion_key),
+                    };
                     self.prober_runtime.spawn(async move {
-                        let reachable = prober
-                            .admit(
-                                cause,
-                                Target {
-                                    identity,
-                                    address,
-                                    probe_port,
-                                },
-                            )
-                            .await;
+                        let reachable = prober.admit(cause, target).await;
                         let probed = Input::Probed {
                             identity,
                             address,

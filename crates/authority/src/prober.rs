@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use crate::inbox::Source;
-use challenge::NoConnection;
+use challenge::{NoConnection, Verdict};
 pub use download::Downloads;
 pub use findings::{Findings, MIN_SUSPICIOUS_FAILURES};
 pub use sweep::{Sweep, sweep_time};
@@ -96,6 +96,8 @@ pub struct Target {
     pub address: SocketAddr,
     /// The port that answers, if not that of the address being probed.
     pub probe_port: Option<u16>,
+    /// The onion key that clients would be sent to, which it may disown.
+    pub onion_key: Option<PublicKey>,
 }
 
 impl Target {
@@ -105,6 +107,7 @@ impl Target {
             identity: profile.identity,
             address: profile.address()?,
             probe_port: profile.probe_port,
+            onion_key: Some(profile.onion_key),
         })
     }
 }
@@ -119,6 +122,8 @@ enum Outcome {
     Passed,
     /// It has passed if the signature is good.
     Answered(Answer),
+    /// It has passed, and has signed that this onion key isn't its own.
+    Disowned(PublicKey),
 }
 
 type Answer = (PublicKey, Statement, Signature);
@@ -152,12 +157,13 @@ impl Prober {
             self.probe(target, target.address).await
         };
         let outcome = timeout(Timing::new(self.network.schedule()).probe, queued).await;
-        let answered = matches!(&outcome, Ok(Outcome::Answered(answer)) if is_true(answer));
-        if answered {
-            self.findings
-                .record((target.identity, target.address, Question::First), true);
+        let asked = (target.identity, target.address, Question::First);
+        match outcome {
+            Ok(Outcome::Answered(answer)) if is_true(&answer) => self.findings.record(asked, true),
+            Ok(Outcome::Disowned(key)) => self.findings.record_disowning(asked, key),
+            _ => return false,
         }
-        answered
+        true
     }
 
     /// Asks the key to sign a nonce at one of its addresses.
@@ -168,24 +174,33 @@ impl Prober {
             return Outcome::Failed;
         }
         let nonce = Digest(rand::random());
+        let named = (target.onion_key).map(|key| format!("{}: {key}\r\n", wire::ONION_KEY));
         let request = format!(
-            "GET {} HTTP/1.1\r\nhost: {agent}\r\nconnection: close\r\n{}: {}\r\n\r\n",
+            "GET {} HTTP/1.1\r\nhost: {agent}\r\nconnection: close\r\n{}: {}\r\n{}\r\n",
             probe::path(&target.identity, &nonce),
             wire::PROBER,
-            *self.name.borrow()
+            *self.name.borrow(),
+            named.unwrap_or_default()
         );
         let both = async {
-            let signature = challenge::ask(challenge::connect(agent).await?, &request).await;
+            let reply = challenge::ask(challenge::connect(agent).await?, &request).await;
             // An agent beside a relay proves the key. `Running` also needs the relay's own port.
-            if signature.is_some() && agent != at {
+            if reply.is_some() && agent != at {
                 challenge::connect(at).await?;
             }
-            Ok(signature)
+            Ok(reply)
         };
         match timeout(self.timeout(), both).await {
-            Ok(Ok(Some(signature))) => {
+            Ok(Ok(Some((Verdict::Owns, signature)))) => {
                 let statement = probe::statement(&self.network, target.address, &nonce);
                 Outcome::Answered((target.identity, statement, signature))
+            }
+            Ok(Ok(Some((Verdict::Disowns, signature)))) => {
+                let is_signed = |key: &PublicKey| {
+                    let statement = probe::disowning(&self.network, target.address, &nonce, key);
+                    target.identity.verify(&statement, &signature)
+                };
+                (target.onion_key.filter(is_signed)).map_or(Outcome::Failed, Outcome::Disowned)
             }
             Ok(Err(NoConnection::NotAsked)) => Outcome::NotAsked,
             Ok(Err(NoConnection::Refused)) => Outcome::Refused,

@@ -10,11 +10,11 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::{
-    AddressError, Addresses, Agent, Description, Event, ProbeLog, describe, probe,
+    AddressError, Addresses, Agent, Description, Event, describe, probe::Responder,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
-use lanternway_format::{Network, Role, SecretKey};
+use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
@@ -101,8 +101,8 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
             Err(finding) => finding.clone(),
         }),
     });
-    let agent = Agent::new(network.clone(), key.clone(), description.clone());
-    let probes = agent.probe_log();
+    let agent = Agent::new(network.clone(), key, description.clone());
+    let probes = agent.responder();
     let announce = async {
         let Ok(addresses) = addresses.inspect_err(Finding::log) else {
             return pending().await;
@@ -124,8 +124,6 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         description.address().or(Some(listen)),
     );
     let routes = Routes {
-        network: network.clone(),
-        key: key.clone(),
         status: status.clone(),
         probes,
         metrics: server.metrics(),
@@ -182,10 +180,8 @@ async fn public_addresses(
 }
 
 struct Routes {
-    network: Arc<Network>,
-    key: SecretKey,
     status: Arc<Status>,
-    probes: Arc<ProbeLog>,
+    probes: Responder,
     metrics: Arc<Metrics>,
 }
 
@@ -198,20 +194,9 @@ impl Routes {
                 (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
             },
             wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
-            path => {
-                let answer = |address| probe::answer(&self.network, &self.key, address, path);
-                let Some(signature) = self.status.description.address().and_then(answer) else {
-                    return text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache");
-                };
-                let prober = request.headers().get(wire::PROBER);
-                if !self
-                    .probes
-                    .admit(prober.and_then(|name| name.to_str().ok()))
-                {
-                    return text_reply(StatusCode::NOT_FOUND, "its listed sealing key is old");
-                }
-                Response::new(Bytes::copy_from_slice(&signature))
-            }
+            _ => self.probes.reply(request).unwrap_or_else(|| {
+                text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache")
+            }),
         }
     }
 }

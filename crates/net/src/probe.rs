@@ -28,3 +28,15 @@ pub fn statement(network: &Network, address: SocketAddr, nonce: &Digest) -> Stat
         Digest::of_value(&(address, nonce)),
     )
 }
+
+/// What the relay signs in its place, with the status 409, if the probe names an onion key that isn't its own.
+/// That shows as well that the identity is at the address.
+pub fn disowning(
+    network: &Network,
+    address: SocketAddr,
+    nonce: &Digest,
+    onion_key: &PublicKey,
+) -> Statement {
+    let content = Digest::of_value(&(address, nonce, onion_key));
+    network.statement(Purpose::Probe, Period(0), content)
+}

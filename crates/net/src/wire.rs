@@ -57,6 +57,8 @@ pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
 /// On a probe, the name of the authority that sends it.
 pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
+/// On a probe, the onion key that the authority would send clients to.
+pub const ONION_KEY: HeaderName = HeaderName::from_static("lanternway-onion-key");
 
 /// The most addresses that are read from one [`CACHES`] header.
 pub const MAX_HINTS: usize = 16;

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use lanternway_announce::{
     Acknowledgement, Addresses, Agent, Description, Event, Identity, coming_document, describe,
-    probe,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
@@ -234,11 +233,7 @@ impl Relay {
         let description =
             Description::from(self.descriptor(settings, addresses.current(), listening)?);
         let agent = self.agent(description.clone())?;
-        let (key, announced, log) = (self.key.clone(), description.clone(), agent.probe_log());
-        let probes = probe::serve(listener, self.network.clone(), move |probed, prober| {
-            (*probed == key.public() && log.admit(prober)).then_some(())?;
-            Some((key.clone(), announced.address()?))
-        });
+        let probes = agent.responder().serve(listener);
         let (onion_key, log) = (|| self.onion_key(settings), agent.probe_log());
         let period = self.network.schedule().length;
         tokio::select! {

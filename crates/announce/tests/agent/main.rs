@@ -1,27 +1,25 @@
 //! The agent against scripted authorities, in virtual time.
 
 mod leaving;
+mod lied_to;
 mod listing;
+mod mock;
 mod new_keys;
 mod uploading;
 
-use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper::{Request, Response, body::Incoming};
-use hyper_util::rt::TokioIo;
+use http_body_util::Full;
+use hyper::{Request, Response};
 use lanternway_announce::{Agent, Description, Event, Unusable, upload_order};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     Digest, Document, Entry, Flags, Period, Profile, PublicKey, SignedDescriptor, Standing, Trust,
 };
-use lanternway_net::{Connecting, Endpoint, Stream, Transport, system_time, wire};
+use lanternway_net::{system_time, wire};
 
 const LISTED_FROM: Period = Period(5);
 
@@ -37,7 +35,7 @@ enum Answer {
 
 const GOOD: Answer = Answer::Receipt { stamps: 6 };
 
-/// Authority `n` is at port `n + 1`, and answers as the script says for its seat and the revision.
+/// Each authority answers as the script says for its seat and the revision.
 #[derive(Clone)]
 struct Authorities {
     network: TestNetwork,
@@ -47,13 +45,8 @@ struct Authorities {
 
 impl Authorities {
     fn new(script: fn(u16, u32) -> Answer) -> Self {
-        let network = TestNetwork::with(system_time(), Duration::from_secs(60), |file| {
-            for (port, member) in (1..).zip(&mut file.authorities) {
-                member.url = format!("http://127.0.0.1:{port}");
-            }
-        });
         Self {
-            network,
+            network: mock::network(system_time()),
             script,
             uploads: Arc::default(),
         }
@@ -65,13 +58,10 @@ impl Authorities {
     }
 
     fn agent_for(&self, description: Description) -> Agent {
-        Agent::new(
-            self.network.network.clone(),
-            testing::key("relay", 0),
-            description,
-        )
-        .prefer("authority0".parse().ok())
-        .through(Arc::new(self.clone()))
+        let authorities = self.clone();
+        mock::agent(&self.network, description, move |seat, _, body| {
+            authorities.reply(seat, body)
+        })
     }
 
     /// Who gave the first receipt and for which revision, or the first failure.
@@ -90,12 +80,8 @@ impl Authorities {
         self.agent().run(|| None, report).await
     }
 
-    async fn reply(
-        self,
-        seat: u16,
-        request: Request<Incoming>,
-    ) -> Result<Response<Full<Bytes>>, Infallible> {
-        let upload = SignedDescriptor::parse(request.collect().await.unwrap().to_bytes()).unwrap();
+    fn reply(&self, seat: u16, body: Bytes) -> Option<mock::Reply> {
+        let upload = SignedDescriptor::parse(body).unwrap();
         self.uploads.lock().unwrap().push(upload.profile().clone());
         let reply = Response::builder();
         let reply = match (self.script)(seat, upload.profile().revision) {
@@ -110,23 +96,13 @@ impl Authorities {
                 .status(429)
                 .header("retry-after", seconds)
                 .body("over budget".into()),
-            Answer::Silence => std::future::pending().await,
+            Answer::Silence => return None,
         };
-        Ok(reply.unwrap())
+        Some(reply.unwrap())
     }
 
     fn receipt(&self, descriptor: Digest, stamps: u8) -> Full<Bytes> {
         let receipt = (self.network).receipt(descriptor, LISTED_FROM, stamps.into());
         receipt.to_bytes().into()
-    }
-}
-
-impl Transport for Authorities {
-    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        let (near, far) = tokio::io::duplex(1 << 16);
-        let (authorities, seat) = (self.clone(), server.port - 1);
-        let service = service_fn(move |request| authorities.clone().reply(seat, request));
-        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(far), service));
-        Box::pin(async { Ok(Box::new(near) as Box<dyn Stream>) })
     }
 }

@@ -1,6 +1,7 @@
 //! A new onion key, while other changes wait for room.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use lanternway_announce::probe::Responder;
+use lanternway_net::probe;
 
 use super::*;
 
@@ -101,94 +102,55 @@ async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
     );
 }
 
-/// Whether probes are withheld in each of six periods, while a new onion key gets these answers.
-/// The list has the old key, and gains a document in each period unless it `stands_still`.
-async fn withholds(script: fn(u16, u32) -> Answer, stands_still: bool) -> Vec<bool> {
-    let authorities = Authorities::new(script);
-    let (network, start) = (&authorities.network, tokio::time::Instant::now());
-    let mut wanted = testing::descriptor(0, system_time());
-    wanted.profile.onion_key = PublicKey([7; 32]);
-    let agent = authorities.agent_for(wanted.into());
-    let probes = agent.probe_log();
-    let newest = || {
-        let passed = if stands_still {
-            0
-        } else {
-            start.elapsed().as_secs() / 60
-        };
-        let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
-        body.height = body.height.after(passed);
-        Some(network.sign(body))
-    };
-    let look = async {
-        let mut seen = Vec::new();
-        for period in 0..6 {
-            tokio::time::sleep_until(start + Duration::from_millis(60_000 * period + 59_999)).await;
-            seen.push(!probes.admit(None));
-        }
-        seen
-    };
-    tokio::select! {
-        () = agent.run(newest, |_| ControlFlow::Continue(())) => unreachable!(),
-        seen = look => seen,
-    }
+/// Whether the agent answers for an onion key, when a probe names it. Either way it must show its identity.
+fn answers_for(responder: &Responder, onion_key: PublicKey) -> bool {
+    let (own, nonce) = (testing::entry(0).profile, Digest([3; 32]));
+    let request = Request::get(probe::path(&own.identity, &nonce));
+    let request = request.header(wire::ONION_KEY, onion_key.to_string());
+    let status = responder
+        .reply(&request.body(()).unwrap())
+        .unwrap()
+        .status();
+    assert!([200, 409].contains(&status.as_u16()));
+    status == 200
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_whose_new_onion_key_is_refused_for_two_documents_answers_no_probes() {
-    let refusals: [fn(u16, u32) -> Answer; 2] = [
+async fn it_disowns_a_replaced_onion_key_at_every_moment_whatever_the_authorities_say() {
+    let scripts: [fn(u16, u32) -> Answer; 4] = [
         |_, _| Answer::Wait { seconds: 600 },
         |_, _| Answer::Status(403, "rejected"),
+        |seat, _| match seat {
+            8 => Answer::Silence,
+            _ => Answer::Wait { seconds: 1 },
+        },
+        |_, _| GOOD,
     ];
-    for refusal in refusals {
-        assert_eq!(
-            withholds(refusal, false).await,
-            [false, false, true, true, true, true]
-        );
-        assert_eq!(withholds(refusal, true).await, [false; 6]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn it_answers_them_while_it_uploads_and_once_it_has_a_receipt() {
-    static TRIES: AtomicU32 = AtomicU32::new(0);
-    // The first try is postponed. The second waits for three silent authorities as the fourth period ends.
-    // It must be due over 237.5 s after genesis, or the agent avoids the round and adds a random wait.
-    let script = |_, _| match TRIES.fetch_add(1, Relaxed) {
-        ..9 => Answer::Wait { seconds: 238 },
-        9..12 => Answer::Silence,
-        _ => GOOD,
-    };
-    assert_eq!(
-        withholds(script, false).await,
-        [false, false, true, false, false, false]
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_new_agent_does_not_give_running_back_to_a_replaced_onion_key() {
-    for is_replaced in [false, true] {
-        let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
-        let (network, mut idle) = (&authorities.network, testing::entry(0));
-        idle.flags = lanternway_format::Flags::VALID;
-        let newest = network.sign(network.body(LISTED_FROM, None, vec![idle]));
-        let mut wanted = testing::descriptor(0, system_time());
-        if is_replaced {
-            wanted.profile.onion_key = PublicKey([7; 32]);
+    for script in scripts {
+        let own = testing::descriptor(0, system_time());
+        let (old, new) = (own.profile.onion_key, PublicKey([7; 32]));
+        let description = Description::from(own);
+        let agent = Authorities::new(script).agent_for(description.clone());
+        let responder = agent.responder();
+        assert!(answers_for(&responder, old));
+        description.edit(|it| it.profile.onion_key = new);
+        let look = async {
+            for _ in 0..360 {
+                assert!(!answers_for(&responder, old) && answers_for(&responder, new));
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            () = agent.run(|| None, |_| ControlFlow::Continue(())) => unreachable!(),
+            () = look => {}
         }
-        let agent = authorities.agent_for(wanted.into());
-        let probes = agent.probe_log();
-        let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
-        let _ = tokio::time::timeout(Duration::from_secs(10), run).await;
-        assert_eq!(probes.admit(None), !is_replaced);
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "probes are still answered for the old key")]
 async fn an_agent_that_restarts_at_each_document_stops_answering_for_a_replaced_onion_key() {
     let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
-    let (network, mut is_answered) = (&authorities.network, true);
+    let (network, old) = (&authorities.network, testing::entry(0).profile.onion_key);
     for passed in 0..6 {
         let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
         body.height = body.height.after(passed);
@@ -196,10 +158,11 @@ async fn an_agent_that_restarts_at_each_document_stops_answering_for_a_replaced_
         let mut wanted = testing::descriptor(0, system_time());
         wanted.profile.onion_key = PublicKey([7; 32]);
         let agent = authorities.agent_for(wanted.into());
-        let probes = agent.probe_log();
+        let responder = agent.responder();
+        let at_start = answers_for(&responder, old);
         let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
         let _ = tokio::time::timeout(Duration::from_secs(60), run).await;
-        is_answered = probes.admit(None);
+        let is_answered = at_start || answers_for(&responder, old);
+        assert!(!is_answered, "probes are still answered for the old key");
     }
-    assert!(!is_answered, "probes are still answered for the old key");
 }

@@ -189,9 +189,11 @@ impl lanternway_protocol::Judge for Judge {
             }
         }
         history.record(period, seen);
+        // A relay that disowns an onion key is up, but clients can't use it with that key.
+        let findings = &self.knowledge.findings;
         let case = |(index, subject): (usize, &'_ Subject<'_>)| Case {
             subject: &subjects[index],
-            running: running[index],
+            running: running[index].map(|up| up && !findings.has_disowned(subject.profile)),
             serves: serving[index],
             own_figure: history.own_figure_of(subject.profile, subject.listed),
             measurement: Measurement::of(&subject.profile.identity, file),

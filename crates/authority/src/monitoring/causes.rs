@@ -18,6 +18,10 @@ pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<S
         Flags::RUNNING => {
             let asked = (profile.identity, profile.address()?, Question::First);
             Some(match state.findings.latest(asked) {
+                Some((true, age)) if state.findings.has_disowned(profile) => format!(
+                    "it said {} ago that it no longer has the listed onion key",
+                    Span::from(age)
+                ),
                 Some((true, age)) => format!("it answered a probe {} ago", Span::from(age)),
                 Some((false, age)) => format!("it failed a probe {} ago", Span::from(age)),
                 None => "it hasn't been probed lately".into(),

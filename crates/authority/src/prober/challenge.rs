@@ -34,6 +34,13 @@ pub enum NoConnection {
     Failed,
 }
 
+/// What the status of a reply says of the onion key that the probe named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Owns,
+    Disowns,
+}
+
 /// The request will go in the handshake's last packet. The connection ends with one reset when it is
 /// dropped, after which neither host has anything to remember.
 pub async fn connect(to: SocketAddr) -> Result<TcpStream, NoConnection> {
@@ -67,47 +74,56 @@ pub(super) fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
 }
 
 /// Sends the request, and gives the signature with which the reply's body begins.
-pub async fn ask(mut stream: TcpStream, request: &str) -> Option<Signature> {
+pub async fn ask(mut stream: TcpStream, request: &str) -> Option<(Verdict, Signature)> {
     stream.write_all(request.as_bytes()).await.ok()?;
     let (mut stream, mut reply) = (stream.take(MAX_REPLY_BYTES), Vec::with_capacity(256));
     for _ in 0..MAX_READS {
         stream.read_buf(&mut reply).await.ok().filter(|n| *n > 0)?;
-        if let Some(signature) = body(&reply)?.first_chunk() {
-            return Some(Signature(*signature));
+        let (verdict, body) = parse(&reply)?;
+        if let Some(signature) = body.first_chunk() {
+            return Some((verdict, Signature(*signature)));
         }
     }
     None
 }
 
-/// As much of the body as has come, or `None` if the reply is broken or no success.
-fn body(mut rest: &[u8]) -> Option<Vec<u8>> {
+/// The verdict and as much of the body as has come, or `None` if the reply is broken or no answer.
+fn parse(mut rest: &[u8]) -> Option<(Verdict, Vec<u8>)> {
     let (mut headers, mut content) = ([EMPTY_HEADER; MAX_HEADERS], Vec::new());
     let is_coding = |header: &Header| header.name.eq_ignore_ascii_case("transfer-encoding");
-    loop {
+    let verdict = loop {
         let mut head = Response::new(&mut headers);
         let Complete(length) = head.parse(rest).ok()? else {
-            return Some(content);
+            return Some((Verdict::Owns, content));
         };
         rest = &rest[length..];
-        match head.code? {
-            100..200 => {}
-            200 if head.headers.iter().any(is_coding) => break,
-            200 => return Some(rest.into()),
+        let verdict = match head.code? {
+            100..200 => continue,
+            200 => Verdict::Owns,
+            409 => Verdict::Disowns,
             _ => return None,
+        };
+        if head.headers.iter().any(is_coding) {
+            break verdict;
         }
-    }
+        return Some((verdict, rest.into()));
+    };
     while let Complete((start, length @ 1..)) = parse_chunk_size(rest).ok()? {
         let chunk = &rest[start..];
         let (chunk, after) = chunk.split_at(chunk.len().min(length as usize));
         content.extend(chunk);
         rest = after.get("\r\n".len()..).unwrap_or_default();
     }
-    Some(content)
+    Some((verdict, content))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn body(reply: &[u8]) -> Option<Vec<u8>> {
+        Some(parse(reply)?.1)
+    }
 
     #[test]
     fn every_form_of_reply_is_read_wherever_its_packets_end() {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::PublicKey;
+use lanternway_format::{Profile, PublicKey};
 use tokio::time::Instant;
 use tracing::warn;
 
@@ -87,6 +87,8 @@ struct Finding {
     failing_since: Option<Instant>,
     /// It failed in an outage that has ended.
     is_excused: bool,
+    /// The hash of an onion key that its answer said it doesn't have.
+    disowned: Option<u64>,
     at: Instant,
 }
 
@@ -106,6 +108,15 @@ fn is_fresh(at: Instant, now: Instant, sweep: Duration) -> bool {
 
 impl Findings {
     pub fn record(&self, asked: Asked, answered: bool) {
+        self.insert(asked, answered, None);
+    }
+
+    /// Records an answer that disowns an onion key.
+    pub fn record_disowning(&self, asked: Asked, onion_key: PublicKey) {
+        self.insert(asked, true, Some(self.hasher.hash_one(onion_key)));
+    }
+
+    fn insert(&self, asked: Asked, answered: bool, disowned: Option<u64>) {
         let (key, at) = (self.hasher.hash_one(asked), Instant::now());
         let (question, state) = (asked.2, &mut *self.lock());
         let last = state.latest.get(&key).copied();
@@ -117,6 +128,7 @@ impl Findings {
             question,
             failing_since,
             is_excused: false,
+            disowned,
             at,
         };
         if answered {
@@ -166,6 +178,19 @@ impl Findings {
     pub fn is_excused(&self, asked: Asked) -> bool {
         let key = self.hasher.hash_one(asked);
         self.lock().latest.get(&key).is_some_and(|it| it.is_excused)
+    }
+
+    /// Whether a relay's last answer disowned the onion key of this profile.
+    pub fn has_disowned(&self, profile: &Profile) -> bool {
+        let disowned = |address| {
+            let asked: Asked = (profile.identity, address, Question::First);
+            self.lock()
+                .latest
+                .get(&self.hasher.hash_one(asked))?
+                .disowned
+        };
+        let disowned = profile.address().and_then(disowned);
+        disowned.is_some_and(|hash| hash == self.hasher.hash_one(profile.onion_key))
     }
 
     /// Whether the key answered, and how long ago.

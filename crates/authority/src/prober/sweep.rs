@@ -189,6 +189,7 @@ impl Sweep {
             Outcome::Failed => findings.record(asked, false),
             Outcome::Refused => findings.record_refusal(asked),
             Outcome::Passed => findings.record(asked, true),
+            Outcome::Disowned(key) => findings.record_disowning(asked, key),
             // A false answer spoils a whole batch, so a key has to pass by itself first.
             Outcome::Answered(answer) if !passed_before => findings.record(asked, is_true(&answer)),
             Outcome::Answered(answer) => {

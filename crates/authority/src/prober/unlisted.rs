@@ -27,7 +27,8 @@ struct Waiting {
 
 fn is_swept(target: Target, list: &Body) -> bool {
     let listed = list.entry(&target.identity);
-    listed.and_then(|entry| Target::of(&entry.profile)) == Some(target)
+    let listed = listed.and_then(|entry| Target::of(&entry.profile));
+    listed.is_some_and(|it| (it.address, it.probe_port) == (target.address, target.probe_port))
 }
 
 impl Unlisted {
@@ -58,10 +59,14 @@ impl Unlisted {
     }
 
     /// Where a listed key answers now. The next vote judges its upload, and its agent has left the old
-    /// probe port.
+    /// probe port. It is asked about the listed onion key all the same, since the upload may go unlisted.
     pub fn newest(&self, listed: Target) -> Target {
         let waiting = self.lock().get(&listed.identity).map(|it| it.target);
-        (waiting.filter(|it| it.address == listed.address)).unwrap_or(listed)
+        let newest = (waiting.filter(|it| it.address == listed.address)).unwrap_or(listed);
+        Target {
+            probe_port: newest.probe_port,
+            ..listed
+        }
     }
 
     pub fn count(&self) -> usize {

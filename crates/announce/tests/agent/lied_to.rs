@@ -2,35 +2,28 @@
 //!
 //! Each fault has a test, and a control that leaves out the one thing that brings it about.
 
-use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper::{Request, Response, body::Incoming};
-use hyper_util::rt::TokioIo;
+use http_body_util::Full;
+use hyper::Response;
 use lanternway_announce::{Agent, Event};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     BatchHeader, Document, Entry, Epoch, Handover, Height, KeyCertificate, Period, PublicKey, Rank,
     RankedHandover, Receipt, Seat, SignedDescriptor, Signer, Stamp, Standing,
 };
-use lanternway_net::{Connecting, Endpoint, Stream, Transport, system_time, wire};
+use lanternway_net::{system_time, wire};
 
-const PERIOD: Duration = Duration::from_secs(60);
+use crate::mock::{self, PERIOD, Reply};
 
 /// The network is about this many periods old.
 const NOW: Period = Period(10_000);
 
-type Reply = Response<Full<Bytes>>;
 type Script = dyn Fn(&TestNetwork, u16, &SignedDescriptor) -> Reply + Send + Sync;
 
-/// Authority `n` is at port `n + 1`.
 #[derive(Clone)]
 struct Authorities {
     net: TestNetwork,
@@ -44,11 +37,7 @@ impl Authorities {
         script: impl Fn(&TestNetwork, u16, &SignedDescriptor) -> Reply + Send + Sync + 'static,
     ) -> Self {
         let genesis = system_time() - PERIOD * (NOW.0 as u32 - 1);
-        let net = TestNetwork::with(genesis, PERIOD, |file| {
-            for (port, member) in (1..).zip(&mut file.authorities) {
-                member.url = format!("http://127.0.0.1:{port}");
-            }
-        });
+        let net = mock::network(genesis);
         let script = Arc::new(script);
         Self {
             net,
@@ -60,10 +49,10 @@ impl Authorities {
     fn agent(&self, standing: Standing) -> Agent {
         let mut descriptor = testing::descriptor(0, system_time());
         descriptor.profile.standing = standing;
-        let key = testing::key("relay", 0);
-        Agent::new(self.net.network.clone(), key, descriptor)
-            .prefer("authority0".parse().ok())
-            .through(Arc::new(self.clone()))
+        let authorities = self.clone();
+        mock::agent(&self.net, descriptor.into(), move |seat, path, body| {
+            Some(authorities.reply(seat, path, body))
+        })
     }
 
     /// It shows that every key of serial 0 was revoked long ago.
@@ -76,24 +65,13 @@ impl Authorities {
         self.net.sign(body)
     }
 
-    async fn reply(self, seat: u16, request: Request<Incoming>) -> Result<Reply, Infallible> {
+    fn reply(&self, seat: u16, path: &str, body: Bytes) -> Reply {
         if let Some(document) = &self.published
-            && request.uri().path() == wire::document_path(document.period().0)
+            && path == wire::document_path(document.period().0)
         {
-            return Ok(Response::new(document.text().to_vec().into()));
+            return Response::new(document.text().to_vec().into());
         }
-        let upload = SignedDescriptor::parse(request.collect().await.unwrap().to_bytes()).unwrap();
-        Ok((self.script)(&self.net, seat, &upload))
-    }
-}
-
-impl Transport for Authorities {
-    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        let (near, far) = tokio::io::duplex(1 << 16);
-        let (authorities, seat) = (self.clone(), server.port - 1);
-        let service = service_fn(move |request| authorities.clone().reply(seat, request));
-        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(far), service));
-        Box::pin(async { Ok(Box::new(near) as Box<dyn Stream>) })
+        (self.script)(&self.net, seat, &SignedDescriptor::parse(body).unwrap())
     }
 }
 
