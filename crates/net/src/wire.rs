@@ -22,6 +22,8 @@ pub const NEXT_PREFIX: &str = "/v1/next/";
 pub const BEFORE_PREFIX: &str = "/v1/before/";
 /// The query that turns a long poll into a plain question.
 pub const NOW_QUERY: &str = "now";
+/// Followed by a period: the query that asks for the snapshot of that very period.
+pub const PERIOD_QUERY: &str = "period=";
 /// The body of a 503 from a server that has what was asked for, and no room to send it.
 pub const BUSY: &str = "busy";
 /// Where a [sealed question](crate::seal::Question) is posted.
@@ -78,6 +80,11 @@ pub const MAX_PROMISE: Duration = Duration::from_secs(60);
 /// The path that asks for an update from period `held`, or from nothing if it is 0.
 pub fn update_path(held: u64) -> String {
     format!("{UPDATE_PREFIX}{held}")
+}
+
+/// The path of one period's snapshot. Release 0.3 ignores the query, and sends the one in use.
+pub fn snapshot_path(period: u64) -> String {
+    format!("{}?{PERIOD_QUERY}{period}", update_path(0))
 }
 
 /// The path that waits for a document after period `held`, or for any if it is 0.

@@ -545,7 +545,7 @@ async fn run(seed: u64, stage: Stage, lists: Arc<Lists>) -> Duration {
     // A server with a key is never told in plain text what is held.
     for (number, head) in stage.requests.lock().unwrap().iter() {
         let is_keyed = *number >= LISTED || number % 4 != 3;
-        let names_a_period = head.contains(wire::UPDATE_PREFIX) && !head.contains("update/0 ");
+        let names_a_period = crate::mock::held(head) > Some(0);
         assert!(!(is_keyed && names_a_period), "seed {seed}: {head}");
     }
     stage.clear();

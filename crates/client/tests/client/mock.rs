@@ -93,10 +93,8 @@ impl Cache {
     /// The period in each request for an update.
     pub fn periods_named(&self) -> Vec<u64> {
         let requests = self.requests.lock().unwrap();
-        let named = requests
-            .iter()
-            .filter_map(|(head, _)| between(head, wire::UPDATE_PREFIX, " "));
-        named.map(|period| period.parse().unwrap()).collect()
+        let named = requests.iter().filter_map(|(head, _)| held(head));
+        named.collect()
     }
 
     async fn serve(self, stream: impl Stream, round_trip: Duration) -> io::Result<()> {
@@ -109,9 +107,7 @@ impl Cache {
             return stream.write_all(&[head.as_bytes(), annex].concat()).await;
         }
         let wants_outline = request.contains(wire::OUTLINE_PATH);
-        let Some(held) =
-            between(&request, wire::UPDATE_PREFIX, " ").or(wants_outline.then_some("0"))
-        else {
+        let Some(held) = held(&request).or(wants_outline.then_some(0)) else {
             return Ok(());
         };
         self.requests
@@ -119,7 +115,7 @@ impl Cache {
             .unwrap()
             .push((request.clone(), Instant::now()));
         sleep(round_trip).await;
-        let (period, update) = (self.content)(held.parse().unwrap());
+        let (period, update) = (self.content)(held);
         let update = update.map(|update| match self.conduct {
             Conduct::Dawdling => vec![0; 2 << 20].into(),
             _ => update,
@@ -286,4 +282,10 @@ async fn throttle(
         }
     }
     Ok(())
+}
+
+/// The period that a plain request for an update names as held.
+pub fn held(head: &str) -> Option<u64> {
+    let (_, rest) = head.split_once(wire::UPDATE_PREFIX)?;
+    Some(rest.split([' ', '?']).next()?.parse().unwrap())
 }

@@ -22,14 +22,14 @@ pub(super) async fn exchange(
     let mut get = client::get(&match request {
         Request::Outline => wire::OUTLINE_PATH.to_owned(),
         Request::Plain(held) => wire::update_path(held),
+        // Another period may have begun since the outline was given.
+        Request::Range(period, _) => wire::snapshot_path(period),
         _ => wire::update_path(0),
     });
-    if let Request::Range(period, range) = &request {
+    if let Request::Range(_, range) = &request {
         let value = format!("bytes={}-{}", range.start, range.end - 1);
         get.headers_mut()
             .insert(RANGE, value.try_into().expect("plain ASCII"));
-        // Another period may have begun since the outline was given.
-        get.headers_mut().insert(wire::PERIOD, (*period).into());
     }
     let (reply, mut body) = client::send_on(stream, server, get).await?.into_parts();
     portal::check_head(reply.status, &reply.headers)?;

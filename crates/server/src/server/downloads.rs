@@ -13,7 +13,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::seal::{Hint, Outline};
-use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY};
+use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY, PERIOD_QUERY};
 use prometheus::IntGauge;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -54,6 +54,7 @@ pub(super) enum Download {
     Text(Period),
     AnnexText(Period),
     Update(Period),
+    Snapshot(Period),
     AnnexUpdate { target: Period, held: Period },
     Next { held: Period, wait: bool },
     Before(Period),
@@ -88,7 +89,12 @@ impl Download {
         let (prefix, number) = path.split_at(path.rfind('/')? + 1);
         let period = number.parse().ok().map(Period);
         let download = match prefix {
-            wire::UPDATE_PREFIX => period.map(Self::Update),
+            wire::UPDATE_PREFIX => match uri.query().and_then(|it| it.strip_prefix(PERIOD_QUERY)) {
+                Some(target) if period == Some(Period(0)) => {
+                    target.parse().ok().map(Period).map(Self::Snapshot)
+                }
+                _ => period.map(Self::Update),
+            },
             wire::NEXT_PREFIX => period.map(|held| Self::Next {
                 held,
                 wait: uri.query() != Some(NOW_QUERY),
@@ -149,14 +155,19 @@ impl Downloads {
                 ),
             },
             _ if !self.has_caught_up() => self.too_early(true),
-            Download::Update(held) => {
-                let is_range = held == Period(0) && head.headers.contains_key(http::header::RANGE);
-                let begun = wire::number(&head.headers, &wire::PERIOD).filter(|_| is_range);
-                let replaced = begun.and_then(|period| self.replaced_snapshot(Period(period)));
-                match (replaced, self.update(held, self.archive.now())) {
-                    (Some(item), _) => self.send(item, Lifetime::None, request).await,
-                    (_, Some(item)) => self.send(item, Lifetime::WhileInUse, request).await,
-                    (None, None) => self.unchanged(),
+            Download::Update(held) => match self.update(held, self.archive.now()) {
+                Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
+                None => self.unchanged(),
+            },
+            // The URL names the period, since a proxy drops `Range` and keeps replies by their URLs.
+            Download::Snapshot(target) => {
+                let in_use = || self.update(Period(0), self.archive.now());
+                match self.replaced_snapshot(target).or_else(in_use) {
+                    Some(item) if item.target == target => {
+                        self.send(item, Lifetime::ForEver, request).await
+                    }
+                    Some(item) => self.send(item, Lifetime::None, request).await,
+                    None => self.unchanged(),
                 }
             }
             Download::Outline => self.plain_outline(head).await,

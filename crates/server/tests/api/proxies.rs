@@ -89,6 +89,10 @@ async fn check(configure: impl FnOnce(&Path, SocketAddr, SocketAddr) -> Command)
     let turn = test.network.schedule().valid_after(Period(3));
     tokio::time::sleep(turn.since(Clock::system().now()) + Duration::from_millis(100)).await;
     assert_rebuilds(&fetch(proxy, "/v1/update/0").await, None, &documents[2]);
+    // A download that began before the top goes on.
+    let rest = fetch_range(proxy, &wire::snapshot_path(2), "bytes=100-199").await;
+    assert_eq!(wire::number(rest.headers(), &wire::PERIOD), Some(2));
+    assert_eq!(rest.body().len(), 100);
 
     // An error is what makes a proxy write a client's address to its log.
     let address = host.address;
