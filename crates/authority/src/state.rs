@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use lanternway_format::{Body, Epoch, Member, Network, Period, Signer};
+use lanternway_format::{Body, Epoch, Introduction, Member, Network, Period, PublicKey, Signer};
 use lanternway_net::Clock;
 use lanternway_server::{Checkup, Finding};
 use tokio::sync::watch;
@@ -66,6 +66,13 @@ impl State {
         let committees = signing.into_iter().chain([record.trust.committee()]);
         let mut members = committees.flat_map(|committee| committee.members());
         members.find(|it| it.identity == record.identity).cloned()
+    }
+
+    /// What tells a client whose file has its leaver's sealing key of its own.
+    pub fn introduction(&self, sealing_key: PublicKey) -> Option<Introduction> {
+        let (list, signer) = (self.list.borrow().clone()?, self.signer.borrow().clone());
+        let period = self.network.schedule().period_at(self.clock.now());
+        Introduction::new(&self.network, &list.handovers, &signer, sealing_key, period)
     }
 
     /// Whether the public port can be reached, and how much it serves.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lanternway_format::{
-    LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Seat, admission,
+    Introduction, LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Seat, admission,
 };
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
@@ -36,6 +36,8 @@ pub struct Caches {
     aliases: HashMap<Endpoint, Endpoint>,
     /// The network file's key for each witness, which the list may have replaced.
     file_keys: HashMap<Endpoint, PublicKey>,
+    /// What introductions are checked against.
+    founding: Option<Arc<Network>>,
     /// The period with whose list the guards drawn from these leave, in place of a guard's lifetime.
     pub(super) guards_until: Option<Period>,
     /// Decides which hinted addresses may be dialled. Without it, none.
@@ -52,6 +54,7 @@ impl Caches {
         let mut caches = Self {
             fallbacks: Table::of_urls(fallbacks.clone()),
             authorities: Table::of_urls(authorities(network, newest)),
+            founding: Some(network.clone()),
             network: Some(network.clone()),
             ..Self::default()
         };
@@ -102,6 +105,7 @@ impl Caches {
         Self {
             fallbacks: Table::new([(self.describe(endpoint), 1)]),
             file_keys: self.file_keys.clone(),
+            founding: self.founding.clone(),
             ..Self::default()
         }
     }
@@ -145,6 +149,18 @@ impl Caches {
 
     pub(super) fn file_key(&self, server: &Endpoint) -> Option<PublicKey> {
         self.file_keys.get(server).copied()
+    }
+
+    /// The key in an introduction, if that is good and from the authority at this very address.
+    pub(super) fn introduced_key(
+        &self,
+        server: &Endpoint,
+        bytes: &[u8],
+        now: Period,
+    ) -> Option<PublicKey> {
+        let introduction = Introduction::parse(bytes)?;
+        let (member, key) = introduction.verify(self.founding.as_ref()?, now)?;
+        (member.url.parse::<Endpoint>().ok()? == *server).then_some(key)
     }
 
     /// Whether the network file names this server.

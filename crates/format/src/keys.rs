@@ -90,6 +90,8 @@ pub enum Purpose {
     Vouch,
     /// A host takes an authority's seat over from any other host.
     Tenure,
+    /// An authority that came by a hand-over names its sealing key.
+    Introduction,
 }
 
 impl Purpose {
@@ -116,6 +118,7 @@ impl Purpose {
             Self::Confirmation => "confirmation",
             Self::Vouch => "vouch",
             Self::Tenure => "tenure",
+            Self::Introduction => "introduction",
         }
     }
 }

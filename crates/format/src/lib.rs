@@ -20,6 +20,7 @@ mod document;
 mod entry;
 mod extension;
 mod field;
+mod introduction;
 mod keys;
 mod lean;
 pub mod limits;
@@ -49,6 +50,7 @@ pub use document::{Body, DocumentId, Format, Position, PositionWeights};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
+pub use introduction::Introduction;
 pub use keys::{
     Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement,
     verify_each_by_zip_215,

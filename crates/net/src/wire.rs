@@ -28,6 +28,8 @@ pub const PERIOD_QUERY: &str = "period=";
 pub const BUSY: &str = "busy";
 /// Where a [sealed question](crate::seal::Question) is posted.
 pub const SEALED_PATH: &str = "/v1/sealed";
+/// The content type of a 400 from there, whose body is an [`Introduction`](lanternway_format::Introduction).
+pub const INTRODUCTION_TYPE: &str = "application/x-lanternway-introduction";
 /// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.
 pub const OUTLINE_PATH: &str = "/v1/outline";
 /// Where a relay posts its descriptor.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::StatusCode;
-use lanternway_format::Period;
+use http::header::CONTENT_TYPE;
+use lanternway_format::{Introduction, Period};
 use lanternway_net::http::{self as client, HttpError};
 use lanternway_net::seal::{self, AnswerKind, Extent, Question, RECORD_BYTES, SealError};
 use lanternway_net::{Endpoint, Stream, Transport, race, wire};
@@ -72,7 +73,14 @@ async fn sealed(
             outbox.tell(Event::Answer(Answer::Busy(Vec::new())));
             return Ok(());
         }
-        StatusCode::BAD_REQUEST => return Err(SealError::Unreadable.into()),
+        StatusCode::BAD_REQUEST => {
+            let media_type = reply.headers().get(CONTENT_TYPE);
+            if media_type.is_some_and(|it| it == wire::INTRODUCTION_TYPE) {
+                let bytes = reply.into_body().collect(Introduction::MAX_BYTES).await?;
+                outbox.tell(Event::Introduced(bytes));
+            }
+            return Err(SealError::Unreadable.into());
+        }
         status => return Err(Offence::Status(status.as_u16())),
     }
     let (mut sealed, mut reader) = (reply.into_body(), question.reader());

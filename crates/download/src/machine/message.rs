@@ -141,6 +141,9 @@ pub enum Event {
     },
     /// The body is complete.
     End,
+    /// The server can't open the question, and sent this as its
+    /// [`Introduction`](lanternway_format::Introduction). The link then fails.
+    Introduced(Bytes),
     /// The link is of no more use.
     Failed(Offence),
 }
@@ -150,7 +153,7 @@ impl Event {
     pub(super) fn wire_bytes(&self) -> u64 {
         match self {
             Self::Bytes { wire_bytes, .. } => *wire_bytes as u64,
-            Self::Chunk { bytes, .. } => bytes.len() as u64,
+            Self::Chunk { bytes, .. } | Self::Introduced(bytes) => bytes.len() as u64,
             _ => 0,
         }
     }

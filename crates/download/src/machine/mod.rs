@@ -125,7 +125,12 @@ impl<'a> Download<'a> {
             session.report.wire_bytes += wire_bytes;
             (session.inflow).handle_bytes(wire_bytes, session.now, session.patience());
         }
-        if !self.questions.owns(id) {
+        if let Event::Introduced(bytes) = &event {
+            // A usable list has each authority's key, on a quorum's word.
+            if !session.is_usable(session.report.held) {
+                (session.roster).handle_introduction(source, bytes, session.job.wanted);
+            }
+        } else if !self.questions.owns(id) {
             self.offers.handle_event(id, source, event, session);
         } else {
             match self.questions.handle_event(id, event, session) {

@@ -278,10 +278,10 @@ impl Questions {
     ) -> Result<(), Offence> {
         let question = self.open[index];
         let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
-        // The network file may be newer than a list that has expired.
+        // The network file may be newer than a list that has expired, and the server newer than both.
         let has_other_key = matches!(offence, Offence::Seal(SealError::Unreadable))
             && !session.is_usable(session.report.held)
-            && session.roster.take_file_key(question.source);
+            && session.roster.take_other_key(question.source);
         // A stock web server has no outline.
         if question.way != Way::Datagram
             && !(question.wants_outline && was_reached)

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use lanternway_format::Period;
+use lanternway_format::{Period, PublicKey};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::SeedableRng;
@@ -46,8 +46,10 @@ pub(super) struct Source {
     pub server: Server,
     pub state: SourceState,
     pub is_guard: bool,
-    /// Whether it is asked under the network file's key, having failed to read the list's.
-    pub uses_file_key: bool,
+    /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
+    pub uses_other_key: bool,
+    /// The first key that it has introduced.
+    introduced_key: Option<PublicKey>,
     /// Whether it is a witness that was asked out of its turn, as no guard had answered.
     stands_in: bool,
     role: Role,
@@ -251,12 +253,21 @@ impl<'a> Roster<'a> {
         (0..self.sources.len()).map(SourceId)
     }
 
-    /// Moves a source to the network file's key, if it has been asked under another.
-    pub fn take_file_key(&mut self, id: SourceId) -> bool {
-        let key = self.caches.file_key(&self[id].server.endpoint);
+    /// Notes the key of a source's introduction, if that is good.
+    pub fn handle_introduction(&mut self, id: SourceId, bytes: &[u8], now: Period) {
+        let (caches, source) = (self.caches, &mut self[id]);
+        let verified = || caches.introduced_key(&source.server.endpoint, bytes, now);
+        source.introduced_key = source.introduced_key.or_else(verified);
+    }
+
+    /// Moves a source that can't read its key to the one that it has introduced, or else to the network
+    /// file's. Returns whether that is another.
+    pub fn take_other_key(&mut self, id: SourceId) -> bool {
+        let file_key = self.caches.file_key(&self[id].server.endpoint);
+        let key = self[id].introduced_key.or(file_key);
         let is_other = key.is_some() && key != self[id].server.key;
         if is_other {
-            (self[id].server.key, self[id].uses_file_key) = (key, true);
+            (self[id].server.key, self[id].uses_other_key) = (key, true);
         }
         is_other
     }
@@ -454,7 +465,8 @@ impl<'a> Roster<'a> {
             server,
             state,
             is_guard,
-            uses_file_key: false,
+            uses_other_key: false,
+            introduced_key: None,
             stands_in: false,
             role,
             asked_at,

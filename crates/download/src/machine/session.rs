@@ -142,7 +142,7 @@ impl<'a> Session<'a> {
         let is_exposed =
             |base| job.policy.sealed && job.caches.would_expose(&asked.server, base, job.wanted);
         // A hinted cache is another server's choice, and a key that a list has replaced may be stolen.
-        let is_trusted = self.roster.guide(source).is_none() && !asked.uses_file_key;
+        let is_trusted = self.roster.guide(source).is_none() && !asked.uses_other_key;
         let base = job.base.filter(|base| is_trusted && !is_exposed(*base));
         base.unwrap_or_default().0
     }

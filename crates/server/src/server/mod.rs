@@ -34,6 +34,7 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use lanternway_format::Introduction;
 use lanternway_net::accept::{self, Report, Room};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::wire;
@@ -130,17 +131,21 @@ pub fn text_reply(status: StatusCode, text: impl Display) -> Response<Bytes> {
     reply
 }
 
+type Introduce = dyn Fn() -> Option<Introduction> + Send + Sync;
+
 /// A listening port that serves an archive's documents, and its host's own routes.
 pub struct Server {
     bound: Bound,
     address: SocketAddr,
     key: SealingKey,
+    introduce: Box<Introduce>,
     downloads: Downloads,
     limits: Limits,
 }
 
 struct Service<R> {
     key: SealingKey,
+    introduce: Box<Introduce>,
     downloads: Downloads,
     routes: R,
     limits: Limits,
@@ -164,6 +169,7 @@ impl Server {
             address: listener.local_addr()?.as_socket().unwrap_or(address),
             bound: Bound::Kernel(listener, datagrams),
             key: SealingKey::generate(),
+            introduce: Box::new(|| None),
             downloads: Downloads::new(archive, uplink),
             limits,
         })
@@ -184,6 +190,7 @@ impl Server {
             bound: Bound::Carried(carrier),
             address,
             key: SealingKey::generate(),
+            introduce: Box::new(|| None),
             downloads,
             limits,
         }
@@ -193,6 +200,18 @@ impl Server {
     #[must_use]
     pub fn with_key(self, key: SealingKey) -> Self {
         Self { key, ..self }
+    }
+
+    /// Sends what `introduce` gives with each refusal of a question that was sealed to another key.
+    #[must_use]
+    pub fn introduced_by(
+        self,
+        introduce: impl Fn() -> Option<Introduction> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            introduce: Box::new(introduce),
+            ..self
+        }
     }
 
     /// The public half of the key that it opens questions with.
@@ -228,6 +247,7 @@ impl Server {
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
         let service = Arc::new(Service {
             key: self.key,
+            introduce: self.introduce,
             downloads: self.downloads,
             routes,
             limits: self.limits,
@@ -332,7 +352,8 @@ where
         if head.uri.path() == wire::SEALED_PATH {
             let (downloads, party) = (&self.downloads, progress.party);
             downloads.metrics.sealed_streams.inc();
-            return sealed::reply(downloads, &self.key, party, &head.method, &body).await;
+            let (key, introduce) = (&self.key, &*self.introduce);
+            return sealed::reply(downloads, key, introduce, party, &head.method, &body).await;
         }
         progress.begin_work();
         if progress.is_first_try() {

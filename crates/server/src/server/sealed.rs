@@ -4,14 +4,17 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Method, Response, StatusCode};
-use lanternway_format::Period;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Method, Response, StatusCode};
+use lanternway_format::{Introduction, Period};
 use lanternway_net::datagram::{self, MAX_PARTS, OLD_MAX_PARTS, PART_BYTES};
 use lanternway_net::pull::Token;
 use lanternway_net::seal::{
     Answer, AnswerKind, Ask, Blocks, Extent, Opened, Outline, ReplyWriter, SealingKey,
 };
+use lanternway_net::wire;
 
+use super::Introduce;
 use super::body::Paced;
 use super::downloads::Downloads;
 use super::scheduler::{Class, Party};
@@ -42,6 +45,7 @@ struct Delta {
 pub(super) async fn reply(
     downloads: &Downloads,
     key: &SealingKey,
+    introduce: &Introduce,
     party: Party,
     method: &Method,
     question: &[u8],
@@ -55,7 +59,12 @@ pub(super) async fn reply(
     }
     let opened = match key.open(question) {
         Ok(opened) => opened,
-        Err(error) => return downloads.refuse(StatusCode::BAD_REQUEST, &error.to_string()),
+        Err(error) => {
+            return match introduce() {
+                Some(introduction) => refuse_with(downloads, party, &introduction).await,
+                None => downloads.refuse(StatusCode::BAD_REQUEST, &error.to_string()),
+            };
+        }
     };
     let sent_bytes = downloads.metrics.sent_bytes.clone();
     let is_short = |length| Class::of_delta(length) == Class::Small;
@@ -83,6 +92,33 @@ pub(super) async fn reply(
     let mut transfer = downloads.uplink.join(party, Class::Small);
     transfer.turn(reply.len()).await;
     Response::new(Paced::new(reply, None, sent_bytes))
+}
+
+/// Anyone can ask for this refusal, and it grows with each hand-over, so it is paced as a delta is.
+async fn refuse_with(
+    downloads: &Downloads,
+    party: Party,
+    introduction: &Introduction,
+) -> Response<Paced> {
+    let bytes = introduction.to_bytes();
+    let class = Class::of_delta(bytes.len());
+    let Ok(mut transfer) = downloads.uplink.admit(party, class) else {
+        return downloads.shed(wire::BUSY, false);
+    };
+    if class.goes_whole() {
+        transfer.turn(bytes.len()).await;
+    }
+    downloads.metrics.refused.inc();
+    let transfer = (!class.goes_whole()).then_some(transfer);
+    let mut reply = Response::new(Paced::new(
+        bytes,
+        transfer,
+        downloads.metrics.sent_bytes.clone(),
+    ));
+    *reply.status_mut() = StatusCode::BAD_REQUEST;
+    let media_type = HeaderValue::from_static(wire::INTRODUCTION_TYPE);
+    reply.headers_mut().insert(CONTENT_TYPE, media_type);
+    reply
 }
 
 /// The sealed reply to a question that came in a datagram. It always fits in datagrams.
