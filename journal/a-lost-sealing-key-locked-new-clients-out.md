@@ -1,6 +1,6 @@
 # A new identity at an old URL locked new clients out
 
-Found by a model that tested the operator's tools. It is still open: the operator is warned in time, but once the old key is gone no client can mend it in today's protocol.
+Found by a model that tested the operator's tools.
 
 ## How it showed
 
@@ -18,18 +18,25 @@ The wrong guess was that a plain request does no harm if it names no period. The
 
 Privacy wins over a wait. So the plain request was removed with its three tests, and the standing test is unchanged.
 
-## Why both promises can't hold
+## Why a bare refusal can't keep both promises
 
 One promise is that the first network file stays good through any number of hand-overs, while one of its servers answers. The other is that no reply makes a request plain. Take a client that has only the first file, and reaches only this URL, in two worlds:
 
 1. The newcomer answers, and the old sealing key is gone.
 2. The old authority is well, and somebody on the path answers in its place.
 
-The newcomer holds no secret that the file names. All that it can show, such as the hand-over and the signed lists, is public. So somebody on the path can answer a sealed question just as the newcomer does, and the client can't tell the two apart by that answer. In the first world nobody can open what is sealed to the file's key, so a request is understood only if the client does without that key. A client that does so there does so in the second world too, on the word of the path.
+The newcomer holds no secret that the file names. All that it could show, such as the hand-over and the signed lists, is public. So somebody on the path can answer a sealed question just as the newcomer does, and the client can't tell the two apart by that answer. In the first world nobody can open what is sealed to the file's key, so a request is understood only if the client does without that key. A client that does so there does so in the second world too, on the word of the path.
 
-This argument covers a refusal that proves nothing, which is the only kind that the protocol has. It doesn't rule out another protocol, in which a server that can't open a question replies with a quorum's signed word on its new key, and the client seals to that. That was not tried. It needs a new reply, and a rule against the replay of an old word for a key that has since been stolen.
+## Fix
 
-## What prevents it
+The argument overlooks that the newcomer has a secret which the file leads to: a quorum approved its identity for that URL. So its refusal now carries an [introduction](../docs/formats/sealed.md#introductions), which is the
+hand-overs and its signature on its sealing key. The path can replay that, and the client then seals to a key that the path lacks. No request is plain.
+
+Three rules bound what a stolen key gains. An introduction lasts three periods. A client with a usable list ignores it. And the question under an introduced key names no period.
+
+Sending the snapshot itself with the refusal would also have cured a founder's lost key. It was ruled out, since every client with a wrong key would draw a snapshot, and the path could make any client read one.
+
+## What helps clients of release 0.3
 
 `handover install` warns when it is run on the newcomer's own key folder, the network file has a sealing key for the newcomer's URL, and the folder holds that key neither as its own nor as a retired one. It names the step: copy the old `sealing.key` in as `sealing-retired-1.key`, and restart. The install comes before the old keys are destroyed. It can't refuse, since the old key may be lost already.
 
@@ -37,8 +44,10 @@ It knows only the network file that it is given, and not older ones that clients
 
 ## Test
 
-`a_newcomer_at_an_old_url_is_told_to_keep_the_old_sealing_key` tests the warning. `new_identity_at_the_same_address.py` shows the open fault, and its control keeps the old key.
+`a_newcomer_at_an_old_url_is_told_to_keep_the_old_sealing_key` tests the warning. `a_client_without_a_usable_list_seals_to_the_key_that_a_newcomer_introduces` and
+`an_introduction_needs_a_quorum_the_newcomers_key_its_own_url_and_a_recent_date` test the client, and `new_identity_at_the_same_address.py` plays it on real processes.
 
 ## Cost
 
-If the key is lost, a new client with the old file needs another of that file's servers, or a newer file. One list from any of them gives it the new key.
+Such a client needs one more connection. Whoever is on the path and has a signing key of a past or present holder of that URL can pose as it to a client with no usable list. If a founder or a fallback loses its
+sealing key, a new client still needs another of the file's servers, or a newer file.

@@ -11,3 +11,5 @@ With periods of a minute, an authority's next sweep may come after its vote, and
 The cost is that such a relay loses its run of uptime, though its software may still take the old key.
 
 The tests are `a_relay_whose_new_onion_key_is_refused_for_two_documents_answers_no_probes` and `it_answers_them_while_it_uploads_and_once_it_has_a_receipt`.
+
+This rule and its tests have since given way to [a probe that names the listed key](a-silent-authority-keeps-an-old-key-running.md), which needs no count.

@@ -46,4 +46,4 @@ A server may build and hold up to three more snapshots in a period, if they are 
 
 Between 0.5 and 1% of those simulated clients still need a little over a minute. The bytes alone keep the caches busy for 20 s there, and take 15 s on the slower links without loss.
 Of the five real clients without a current list, four had 25% loss, and the fifth a queue of 20 s. At 32 kbit/s, a third of what the manual asks for, the snapshot takes over three such periods, and no client got a list.
-A long delta still begins again at the top, and so does [a snapshot behind nginx](nginx-restarts-a-download-at-the-top.md).
+A long delta still begins again at the top, and so did [a snapshot behind nginx](nginx-restarts-a-download-at-the-top.md), until the URL took the header's place.

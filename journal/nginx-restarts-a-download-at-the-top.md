@@ -1,6 +1,6 @@
-# Behind nginx, a snapshot's download begins again at the top
+# Behind nginx, a snapshot's download began again at the top
 
-Found by a model that tested the newest fixes to clients on real processes. It is still open, and release 0.3 has it too.
+Found by a model that tested the newest fixes to clients on real processes. Release 0.3 has it too.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ All fallbacks were behind the manual's nginx. A download of 0.6 periods read 328
 
 ## Cause
 
-[A range names its period in a header](a-snapshot-began-again-at-the-top.md), which counts only beside `Range`. Nginx drops `Range` and keys its store by the URL, so the range comes from the new list.
+[A range named its period in a header](a-snapshot-began-again-at-the-top.md), which counts only beside `Range`. Nginx drops `Range` and keys its store by the URL, so the range comes from the new list.
 
-## What could fix it
+## Fix
 
-No fix has been tried yet. The period could go in the URL's query, which older servers ignore, and the reply would need a lifetime, so that a proxy stores it and cuts ranges from it. That must be tried behind nginx, Varnish and Squid. `Vary` looks unsafe, since a proxy that ignores it would give an old snapshot to every new client.
+The period is in the URL's query, which older servers ignore. The reply may be kept for a year, since a period has one list, and nginx cuts ranges only from what it may keep. A request for a list that is
+expired or not yet in use gets the one in use, and that isn't kept. `Vary` was ruled out, since a proxy that ignores it would give an old snapshot to every new client.
+
+## Cost
+
+A proxy may hold each snapshot twice, and keeps old ones until it needs the room.
 
 ## Test
 
-`nginx_restarts_download_at_top.py` shows it.
+`the_blocks_of_a_snapshot_are_served_for_as_long_as_its_list_is_usable`, and the tests behind nginx, Varnish and Squid in `proxies.rs`. The tester's script passed, and was removed.

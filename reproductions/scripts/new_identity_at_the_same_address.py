@@ -1,8 +1,8 @@
 """usage: SCRIPT PATH/TO/lanternway [--control]
 
 gamma loses its identity key and does this: `keys init`, a hand-over (to the same name, URL and peer port),
-then it stops the old authority and destroys its keys. A new client with the first network file can't use gamma any more.
-With gamma the only server that it can reach, it gets no list (D36). --control carries sealing.key over, as the manual asks.
+then it stops the old authority and destroys its keys. A new client with the first network file reaches only gamma,
+and must get the list by gamma's introduction. --control carries sealing.key over, as the manual asks.
 """
 
 from runbook_rig import *
