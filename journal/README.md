@@ -169,12 +169,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
 - [Voiding lost the receipts that were given among the void periods](voiding-loses-receipts-given-among-void-periods.md).
 - [A certificate from void periods brought back a relay that had left](a-void-certificate-revived-a-relay.md). A liar still can.
-- [Five acceptances can prove an upload beside void periods](five-acceptances-beside-void-periods.md). It is open.
+- [Five acceptances could prove an upload beside void periods](five-acceptances-beside-void-periods.md).
 - [A certificate from three void hand-overs on stopped publication](three-void-hand-overs-stopped-publication.md).
 - [A voiding made authorities with whole disks lost](voiding-made-sound-authorities-lost.md).
 - [An audit blamed the stampers of a void receipt that was honoured](an-audit-blamed-an-honoured-void-receipt.md).
 - [A void vote that only the journal held barred every true round](a-void-vote-in-the-journal-barred-voting.md).
-- [Two liars can break a receipt that a void newcomer stamped](a-void-newcomers-stamp-is-lost.md). It is open.
+- [Two liars could break a receipt that a void newcomer stamped](a-void-newcomers-stamp-is-lost.md).
 - [Voiding undid a revocation whose owner was away](voiding-undid-a-revocation.md).
 - [A newcomer that was seated only in void periods didn't catch up for its true seat](a-newcomer-seated-only-in-void-periods.md).
 - [A reboot in a void period cost the journal at the next restart](a-reboot-in-a-void-period-cost-the-journal.md).

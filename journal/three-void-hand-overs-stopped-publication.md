@@ -17,7 +17,8 @@ My first attempt checked against all the committees that it knew, and the test s
 
 ## Cost
 
-That upload is lost until its relay uploads again, which is the stated limit. Each start checks the signatures of the certificates that are dated in or beside void periods. I didn't measure that.
+That upload was lost until its relay uploaded again. It no longer is, since such a certificate now [carries its hand-overs](five-acceptances-beside-void-periods.md), and only one that no known committee accepted is forgotten.
+Each start checks the signatures of the certificates that are dated in or beside void periods. I didn't measure that.
 
 ## Test
 

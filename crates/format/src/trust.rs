@@ -191,6 +191,15 @@ impl Trust {
         };
     }
 
+    /// This trust, less the hand-overs after an epoch.
+    #[must_use]
+    pub fn until(&self, epoch: Epoch) -> Self {
+        let mut trust = self.clone();
+        trust.handovers.truncate(epoch.index());
+        trust.committees.truncate(trust.handovers.len() + 1);
+        trust
+    }
+
     /// This trust, and the hand-overs of `chain` that it lacks. The chain may start at any known
     /// epoch, or the next.
     pub fn extended(&self, chain: &[Handover]) -> Result<Self, HandoverError> {

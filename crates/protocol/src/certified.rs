@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Epoch, Format,
-    Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES, Network, Period, Revoked,
-    Signature, SignedDescriptor, Statement, Trust, binary,
+    Handover, HandoverError, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES,
+    Network, Period, Revoked, Signature, SignedDescriptor, Statement, Trust, binary,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use serde::{Deserialize, Serialize};
@@ -101,6 +101,8 @@ pub struct Certified {
     pub date: Date,
     /// Those of them that the certificate carries, with blank signatures.
     pub descriptors: Vec<SignedDescriptor>,
+    /// Those that it carries, unchecked. They seat a committee that true documents may not know.
+    pub(crate) handovers: Vec<Handover>,
     /// With nothing left in it that the acceptances don't cover.
     certificate: Certificate,
 }
@@ -132,36 +134,15 @@ impl Certified {
     /// Checks it as the proof of what a vote on a parent of this height names.
     pub(crate) fn verify_on(&self, trust: &Trust, parent: Height) -> Result<(), CertificateError> {
         let revoked = revocations_on(parent, self.date.height);
-        match self.verify(trust, revoked) {
-            Err(_) if self.is_of_void_committee(trust, revoked) => Ok(()),
-            verdict => verdict,
-        }
-    }
-
-    /// Whether a committee accepted it that only void documents seated. Its receipts are still owed.
-    ///
-    /// No true document says who its newcomers were, so one acceptance for each hand-over goes unchecked. The rest
-    /// still include an honest one. Our newest committee may be one that is only confirmed, so the one before counts too.
-    fn is_of_void_committee(&self, trust: &Trust, revoked: Revoked) -> bool {
-        let (all, newest) = (&self.certificate.acceptances, trust.committee());
-        let follows = |epoch: Epoch| {
-            let handovers = self.date.epoch.0.saturating_sub(epoch.0);
-            let is_good = |it: &&Acceptance| {
-                trust
-                    .check(epoch, revoked, [self.signed(trust, it)])
-                    .is_ok()
-            };
-            (1..=EPOCHS_OF_LIFE).contains(&handovers) && {
-                let good = Vec::from_iter(all.iter().filter(is_good));
-                let needed =
-                    (newest.quorum().saturating_sub(handovers as usize)).max(newest.liars() + 1);
-                accepted_by(needed, good.into_iter()) & self.mask == self.mask
-            }
+        let (Some(first), Some(last)) = (self.handovers.first(), self.handovers.last()) else {
+            return self.verify(trust, revoked);
         };
-        self.date.may_follow_void(trust.network())
-            && all.len() <= newest.members().len()
-            && all.is_sorted_by(|a, b| a.endorsement.seat < b.endorsement.seat)
-            && (follows(newest.epoch()) || follows(newest.epoch().previous()))
+        // Anywhere else, a hand-over that was approved and then withdrawn must seat nobody.
+        if !self.date.may_follow_void(trust.network()) || last.epoch != self.date.epoch {
+            return Err(CertificateError::NeedlessHandovers);
+        }
+        let before = trust.until(first.epoch.previous());
+        self.verify(&before.extended(&self.handovers)?, revoked)
     }
 
     fn signed<'a>(
@@ -180,12 +161,13 @@ impl Certified {
         quorum: usize,
     ) -> Result<Self, CertificateError> {
         let Certificate { batch, acceptances } = certificate;
-        check_shape(batch)?;
+        let (given, handovers) = batch.split()?;
+        check_slots(&batch.header, given)?;
         let mask = accepted_by(quorum, acceptances.iter());
-        let mut slots = vec![Bytes::new(); batch.descriptors.len()];
+        let mut slots = vec![Bytes::new(); given.len()];
         let mut descriptors = Vec::new();
         for bit in bits(mask) {
-            let slot = batch.descriptors.get(bit).ok_or(CertificateError::Shape)?;
+            let slot = given.get(bit).ok_or(CertificateError::Shape)?;
             if !slot.is_empty() {
                 let digest = batch.header.descriptors[bit];
                 slots[bit] = covered_part(slot, digest)?;
@@ -202,6 +184,7 @@ impl Certified {
             mask,
             date: Date::of(&header),
             descriptors,
+            handovers,
             certificate: Certificate {
                 batch: Batch {
                     header,
@@ -246,7 +229,33 @@ impl Certified {
     }
 }
 
+impl Batch {
+    /// Its descriptors' slots, and the hand-overs that a certificate has in one slot more.
+    fn split(&self) -> Result<(&[Bytes], Vec<Handover>), CertificateError> {
+        match self
+            .descriptors
+            .split_at_checked(self.header.descriptors.len())
+        {
+            Some((slots, [])) => Ok((slots, Vec::new())),
+            Some((slots, [last])) => {
+                let handovers = binary::open(last).map_err(|_| CertificateError::Shape)?;
+                Ok((slots, handovers))
+            }
+            _ => Err(CertificateError::Shape),
+        }
+    }
+}
+
 impl Certificate {
+    /// The same certificate, carrying the hand-overs that seated its committee, if there are any.
+    #[must_use]
+    pub fn seated_by(mut self, handovers: &[Handover]) -> Self {
+        if !handovers.is_empty() {
+            (self.batch.descriptors).push(binary::seal(&handovers).into());
+        }
+        self
+    }
+
     /// What it takes on a link, besides its descriptors.
     pub(crate) fn overhead_bytes(&self) -> usize {
         let Batch {
@@ -270,11 +279,14 @@ impl Certificate {
     /// Whether one of its keys was revoked too early for it, as far as a parent of this height tells.
     pub(crate) fn has_revoked_key(&self, trust: &Trust, parent: Height) -> bool {
         let header = &self.batch.header;
-        let committee = trust.committee_at(header.epoch);
+        let (_, handovers) = self.batch.split().expect("read before");
+        let base = (handovers.first()).map_or(header.epoch, |first| first.epoch.previous());
         self.acceptances
             .iter()
             .any(|Acceptance { endorsement, .. }| {
-                let member = committee.and_then(|committee| committee.member(endorsement.seat));
+                let seating = handovers.iter().rfind(|it| it.seat == endorsement.seat);
+                let member = (seating.map(|it| &it.member))
+                    .or_else(|| trust.committee_at(base)?.member(endorsement.seat));
                 let when = revocations_on(parent, header.height);
                 member.is_some_and(|it| {
                     trust.is_revoked(&it.identity, &endorsement.certificate, when)
@@ -305,12 +317,11 @@ fn covered_part(slot: &Bytes, digest: Digest) -> Result<Bytes, CertificateError>
     (parts.find(|part| Digest::of(part) == digest)).ok_or(CertificateError::Shape)
 }
 
-pub(crate) fn check_shape(
-    Batch {
-        header,
-        descriptors,
-    }: &Batch,
-) -> Result<(), CertificateError> {
+pub(crate) fn check_shape(batch: &Batch) -> Result<(), CertificateError> {
+    check_slots(&batch.header, &batch.descriptors)
+}
+
+fn check_slots(header: &BatchHeader, descriptors: &[Bytes]) -> Result<(), CertificateError> {
     let fits = descriptors.len() == header.descriptors.len()
         && descriptors.len() <= MAX_BATCH_DESCRIPTORS
         && descriptors
@@ -356,4 +367,8 @@ pub enum CertificateError {
     Descriptor(#[from] DescriptorError),
     #[error("the batch's acceptances are not good: {0}")]
     Acceptances(#[from] EndorsementError),
+    #[error("it carries hand-overs, and is not of their committee or not from void periods")]
+    NeedlessHandovers,
+    #[error("a hand-over that it carries is not valid: {0}")]
+    Handover(#[from] HandoverError),
 }

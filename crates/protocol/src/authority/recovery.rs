@@ -132,6 +132,7 @@ impl Authority {
         while let Some((from, past)) =
             (self.catch_up.as_mut()).and_then(|it| it.next_past(&self.cx))
         {
+            self.handle_voided(from, &past.voided);
             for tenure in past.tenures {
                 // An earlier host may have stamped. It gave its number to six, and one of them is honest and answers us.
                 if tenure.identity == self.cx.identity
@@ -296,6 +297,7 @@ impl Authority {
             number: self.memory.number(),
             tenures,
             vote: self.witness.vote_of(&from),
+            voided: self.held.undone.tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
         let answer = Message::Holdings {
@@ -313,8 +315,9 @@ impl Authority {
         from: PublicKey,
         (nonce, newest): (u64, Option<DocumentId>),
         uploads: Vec<Dated>,
-        past: Past,
+        mut past: Past,
     ) -> Result<(), Offence> {
+        self.correct_recall(from, &mut past);
         let count = past.tenures.len();
         // During a hand-over there is one member more, and our own seat may have two numbers.
         let has_own = (past.tenures.iter()).any(|it| it.identity == self.cx.identity);

@@ -20,7 +20,7 @@ use crate::{
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::{Distrusted, Revocations},
     round::Round,
-    uploads::{Acceptor, Holdings, Ledger, Origin, Reserve, Spreader, Stamper},
+    uploads::{Acceptor, Holdings, Ledger, Origin, Reserve, Spreader, Stamper, Undone},
     witness::Witness,
 };
 
@@ -42,6 +42,7 @@ impl Authority {
         let mut stored = forget_void_rounds(&cx, &mut effects, stored)?;
         let mut seating = Seating::restore(&cx, &mut effects, &stored)?;
         cx.trust = seating.trust();
+        let voided = seating.voided_handovers();
         cx.distrusted = Distrusted::restore(cx.network(), &stored)?;
         // Our own disk is trusted no more than a peer is. Without a good document we fetch one.
         match document.map(|document| seating.verify(document)) {
@@ -69,8 +70,9 @@ impl Authority {
         // journal's last vote counts even if a hand-over has since started its round again.
         let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
-        let mut held = Holdings::restore(&cx, &mut effects, &stored, seating.learned())?;
-        let reserve = Reserve::restore(&cx, &mut effects, &stored, seating.learned(), &mut held)?;
+        let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
+        let mut held = Holdings::restore(&cx, &mut effects, &stored, undone)?;
+        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
@@ -108,6 +110,7 @@ impl Authority {
             cx,
             effects,
         };
+        authority.heed_undone(has_seat_back);
         authority.begin_catch_up();
         Ok(authority)
     }

@@ -14,11 +14,11 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Height, Period, Seat, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Handover, Height, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
 
-use super::{Reserve, may_recover, redated::Redated, reserve::is_beyond_proof};
+use super::{Reserve, Undone, may_recover, redated::Redated};
 use crate::{
     Certified, Stored,
     certified::{Date, Dated},
@@ -51,6 +51,7 @@ pub(crate) struct Holdings {
     unlisted: BTreeSet<Digest>,
     proofs: BTreeMap<Record, Arc<Proof>>,
     redated: Redated,
+    pub undone: Undone,
 }
 
 /// One certified descriptor. Only what is needed to choose among them is kept in decoded form.
@@ -79,10 +80,16 @@ pub(crate) struct Proof {
     /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
     is_suspect: bool,
     sealed: Bytes,
+    /// Those that seated its committee, if peers may not know them. Release 0.3 couldn't read a record with them.
+    handovers: Vec<Handover>,
 }
 
 impl Proof {
     pub fn certificate(&self) -> Certificate {
+        self.stored().seated_by(&self.handovers)
+    }
+
+    fn stored(&self) -> Certificate {
         binary::open(&self.sealed).expect("sealed here")
     }
 
@@ -152,10 +159,11 @@ impl Holdings {
         cx: &Context,
         effects: &mut Effects,
         stored: &Stored,
-        learned: &Trust,
+        undone: Undone,
     ) -> Result<Self, StartError> {
         let mut holdings = Self {
             redated: Redated::restore(stored)?,
+            undone,
             ..Self::default()
         };
         let kinds = [
@@ -168,12 +176,11 @@ impl Holdings {
                 else {
                     return Err(record.unreadable(BinaryError::Content));
                 };
-                if is_beyond_proof(cx, learned, &certified) {
-                    effects.forget(record);
-                    continue;
-                }
                 let all: Vec<_> = certified.descriptors.iter().collect();
-                holdings.index(cx, effects, &certified, &all, ground, |_| record);
+                let name = |_: &[u8]| record.clone();
+                if (holdings.index(cx, effects, &certified, &all, ground, name)).is_none() {
+                    effects.forget(record);
+                }
             }
         }
         Ok(holdings)
@@ -206,7 +213,9 @@ impl Holdings {
                 Ground::Fetched => FETCHED,
             };
             let record = |sealed: &[u8]| kind.of(Digest::of(sealed));
-            let proof = self.index(cx, effects, certified, &new, ground, record);
+            let Some(proof) = self.index(cx, effects, certified, &new, ground, record) else {
+                return Vec::new();
+            };
             effects.store_sealed(proof.record.clone(), proof.sealed.clone());
         }
         new.into_iter().map(SignedDescriptor::digest).collect()
@@ -231,6 +240,7 @@ impl Holdings {
         self.redated.has(batch)
     }
 
+    /// Returns nothing for a certificate that we can't prove to peers.
     fn index(
         &mut self,
         cx: &Context,
@@ -239,7 +249,8 @@ impl Holdings {
         descriptors: &[&SignedDescriptor],
         ground: Ground,
         record: impl FnOnce(&[u8]) -> Record,
-    ) -> Arc<Proof> {
+    ) -> Option<Arc<Proof>> {
+        let handovers = self.undone.needed_by(cx, certified)?;
         let stamped_from = match ground {
             Ground::Stamped(from) => Some(from),
             Ground::Fetched => None,
@@ -252,8 +263,9 @@ impl Holdings {
             date: self.date_of(cx, effects, certified, ground),
             signed: certified.date,
             stamped_from,
-            is_suspect: certificate.has_revoked_key(&cx.trust, cx.height()),
+            is_suspect: (certificate.seated_by(&handovers)).has_revoked_key(&cx.trust, cx.height()),
             sealed,
+            handovers,
         });
         // Two peers may give us the same bytes, and one record must have one proof.
         let proof = (self.proofs.entry(proof.record.clone()).or_insert(proof)).clone();
@@ -290,7 +302,7 @@ impl Holdings {
                 self.unlisted.insert(digest);
             }
         }
-        proof
+        Some(proof)
     }
 
     /// Drops what a new document has made needless, and what it has voided or made expire.
@@ -326,7 +338,7 @@ impl Holdings {
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
         let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
         let stamped = unused.values().filter(|it| it.stamped_from.is_some());
-        reserve.add(cx, effects, stamped.map(|it| it.certificate()));
+        reserve.add(cx, effects, stamped.map(|it| it.stored()));
         for record in unused.into_keys() {
             effects.forget(record);
         }

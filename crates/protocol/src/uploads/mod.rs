@@ -27,6 +27,7 @@ mod share;
 mod spreader;
 mod stamper;
 mod tickets;
+mod undone;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -43,6 +44,7 @@ pub(crate) use share::{Backlog, Rate};
 pub(crate) use spreader::Spreader;
 pub(crate) use stamper::Stamper;
 pub use tickets::MAX_PROBES_OF_AN_ORIGIN;
+pub(crate) use undone::Undone;
 
 /// A key at an address, as it is probed.
 pub(crate) type Target = (PublicKey, SocketAddr);

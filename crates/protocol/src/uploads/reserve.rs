@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use lanternway_format::{Digest, Fingerprint, Height, Period, Trust, binary::BinaryError};
+use lanternway_format::{Digest, Fingerprint, Height, Period, binary::BinaryError};
 
 use super::{Ground, Holdings, RECOVERED, stamper::is_too_far_ahead};
 use crate::{
@@ -41,7 +41,6 @@ impl Reserve {
         cx: &Context,
         effects: &mut Effects,
         stored: &Stored,
-        learned: &Trust,
         held: &mut Holdings,
     ) -> Result<Self, StartError> {
         let mut reserve = Self::default();
@@ -53,9 +52,7 @@ impl Reserve {
             };
             if cx.network().is_void(period) {
                 let ground = Ground::Stamped(RECOVERED);
-                if !is_beyond_proof(cx, learned, &certified) {
-                    held.hold(cx, effects, &certified, &certified.descriptors, ground);
-                }
+                held.hold(cx, effects, &certified, &certified.descriptors, ground);
                 effects.forget(record);
             } else {
                 reserve.0.push(Lot::new(record, height, &certified));
@@ -113,16 +110,6 @@ impl Lot {
             uploads: profiles.map(|it| (it.identity.id(), it.rank())).collect(),
         }
     }
-}
-
-/// Whether only void documents could prove it. Peers would refuse every vote that named it, and nothing
-/// expires without a document. A revoked key is another matter, since an older parent may still allow that.
-///
-/// `learned` is what the true documents have seated. We may know of void hand-overs too, but peers and auditors needn't.
-pub(super) fn is_beyond_proof(cx: &Context, learned: &Trust, certified: &Certified) -> bool {
-    certified.date.may_follow_void(cx.network())
-        && !(certified.certificate()).has_revoked_key(learned, cx.height())
-        && certified.verify_on(learned, cx.height()).is_err()
 }
 
 /// Whether a certificate of this date is handed on, and taken, in catching up.

@@ -32,6 +32,11 @@ pub(super) struct Voided {
 }
 
 impl Seating {
+    /// Those that we confirmed before a voiding, by epoch.
+    pub fn voided_handovers(&self) -> Vec<Handover> {
+        self.voided.confirmed.values().cloned().collect()
+    }
+
     /// The next hand-over, if we pledged to it before a voiding and our peers' denials can end that.
     ///
     /// They can't if we had signed for it anew after an earlier voiding, since that takes no final naming.

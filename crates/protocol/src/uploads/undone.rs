@@ -1,0 +1,174 @@
+//! The hand-overs that a voiding has undone.
+//!
+//! Their committees may have given receipts, and no true document says who those committees were. Two things follow.
+//!
+//! - Such a certificate carries the hand-overs that seated its committee, so that anyone can check all six acceptances.
+//! - A leaver has its seat back without its newcomer's stamps, so it is [lost](crate::memory). It may have been
+//!   down throughout, but a quorum released its seat, and one of those is among any five peers. So each answer
+//!   to a catch-up names these hand-overs, and a leaver's answer counts only once it names its own.
+
+use lanternway_format::{Digest, Handover, Network, PublicKey, Revoked, Trust};
+
+use crate::{
+    Certified, Stored,
+    context::Context,
+    effects::Effects,
+    message::Voided,
+    records::{self, StartError, UNDONE},
+};
+
+/// How many committees are remembered. Each took a quorum of operators' approvals.
+const MAX_UNDONE: usize = 64;
+
+/// Each ends with a committee that may have been seated in void periods.
+#[derive(Default)]
+pub(crate) struct Undone(Vec<Trust>);
+
+impl Undone {
+    /// Also returns whether our own seat is among those that a new voiding has given back.
+    pub fn restore<'a>(
+        cx: &Context,
+        stored: &Stored,
+        confirmed: impl IntoIterator<Item = &'a Handover>,
+    ) -> Result<(Self, bool), StartError> {
+        let known: Voided = records::read(stored, UNDONE)?.unwrap_or_default();
+        let mut undone = Self::default();
+        undone.learn(cx, &known.undone);
+        let heeded = undone.own(cx) * usize::from(known.periods == void_digest(cx.network()));
+        undone.learn(cx, confirmed);
+        let is_lost = undone.own(cx) > heeded;
+        Ok((undone, is_lost))
+    }
+
+    /// Comes after the loss that they mean is stored.
+    pub fn store(&self, cx: &Context, effects: &mut Effects) {
+        if !self.0.is_empty() {
+            effects.store(UNDONE, &Self::told(cx, self.0.iter(), None));
+        }
+    }
+
+    /// What peers are told. One with a newer network file may know that our `pending` hand-over is undone.
+    pub fn tell(&self, cx: &Context, pending: Option<&Handover>) -> Voided {
+        Self::told(cx, self.open(cx), pending)
+    }
+
+    fn told<'a>(
+        cx: &Context,
+        trusts: impl Iterator<Item = &'a Trust>,
+        pending: Option<&Handover>,
+    ) -> Voided {
+        let mut undone = Vec::new();
+        for handover in trusts.flat_map(|it| unrecorded(cx, it)) {
+            if !undone.contains(handover) {
+                undone.push(handover.clone());
+            }
+        }
+        Voided {
+            periods: void_digest(cx.network()),
+            undone,
+            pending: pending.cloned().map(Box::new),
+        }
+    }
+
+    /// Those of a peer's hand-overs that our void periods may have undone.
+    pub fn named_by<'a>(cx: &Context, told: &'a Voided) -> impl Iterator<Item = &'a Handover> {
+        let is_outdated = told.periods != void_digest(cx.network());
+        let pending = told.pending.as_deref().filter(|_| is_outdated);
+        let void = cx.network().file().void.iter();
+        let last = void.map(|it| it.last).max();
+        (told.undone.iter().take(MAX_UNDONE).chain(pending))
+            .filter(move |it| last.is_some_and(|last| it.may_be_named_in(last)))
+    }
+
+    /// Takes hand-overs, each after those that it follows, until one isn't approved. Returns whether any was new.
+    pub fn learn<'a>(
+        &mut self,
+        cx: &Context,
+        handovers: impl IntoIterator<Item = &'a Handover>,
+    ) -> bool {
+        let mut has_news = false;
+        for handover in handovers {
+            let is_it = |it: &Handover| it.digest() == handover.digest();
+            let known = self.0.iter().filter_map(|it| it.handovers().last());
+            if known.chain(recorded(cx)).any(is_it) {
+                continue;
+            }
+            // A hand-over doesn't name the one before it, and its approvers may sit in several of these.
+            let before = handover.epoch.previous();
+            let mut bases = Vec::from_iter(self.0.iter().map(|it| it.until(before)));
+            bases.push(cx.trust.until(before));
+            let mut followed: Vec<Trust> = Vec::new();
+            for base in bases.iter().filter(|it| it.committee().epoch() == before) {
+                let is_repeated = |it: &Trust| it.handovers().starts_with(base.handovers());
+                if !followed.iter().any(is_repeated) {
+                    followed.extend(base.extended(std::slice::from_ref(handover)));
+                }
+            }
+            if followed.is_empty() {
+                break;
+            }
+            self.0.extend(followed);
+            self.0.drain(..self.0.len().saturating_sub(MAX_UNDONE));
+            has_news = true;
+        }
+        has_news
+    }
+
+    /// How many of them gave our own seat away.
+    pub fn own(&self, cx: &Context) -> usize {
+        self.unseating(cx, cx.identity).count()
+    }
+
+    /// Whether this peer has its seat back, and may not know that it lacks its newcomer's stamps.
+    pub fn is_news_to(&self, cx: &Context, peer: PublicKey, told: &Voided) -> bool {
+        self.unseating(cx, peer).any(|handover| {
+            told.periods != void_digest(cx.network())
+                || !(told.undone.iter()).any(|it| it.digest() == handover.digest())
+        })
+    }
+
+    fn unseating(&self, cx: &Context, leaver: PublicKey) -> impl Iterator<Item = &Handover> {
+        self.open(cx).flat_map(move |trust| {
+            unrecorded(cx, trust).iter().filter(move |handover| {
+                let before = trust.committee_at(handover.epoch.previous());
+                before.is_some_and(|it| it.seat_of(&leaver) == Some(handover.seat))
+            })
+        })
+    }
+
+    /// Those that go on from our newest document. If that records a rival, it was made after the voiding, and
+    /// lists all that was owed.
+    fn open(&self, cx: &Context) -> impl Iterator<Item = &Trust> {
+        (self.0.iter()).filter(|it| shared(cx, it) == recorded(cx).len())
+    }
+
+    /// The hand-overs that a certificate must carry, unless no committee that we know of has accepted it.
+    /// Peers would then refuse every vote that named it, and nothing expires without a document.
+    pub fn needed_by(&self, cx: &Context, certified: &Certified) -> Option<Vec<Handover>> {
+        let date = certified.date;
+        if !date.may_follow_void(cx.network()) {
+            return Some(Vec::new());
+        }
+        let mut trusts = [&cx.trust].into_iter().chain(&self.0);
+        let trust = trusts.find(|it| certified.verify(it, Revoked::Ignored).is_ok())?;
+        Some(unrecorded(cx, &trust.until(date.epoch)).to_vec())
+    }
+}
+
+fn void_digest(network: &Network) -> Digest {
+    Digest::of_value(&network.file().void)
+}
+
+fn recorded(cx: &Context) -> &[Handover] {
+    cx.newest_body().map_or(&[], |body| &body.handovers)
+}
+
+/// How many of these hand-overs our newest document has too.
+fn shared(cx: &Context, trust: &Trust) -> usize {
+    let pairs = trust.handovers().iter().zip(recorded(cx));
+    pairs.take_while(|(a, b)| a.digest() == b.digest()).count()
+}
+
+fn unrecorded<'a>(cx: &Context, trust: &'a Trust) -> &'a [Handover] {
+    &trust.handovers()[shared(cx, trust)..]
+}
