@@ -3,7 +3,7 @@
 use std::{
     fmt,
     fs::File,
-    io::{self, Read as _},
+    io::{self, Read as _, Write as _},
     path::{Path, PathBuf},
 };
 
@@ -133,7 +133,15 @@ pub fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
 /// It keeps its owner, and a new file gets its folder's. Otherwise a command that root runs in a service's
 /// folder would leave files that the service can't read.
 pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    match crate::Draft::write(path, content)?.commit()? {
+    write_atomically_with(path, |file| file.write_all(content))
+}
+
+/// The same, for content that depends on the new file itself.
+pub fn write_atomically_with(
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), FileError> {
+    match crate::Draft::write_with(path, fill)?.commit()? {
         true => Ok(()),
         false => Err(FileError::new(path, "another program removed its draft")),
     }

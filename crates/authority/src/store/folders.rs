@@ -1,10 +1,11 @@
 //! Claiming the authority's folders, and deciding whether the journal can be believed.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
+    fs::{self, DirBuilder, File, Metadata, TryLockError},
     io,
     os::unix::fs::{DirBuilderExt as _, MetadataExt as _},
     path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use lanternway_files::config::FileError;
@@ -66,6 +67,11 @@ pub fn is_in_memory(folder: &File) -> bool {
 /// What tells this boot of the machine from every other; empty if the system doesn't say.
 pub fn boot_id() -> String {
     fs::read_to_string(BOOT_ID_FILE).unwrap_or_default()
+}
+
+/// When the file was made, since 1970, if its file system tells. No copy can choose that.
+pub fn birth(file: &Metadata) -> Option<Duration> {
+    file.created().ok()?.duration_since(UNIX_EPOCH).ok()
 }
 
 /// Makes the folder's list of files durable, and its own name in its parent.
