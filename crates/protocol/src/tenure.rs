@@ -3,6 +3,11 @@
 //! A standby or a former host may hold a journal and a data folder that match each other, and know nothing of
 //! what the seat has said since. So a host that is new to its seat registers a higher number with six peers,
 //! and every other start asks five. Those share an honest peer, so a host that returns learns of the other.
+//!
+//! A clone or a snapshot of the whole disk has its original's number, and takes itself for a reboot. So a number
+//! also counts reboots. That never lifts it above another host's.
+
+use std::cmp::Reverse;
 
 use lanternway_format::{
     Digest, KeyCertificate, Period, PublicKey, Purpose, Signature, Statement, Timestamp,
@@ -12,13 +17,18 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 
 /// Of two hosts of one seat, the one with the higher number has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Number {
     /// When it was taken, or just after the one that it had to beat. So a host that knows of no other
-    /// usually wins at its first try.
+    /// usually wins at its first try. It is zero for a host that began under an earlier release.
     pub taken: Timestamp,
     /// Random, so that no two hosts take the same.
     pub draw: u64,
+    /// How often it has started without a journal since.
+    pub boots: u32,
+    /// When it last did. Of two that boot from one state of a disk, the second lacks what the first has promised.
+    /// So it ranks lower, and finds out.
+    pub booted: Reverse<Timestamp>,
 }
 
 impl Number {
@@ -26,7 +36,35 @@ impl Number {
         let expiry = Timestamp::from_secs(cx.most_lasting_key().certificate.until);
         let least = other.map_or(0, |other| other.taken.0.saturating_add(1));
         let taken = cx.now.wall.min(expiry).max(Timestamp(least));
-        Self { taken, draw }
+        Self {
+            taken,
+            draw,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn after_a_boot(self, cx: &Context) -> Self {
+        Self {
+            boots: self.boots + 1,
+            booted: Reverse(cx.now.wall),
+            ..self
+        }
+    }
+
+    /// When its host took it or last booted.
+    pub(crate) fn since(self) -> Timestamp {
+        self.taken.max(self.booted.0)
+    }
+
+    /// Whether it is another, and none that the holder of `first` can have taken since.
+    pub(crate) fn precedes(self, first: Self) -> bool {
+        let booted = first.booted;
+        self != first && Self { booted, ..self } <= first
+    }
+
+    /// Whether both come from one disk.
+    pub(crate) fn has_origin_of(self, other: Self) -> bool {
+        (self.taken, self.draw) == (other.taken, other.draw)
     }
 }
 

@@ -107,7 +107,9 @@ impl Links {
 
     /// Gives this host's number with each connection from now on.
     pub fn set_number(&self, number: Number) {
-        let number = u128::from(number.taken.0) << u64::BITS | u128::from(number.draw);
+        // Half of the draw is enough to put two hosts in order.
+        let rest = number.draw & !u64::from(u32::MAX) | u64::from(number.boots);
+        let number = u128::from(number.taken.0) << u64::BITS | u128::from(rest);
         *self.shared.number.lock().expect("no holder panics") = number;
     }
 

@@ -253,7 +253,10 @@ async fn an_authority_learns_from_three_peers_that_its_key_is_revoked_and_not_fr
 
 fn host(net: &TestNetwork, signer: &Signer, taken: u64) -> End {
     let (end, taken) = (End::start(net, signer), Timestamp(taken));
-    end.links.set_number(Number { taken, draw: 0 });
+    end.links.set_number(Number {
+        taken,
+        ..Number::default()
+    });
     end
 }
 
@@ -289,6 +292,27 @@ async fn an_old_host_that_no_peer_dials_is_refused_and_told_until_the_newer_one_
     drop(new);
     assert_eq!(peers[0].receive().await.1, "old");
     until(|| (!old.links.is_outranked()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_clone_that_has_booted_keeps_the_lane_from_its_original() {
+    let net = network();
+    let [original, clone] = [0, 1].map(|boots| {
+        let end = End::start(&net, &net.signers[0]);
+        let (taken, draw) = (Timestamp(1), u64::MAX);
+        end.links.set_number(Number {
+            taken,
+            draw,
+            boots,
+            ..Number::default()
+        });
+        end
+    });
+    let peer = End::start(&net, &net.signers[1]);
+    let mut held = clone.raw_connection(&peer, 0).await;
+    held.write_u32(0).await.unwrap();
+    held.read_u64().await.unwrap();
+    assert!(!original.is_heard_by(&peer).await);
 }
 
 #[tokio::test]

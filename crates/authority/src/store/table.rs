@@ -11,6 +11,7 @@ use std::{
     os::unix::fs::MetadataExt as _,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -37,6 +38,9 @@ pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
 
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;
+
+/// From an earlier release's first start to the making of its file.
+const STARTING_TIME: Duration = Duration::from_secs(5);
 
 /// Whose file this is, and which run of the authority last opened it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +79,8 @@ pub struct Table {
     records: BTreeMap<String, Bytes>,
     summary: Summary,
     was_set_aside: bool,
+    /// Whether only earlier releases had written the file that was opened.
+    is_of_earlier_release: bool,
 }
 
 enum Failure {
@@ -93,9 +99,13 @@ impl Table {
             records: BTreeMap::new(),
             summary: Summary::default(),
             was_set_aside: false,
+            is_of_earlier_release: false,
         };
         match attempt(|| read(path)) {
-            Ok(content) => (table.label, table.records, table.summary) = content,
+            Ok((content, is_of_earlier_release)) => {
+                (table.label, table.records, table.summary) = content;
+                table.is_of_earlier_release = is_of_earlier_release;
+            }
             Err(failure) => table.recover(failure)?,
         }
         Ok(table)
@@ -117,6 +127,21 @@ impl Table {
     /// Whether a damaged file was set aside since the start.
     pub fn was_set_aside(&self) -> bool {
         self.was_set_aside
+    }
+
+    /// Whether it is a copy of an earlier release's file. Those made theirs once, so it is older than their last run.
+    pub fn is_copy_of_earlier_release(&self) -> bool {
+        let birth = (fs::metadata(&self.path).ok()).and_then(|file| folders::birth(&file));
+        let is_younger =
+            |(label, birth): (&Label, _)| Timestamp(0) + birth > label.run + STARTING_TIME;
+        self.is_of_earlier_release && self.label().zip(birth).is_some_and(is_younger)
+    }
+
+    /// Adds an empty record before the first write, so that no new file lacks it.
+    pub fn add_at_first_write(&mut self, key: &str) {
+        if self.records.insert(key.into(), Bytes::new()).is_none() {
+            self.summary.toggle(key, &[]);
+        }
     }
 
     /// Its path, if the open file was removed or replaced. Writes to that would succeed, and be lost.
@@ -265,7 +290,8 @@ impl Table {
 type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
 
 /// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
-fn read(path: &Path) -> Result<Content, redb::Error> {
+/// Also returns whether only earlier releases have written it.
+fn read(path: &Path) -> Result<(Content, bool), redb::Error> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read?,
@@ -286,7 +312,7 @@ fn read(path: &Path) -> Result<Content, redb::Error> {
     };
     let (label, stated) = (single(LABEL)?, single(SUMMARY)?);
     if label.is_none() && stated.is_none() {
-        return Ok(Content::default());
+        return Ok(Default::default());
     }
     let label: Label = binary::open(&label.unwrap_or_default()).map_err(|error| damaged(&error))?;
     let (mut records, mut summary) = (BTreeMap::new(), Summary::default());
@@ -295,11 +321,10 @@ fn read(path: &Path) -> Result<Content, redb::Error> {
         summary.toggle(key.value(), value.value());
         records.insert(key.value().into(), Bytes::copy_from_slice(value.value()));
     }
+    let summed_in = single(SUMMED_IN)?.and_then(|it| binary::open::<(u64, Timestamp)>(&it).ok());
     if let Some(stated) = stated {
         let stated: Summary = binary::open(&stated).map_err(|error| damaged(&error))?;
         // Release 0.1 changes the label and the records, and leaves the summary as it finds it.
-        let summed_in =
-            single(SUMMED_IN)?.and_then(|it| binary::open::<(u64, Timestamp)>(&it).ok());
         let is_outdated =
             summed_in.is_some_and(|(commits, run)| commits == stated.commits && run < label.run);
         if summary.checksum == stated.checksum {
@@ -308,7 +333,7 @@ fn read(path: &Path) -> Result<Content, redb::Error> {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
-    Ok((Some(label), records, summary))
+    Ok(((Some(label), records, summary), summed_in.is_none()))
 }
 
 fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {

@@ -19,7 +19,7 @@ pub struct Folders {
 }
 
 impl Folders {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::on(TempDir::new().unwrap())
     }
 
@@ -44,7 +44,7 @@ impl Folders {
     }
 
     /// A run that leaves a record in each place.
-    fn run(&self) {
+    pub fn run(&self) {
         let changes = PLACES.map(|place| change(place, "key", Some("value")));
         self.open().unwrap().0.apply(&changes).unwrap();
     }
@@ -161,70 +161,6 @@ fn the_marker_outlives_a_lost_disk_and_a_damaged_one_is_none() {
     assert_eq!(folders.open().unwrap().1[&name], "new");
     fs::write(folders.config.keys.join(MARKER_KEY), "damaged").unwrap();
     assert!(!folders.open().unwrap().1.contains_key(&name));
-}
-
-impl Folders {
-    fn write_marker(&self) {
-        let marker = change(StoragePlace::Keys, MARKER_KEY, Some("count"));
-        self.open().unwrap().0.apply(&[marker]).unwrap();
-    }
-
-    fn has_copied_marker(&self) -> bool {
-        let name = (StoragePlace::Keys, COPIED_KEY.into());
-        self.open().unwrap().1.contains_key(&name)
-    }
-}
-
-#[test]
-fn a_marker_that_is_put_back_from_a_backup_is_known_for_a_copy_until_it_is_written() {
-    let folders = Folders::new();
-    let path = folders.config.keys.join(MARKER_KEY);
-    folders.write_marker();
-    // A file system may give every second marker the same inode, and a removed one's to its copy.
-    for (later_writes, is_in_place) in [(1, true), (2, true), (0, false), (1, false)] {
-        let (backup, modified) = (
-            fs::read(&path).unwrap(),
-            path.metadata().unwrap().modified(),
-        );
-        // No restore is within the kernel's tick in which its original was made.
-        std::thread::sleep(Duration::from_millis(20));
-        (0..later_writes).for_each(|_| folders.write_marker());
-        assert!(!folders.has_copied_marker());
-        if !is_in_place {
-            fs::remove_file(&path).unwrap();
-        }
-        fs::write(&path, backup).unwrap();
-        (File::open(&path).unwrap())
-            .set_modified(modified.unwrap())
-            .unwrap();
-        assert!(folders.has_copied_marker() && folders.has_copied_marker());
-        folders.write_marker();
-    }
-    assert!(!folders.has_copied_marker());
-}
-
-#[test]
-fn a_marker_that_is_copied_at_once_is_known_for_a_copy() {
-    let (folders, standby) = (Folders::in_memory(), Folders::in_memory());
-    standby.write_marker();
-    folders.write_marker();
-    let [from, to] = [&folders, &standby].map(|it| it.config.keys.join(MARKER_KEY));
-    fs::copy(from, to).unwrap();
-    assert!(standby.has_copied_marker() && !folders.has_copied_marker());
-}
-
-#[test]
-fn a_marker_whose_mode_times_or_path_have_changed_is_no_copy() {
-    let mut folders = Folders::new();
-    folders.write_marker();
-    std::thread::sleep(Duration::from_millis(300));
-    let file = File::open(folders.config.keys.join(MARKER_KEY)).unwrap();
-    (file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o400))).unwrap();
-    file.set_modified(std::time::UNIX_EPOCH).unwrap();
-    let moved = folders.config.keys.with_file_name("moved");
-    fs::rename(&folders.config.keys, &moved).unwrap();
-    folders.config.keys = moved;
-    assert!(!folders.has_copied_marker());
 }
 
 #[test]
@@ -374,8 +310,9 @@ fn the_first_format_of_the_disk_opens() {
         zstd::decode_all(&include_bytes!("../../tests/fixtures/records-v1.redb.zst")[..]).unwrap();
     fs::create_dir(&folders.config.data_dir).unwrap();
     fs::write(folders.config.data_dir.join(DISK_FILE), file).unwrap();
-    let expected = Stored::from([((StoragePlace::Disk, "key".into()), "value".into())]);
-    assert_eq!(folders.open().unwrap().1, expected);
+    let records = [("key", "value"), (COPIED_KEY, "")];
+    let expected = records.map(|(key, value)| ((StoragePlace::Disk, key.into()), value.into()));
+    assert_eq!(folders.open().unwrap().1, Stored::from(expected));
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl Authority {
         self.peers.entry(peer).or_default().is_owed_roll = true;
         self.fetcher.retry(peer);
         if let Some(catch_up) = self.catch_up.as_ref().filter(|_| cx.seat().is_some()) {
-            catch_up.ask(effects, peer);
+            catch_up.ask(cx, effects, peer);
         }
     }
 }

@@ -139,7 +139,10 @@ impl Authority {
                     && self.memory.is_preceded_by(tenure.number)
                     && tenure.is_signed(&self.cx)
                 {
-                    self.lose(Loss::NewHost);
+                    self.lose(match self.memory.recall() {
+                        Recall::New => Loss::NewHost,
+                        _ => Loss::OtherBoot,
+                    });
                 }
                 // The peer may not know of a revocation yet.
                 if tenure.is_current(&self.cx)
@@ -180,8 +183,10 @@ impl Authority {
         require(tenure.is_good(cx), Offence::Tenure(cx.identity))?;
         // A host that started later is the operator's choice. If we took the seat back, the two would
         // take turns for ever.
-        if self.memory.is_settled() && tenure.number.taken > self.started {
+        if self.memory.is_settled() && tenure.number.since() > self.started {
             self.give_way(tenure);
+        } else if (self.memory.number()).is_some_and(|own| own.has_origin_of(tenure.number)) {
+            self.take_seat(Some(tenure.number), Loss::OtherBoot);
         } else {
             self.take_seat(Some(tenure.number), Loss::OtherHost);
         }
@@ -229,7 +234,7 @@ impl Authority {
 
     pub(super) fn lose(&mut self, loss: Loss) {
         match loss {
-            Loss::Forgotten => self.take_seat(None, loss),
+            Loss::Forgotten | Loss::OtherBoot => self.take_seat(None, loss),
             _ => self.begin_recovery(loss),
         }
     }

@@ -108,9 +108,7 @@ fn a_host_that_starts_on_a_copy_of_both_folders_takes_the_seat() {
     second_host_takes_the_seat(true);
 }
 
-/// A known issue: a clone of the whole disk looks like a reboot, so it keeps the first host's number.
 #[test]
-#[should_panic(expected = "the first host goes on")]
 fn a_host_that_starts_on_a_clone_of_the_disk_takes_the_seat() {
     second_host_takes_the_seat(false);
 }
@@ -176,7 +174,13 @@ fn short_key(identity: &SecretKey, until: Timestamp) -> Signer {
 }
 
 fn tenure(rig: &Rig, signer: &Signer, taken: Timestamp) -> Tenure {
-    let (identity, number) = (signer.identity, Number { taken, draw: 0 });
+    let (identity, number) = (
+        signer.identity,
+        Number {
+            taken,
+            ..Number::default()
+        },
+    );
     let subject = Digest::of_value(&(identity, number));
     let statement = (rig.net.network).statement(Purpose::Tenure, Period(0), subject);
     Tenure {

@@ -28,16 +28,16 @@ pub fn publish(nine: &mut Nine, hosts: &[usize]) -> bool {
     nine.newest(hosts[hosts.len() - 1]).period() > before
 }
 
-type Backup = (Stored, Vec<Document>);
+pub type Backup = (Stored, Vec<Document>);
 
-fn back_up(nine: &Nine, host: usize) -> Backup {
+pub fn back_up(nine: &Nine, host: usize) -> Backup {
     (
         nine.hosts[host].stored.clone(),
         nine.hosts[host].documents.clone(),
     )
 }
 
-fn restore(nine: &mut Nine, host: usize, (mut old, documents): Backup, keeps_keys: bool) {
+pub fn restore(nine: &mut Nine, host: usize, (mut old, documents): Backup, keeps_keys: bool) {
     let own = &mut nine.hosts[host];
     old.retain(|(place, _), _| *place != StoragePlace::Journal);
     own.stored
@@ -81,12 +81,23 @@ fn a_backup_of_both_folders_that_left_the_marker_out_breaks_no_receipt() {
     assert!(!restored_beside_liars(false, without_marker));
 }
 
-/// A known issue: such a backup looks like a first start of this release after a reboot.
+pub fn of_0_3(stored: &mut Stored) {
+    stored.retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
+}
+
+/// Leaves each host as release 0.3 would, stopped or cut off.
+pub fn before_the_upgrade() -> Nine {
+    let mut nine = nine();
+    nine.split(&[]);
+    for host in 0..9 {
+        of_0_3(&mut nine.hosts[host].stored);
+    }
+    (1..9).for_each(|host| nine.stop(host));
+    nine
+}
+
 #[test]
-#[should_panic(expected = "a document lacks the upload")]
 fn a_backup_that_release_0_3_made_breaks_no_receipt() {
-    let of_0_3 =
-        |stored: &mut Stored| stored.retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
     assert!(
         !restored_beside_liars(false, of_0_3),
         "a document lacks the upload"
@@ -95,10 +106,8 @@ fn a_backup_that_release_0_3_made_breaks_no_receipt() {
 
 #[test]
 fn a_power_cut_between_the_first_count_and_its_marker_is_no_loss() {
-    let mut nine = nine();
-    nine.split(&[]);
-    (nine.hosts[0].stored).retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
-    nine.restart(0);
+    let mut nine = before_the_upgrade();
+    (0..9).for_each(|host| nine.restart(host));
     nine.wait(RESEND);
     let before = back_up(&nine, 0).0;
     nine.split(&[&ALL[..6]]);
@@ -166,7 +175,7 @@ fn the_journal_exposes_a_restore_of_both_folders_even_within_the_period() {
 
 /// Seat 0 is lost, and seats 1 to 5 are its only peers.
 #[track_caller]
-fn assert_waits_for_a_sixth_peer(nine: &mut Nine) {
+pub fn assert_waits_for_a_sixth_peer(nine: &mut Nine) {
     assert!(!publish(nine, &ALL[..6]));
     nine.split(&[&ALL[..7]]);
     nine.wait(millis(1500));
@@ -246,7 +255,7 @@ fn folders_of_release_0_3_have_kept_their_memory() {
     let mut nine = nine();
     nine.split(&[&ALL[..6]]);
     for host in 0..6 {
-        (nine.hosts[host].stored).retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
+        of_0_3(&mut nine.hosts[host].stored);
         nine.restart(host);
     }
     assert!(publish(&mut nine, &ALL[..6]));
@@ -429,6 +438,30 @@ fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
         nine.split(&[&six, &[newcomer, 8]]);
         nine.wait(millis(15_000));
         assert_eq!(nine.hosts[newcomer].awaited, has_run.then_some(1));
+    }
+}
+
+/// Both of its folders were copied to another host before it had a seat. Seats 5 to 7 are down.
+#[test]
+fn a_moved_newcomer_that_restarts_while_it_catches_up_still_counts_its_leaver() {
+    for (is_reboot, takes_writes) in [(false, true), (true, true), (false, false)] {
+        let (mut nine, newcomer) = with_late_newcomer();
+        let mut moved = back_up(&nine, newcomer);
+        mark_as_copy(&mut moved.0);
+        restore(&mut nine, newcomer, moved, false);
+        nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
+        let six = [newcomer, 0, 1, 2, 3, 4];
+        nine.split(&[&six]);
+        nine.wait(millis(3000));
+        let stored = &mut nine.hosts[newcomer].stored;
+        stored.retain(|(place, _), _| !is_reboot || *place != StoragePlace::Journal);
+        if !takes_writes {
+            mark_as_copy(stored);
+        }
+        nine.restart(newcomer);
+        nine.split(&[&six, &[newcomer, 8]]);
+        nine.wait(millis(3000));
+        assert!(publish(&mut nine, &six), "{is_reboot}, {takes_writes}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Revocations and hand-overs that only some authorities have seen.
 
 use lanternway_format::{Body, Epoch, Period, RankedHandover, VoidPeriods, testing};
-use lanternway_protocol::{Input, Message, Topic};
+use lanternway_protocol::{Input, Message, StoragePlace, Topic};
 
 use crate::{rig::*, rounds::*};
 
@@ -95,8 +95,8 @@ fn it_takes_the_child_of_a_document_that_passed_over_its_own() {
 /// Seats 7 and 8 lie, and no fallback cache answers. They make two documents with seats 0 to 3, while seats 4 to 6 are cut off. Then seats
 /// 0 to 2 are cut off, seat 3 comes back on an old disk, and the liars make these rounds' with seats 3 to 6.
 fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), rounds: u64) {
-    // The marker and the revocations come back with a snapshot, so nothing shows the loss.
-    old_disk_changes_sides(nine, &["marker", "revoked"]);
+    // Its number, the marker and the revocations come back with a snapshot, so nothing shows the loss.
+    old_disk_changes_sides(nine, &["memory", "marker", "revoked"]);
     between(nine);
     let last = ROUND + 1 + rounds;
     nine.wait_until(nine.cut(last) + secs(30));
@@ -142,8 +142,10 @@ fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_handover() {
     assert_eq!(*recorded, [handover(1).handover]);
 }
 
-/// Seat 3 loses these records of its key folder too.
-fn old_disk_changes_sides(nine: &mut Nine, lost: &[&str]) {
+/// Seat 3 loses its data folder, and these records go back to what they are now.
+fn old_disk_changes_sides(nine: &mut Nine, snapshot: &[&str]) {
+    let mut old = nine.host(3).stored.clone();
+    old.retain(|(place, key), _| *place != StoragePlace::Journal && snapshot.contains(&&key[..]));
     let is_away = |seat| (4..=6).contains(&seat);
     nine.connect(move |from, to, message| {
         is_away(from) == is_away(to) && !matches!(message, Message::Revocation { .. })
@@ -157,16 +159,20 @@ fn old_disk_changes_sides(nine: &mut Nine, lost: &[&str]) {
         (from < 3) == (to < 3) && !(from >= 7 && matches!(message, Message::Handover { .. }))
     });
     nine.stop(3);
-    (nine.host(3).stored).retain(|(_, key), _| !lost.contains(&&key[..]));
+    let first = nine.first.clone();
+    let host = nine.host(3);
+    (host.stored)
+        .retain(|(place, key), _| *place == StoragePlace::Keys && !snapshot.contains(&&key[..]));
+    host.stored.append(&mut old);
+    host.newest = Some(first);
     for liar in [7, 8] {
         nine.host(liar).lies = true;
         nine.host(liar).stored.clear();
         nine.stop(liar);
     }
     nine.wait(secs(1));
-    [3, 7, 8]
-        .into_iter()
-        .for_each(|seat| nine.start_afresh(seat));
+    nine.start(3, nine.net.signers[3].clone());
+    [7, 8].into_iter().for_each(|seat| nine.start_afresh(seat));
 }
 
 const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];

@@ -301,6 +301,27 @@ fn it_does_not_vote_beside_a_doubted_document_and_takes_it_from_three_holders() 
 }
 
 #[test]
+fn it_does_not_vote_on_an_older_document_beside_a_doubted_one() {
+    for is_shown in [false, true] {
+        let mut rig = Rig::stopped(3, |_| {}).started();
+        rig.give(Input::Handover(rig.handover(1000, 1))).unwrap();
+        rig.script(5..=8, |peer| peer.tells_time = false);
+        rig.wait(rig.schedule().length * 5);
+        let mut net = rig.net.clone();
+        net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
+        let mut body = net.body(Period(5), None, Vec::new());
+        body.handovers.push(rig.handover(5, 0).handover);
+        if is_shown {
+            let outcome = rig.give(Input::Document(net.sign_by(body, 1..7)));
+            assert_eq!(outcome, Err(Offence::LapsedDocument(Period(5))));
+        }
+        rig.forget();
+        rig.wait_for_cut();
+        assert_eq!(rig.has_voted(), !is_shown);
+    }
+}
+
+#[test]
 fn it_keeps_a_doubted_document_and_takes_it_once_it_is_backed() {
     let (mut rig, old) = beside_a_lapsed_document(4, true);
     assert!(rig.give(Input::Document(old.clone())).is_err());

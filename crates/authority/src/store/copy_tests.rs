@@ -1,0 +1,111 @@
+//! Telling folders that were copied from those that the authority wrote.
+
+use std::fs;
+
+use lanternway_net::Clock;
+
+use super::{
+    tests::{Folders, change},
+    *,
+};
+
+impl Folders {
+    fn write_marker(&self) {
+        let marker = change(StoragePlace::Keys, MARKER_KEY, Some("count"));
+        self.open().unwrap().0.apply(&[marker]).unwrap();
+    }
+
+    fn has_copied_marker(&self) -> bool {
+        let name = (StoragePlace::Keys, COPIED_KEY.into());
+        self.open().unwrap().1.contains_key(&name)
+    }
+}
+
+#[test]
+fn a_marker_that_is_put_back_from_a_backup_is_known_for_a_copy_until_it_is_written() {
+    let folders = Folders::new();
+    let path = folders.config.keys.join(MARKER_KEY);
+    folders.write_marker();
+    // A file system may give every second marker the same inode, and a removed one's to its copy.
+    for (later_writes, is_in_place) in [(1, true), (2, true), (0, false), (1, false)] {
+        let (backup, modified) = (
+            fs::read(&path).unwrap(),
+            path.metadata().unwrap().modified(),
+        );
+        // No restore is within the kernel's tick in which its original was made.
+        std::thread::sleep(Duration::from_millis(20));
+        (0..later_writes).for_each(|_| folders.write_marker());
+        assert!(!folders.has_copied_marker());
+        if !is_in_place {
+            fs::remove_file(&path).unwrap();
+        }
+        fs::write(&path, backup).unwrap();
+        (File::open(&path).unwrap())
+            .set_modified(modified.unwrap())
+            .unwrap();
+        assert!(folders.has_copied_marker() && folders.has_copied_marker());
+        folders.write_marker();
+    }
+    assert!(!folders.has_copied_marker());
+}
+
+#[test]
+fn a_marker_that_is_copied_at_once_is_known_for_a_copy() {
+    let (folders, standby) = (Folders::in_memory(), Folders::in_memory());
+    standby.write_marker();
+    folders.write_marker();
+    let [from, to] = [&folders, &standby].map(|it| it.config.keys.join(MARKER_KEY));
+    fs::copy(from, to).unwrap();
+    assert!(standby.has_copied_marker() && !folders.has_copied_marker());
+}
+
+#[test]
+fn a_marker_whose_mode_times_or_path_have_changed_is_no_copy() {
+    let mut folders = Folders::new();
+    folders.write_marker();
+    std::thread::sleep(Duration::from_millis(300));
+    let file = File::open(folders.config.keys.join(MARKER_KEY)).unwrap();
+    (file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o400))).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let moved = folders.config.keys.with_file_name("moved");
+    fs::rename(&folders.config.keys, &moved).unwrap();
+    folders.config.keys = moved;
+    assert!(!folders.has_copied_marker());
+}
+
+/// Whether it is taken for a copy, at the first start and at the next, if the last run began so long before the
+/// data folder's file was made.
+fn is_copy(before: Duration, is_of_0_3: bool, has_journal: bool) -> [bool; 2] {
+    let folders = Folders::new();
+    folders.run();
+    let disk = folders.config.data_dir.join(DISK_FILE);
+    let run = Clock::system().now() - before;
+    for path in [&folders.journal(), &disk] {
+        let mut table = Table::open(path).unwrap();
+        let label = table.label().unwrap().clone();
+        table.set_label(&Label { run, ..label }).unwrap();
+    }
+    fs::remove_file(folders.config.keys.join(LAST_RUN_FILE)).unwrap();
+    if is_of_0_3 {
+        let database = redb::Database::open(disk).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let table = redb::TableDefinition::<(), &[u8]>::new("summed-in");
+        assert!(transaction.delete_table(table).unwrap());
+        transaction.commit().unwrap();
+    }
+    if !has_journal {
+        fs::remove_file(folders.journal()).unwrap();
+    }
+    let name = (StoragePlace::Disk, COPIED_KEY.into());
+    [(); 2].map(|()| folders.open().unwrap().1.contains_key(&name))
+}
+
+#[test]
+fn a_file_of_release_0_3_that_is_younger_than_its_last_run_is_a_copy_unless_it_has_that_runs_journal()
+ {
+    let minute = Duration::from_secs(60);
+    assert_eq!(is_copy(minute, true, false), [true; 2]);
+    assert_eq!(is_copy(minute, true, true), [false; 2]);
+    assert_eq!(is_copy(minute, false, false), [false; 2]);
+    assert_eq!(is_copy(Duration::ZERO, true, false), [false; 2]);
+}
