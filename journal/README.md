@@ -184,7 +184,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Without birth times, every second restore passed for a reboot](a-marker-without-a-birth.md).
 - [A full key disk froze the marker, and an old data folder went unnoticed](a-full-key-disk-froze-the-marker.md).
 - [A newcomer that was restored from before its seat passed for new](a-restored-newcomer-passed-for-new.md).
-- [A backup that release 0.3 made passes for a reboot](a-backup-of-0-3-passes-for-a-reboot.md).
+- [A backup that release 0.3 made passed for a reboot](a-backup-of-0-3-passes-for-a-reboot.md).
+- [A backup that was copied back onto a full key disk passed for a reboot](a-backup-onto-a-full-key-disk.md).
+- [A clone of the whole disk kept its original's number](a-clone-kept-its-originals-number.md).
 
 ### Uploads and relays
 

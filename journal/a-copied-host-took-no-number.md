@@ -12,7 +12,7 @@ The copy looked like a reboot, so both hosts had one number.
 
 ## Fix
 
-[A copied marker is noticed](a-restored-backup-passed-for-a-reboot.md). The host is then lost, and takes a higher number. A clone of the whole disk still looks like a reboot, and `a_host_that_starts_on_a_clone_of_the_disk_takes_the_seat` is expected to fail.
+[A copied marker is noticed](a-restored-backup-passed-for-a-reboot.md). The host is then lost, and takes a higher number. [A clone of the whole disk](a-clone-kept-its-originals-number.md) needed another fix.
 
 ## Test
 

@@ -34,10 +34,13 @@ No rule can cure that unless **every** reboot among the last six stops the list.
 
 X, D, E and F see the same bytes at the same times in both runs. If they vote in the first, they break the receipt in the second. These were tried against that:
 
-- **Peers count stamps or runs.** Only L, M, A, B and C saw any.
+- **Peers count stamps or runs.** Only L, M, A, B and C saw any. [Counting boots](a-clone-kept-its-originals-number.md) was built, and exposes the snapshot if one of D, E and F heard of a later boot.
 - **X notes a clean stop, or how long it was away.** The snapshot may be of a stopped host, and the detour takes less time than a boot.
 - **Stampers pass on what they stamp.** They do, but with three down a receipt can't wait for D, E or F.
-- **X votes with five, and goes on asking a sixth.** The document is made before any sixth answers. Once one of A, B and C is back, its own vote names the upload anyway.
+- **X votes with five, and goes on asking a sixth.** The document is made before any sixth answers. In the failing test no sixth peer ever reaches X, so this design sends the same votes as today's, and it wasn't built. It would help only if A, B or C came back between X's catching up and the cut, and a lying leader then left out all their votes.
+- **X votes, and gives no stamps until a sixth has answered.** The stamp that is lost was given before the reboot. And with three down, each reboot would stop all receipts.
+- **X marks its vote as doubtful, and a merge with one needs seven.** With three down there is no seventh, so that is the wait under another name.
+- **A receipt counts no stamp that a snapshot could take back.** Any stamp is such a one. That is [the design with seven stamps](three-lost-disks-undid-final-documents.md), which gives no receipt with three down, and saves no final document.
 - **Every start without a journal asks six peers.** That is a full cure for one snapshot at a time. But any reboot with three down or silent would then stop the list until an operator acts, and `one_reboot_among_the_last_six_costs_no_period` forbids that.
 
 A counter outside the disk, as in a TPM, would refute step 2. Virtual machines put theirs back with the snapshot. The manual says to empty `data_dir` after going back to one, which is always noticed.

@@ -14,8 +14,8 @@ A copied marker counted only once something had been promised. And the backup he
 
 A newcomer on a copied marker takes a new first number. If the original ever gave peers its own, they show that, and the copy is lost. If it never did, nothing can have been stamped, and the copy is new.
 
-The next tester broke my first form twice. It missed a backup with no marker at all. And it left the copied marker in place, so a newcomer that had only moved took its own last run for another host at a restart, and waited. The marker is now replaced with the new number. Only that tester's script shows the second fault.
+The next tester broke my first form twice. It missed a backup with no marker at all. And it left the copied marker in place, so a newcomer that had only moved took its own last run for another host at a restart, and waited. The marker is now replaced with the new number. Where the key folder takes no write, the journal shows that the last run was its own.
 
 ## Test
 
-`a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new`.
+`a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new` and `a_moved_newcomer_that_restarts_while_it_catches_up_still_counts_its_leaver`.

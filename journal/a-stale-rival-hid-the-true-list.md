@@ -18,4 +18,4 @@ The second is open. Those three reach only four peers, since the fifth is the ne
 
 ## Test
 
-`it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_or_five_beside_a_rival`. `one_that_missed_a_replacement_takes_a_lapsed_document_among_the_last_six` is expected to fail. `it_does_not_vote_beside_a_doubted_document_and_takes_it_from_three_holders` covers one that has no document, and only the tester's script covers one that has an older.
+`it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_or_five_beside_a_rival`. `one_that_missed_a_replacement_takes_a_lapsed_document_among_the_last_six` is expected to fail. `it_does_not_vote_beside_a_doubted_document_and_takes_it_from_three_holders` covers one that has no document, and `it_does_not_vote_on_an_older_document_beside_a_doubted_one` one that has an older.
