@@ -15,6 +15,7 @@ pub mod replacement;
 pub mod revocation;
 pub mod suite;
 pub mod voiding;
+pub mod vouching;
 
 /// The sizes of a committee.
 #[derive(Clone, Copy, Debug)]

@@ -12,6 +12,7 @@ use crate::hosts::{self, Hosts};
 use crate::replacement::{self, Replacement};
 use crate::revocation::{Revocation, Thieves};
 use crate::voiding::{self, Voiding};
+use crate::vouching::{self, Vouching};
 
 /// One model at one size.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +29,8 @@ pub enum Case {
     Revocation(Revocation),
     /// A hand-over and a voiding.
     Voiding(Voiding),
+    /// Preparing on others' word.
+    Vouching(Vouching),
 }
 
 /// What a check found.
@@ -65,6 +68,8 @@ pub fn quick() -> Vec<Case> {
         thefts(3, Thieves::OffPath),
         thefts(1, Thieves::OnPathWhileOwnerWaits),
         voided(Committee::FOUR, 1, None),
+        vouched(Committee::FOUR, 3, None),
+        vouched(Committee::NINE, 2, None),
     ]
 }
 
@@ -81,6 +86,7 @@ pub fn large() -> Vec<Case> {
         moves(2, 4, None),
         moves(3, 3, None),
         voided(Committee::FOUR, 2, None),
+        vouched(Committee::NINE, 3, None),
     ]
 }
 
@@ -89,6 +95,7 @@ pub fn broken() -> Vec<Case> {
     use agreement::Broken as Round;
     use handover::Broken as Change;
     use replacement::Broken as Rivalry;
+    use vouching::Broken as Word;
     let four = |views, restarts, rule| round(Committee::FOUR, views, restarts, Some(rule));
     let handed = |epochs, rule| change(Committee::FOUR, epochs, 2, Some(rule));
     vec![
@@ -137,6 +144,11 @@ pub fn broken() -> Vec<Case> {
             Some(voiding::Broken::PledgesBeforeNaming),
         ),
         voided(Committee::FOUR, 1, Some(voiding::Broken::SameSubject)),
+        vouched(Committee::NINE, 1, Some(Word::FewerVouches)),
+        vouched(Committee::NINE, 1, Some(Word::AnyNewestDocument)),
+        vouched(Committee::FOUR, 2, Some(Word::RepeatsUnprepared)),
+        vouched(Committee::NINE, 1, Some(Word::VouchesBeforeJournal)),
+        vouched(Committee::NINE, 1, Some(Word::BodyNotCodedAgain)),
         handed(2, Change::ReleasesOfAnyPeriod),
         handed(2, Change::PledgeOnDataDisk),
         handed(2, Change::PledgeCoversCommit),
@@ -212,6 +224,14 @@ fn voided(committee: Committee, periods: u8, broken: Option<voiding::Broken>) ->
     Case::Voiding(Voiding {
         committee,
         periods,
+        broken,
+    })
+}
+
+fn vouched(committee: Committee, views: usize, broken: Option<vouching::Broken>) -> Case {
+    Case::Vouching(Vouching {
+        committee,
+        views,
         broken,
     })
 }
@@ -294,6 +314,15 @@ impl fmt::Display for Case {
                 format!("a voiding, periods {periods}"),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
+            Self::Vouching(Vouching {
+                committee,
+                views,
+                broken,
+            }) => (
+                committee,
+                format!("vouches, views {views}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
             Self::Handover(Handover {
                 committee,
                 epochs,
@@ -321,6 +350,7 @@ impl Case {
             Self::Handover(model) => explore(model, threads),
             Self::Hosts(model) => explore(model, threads),
             Self::Voiding(model) => explore(model, threads),
+            Self::Vouching(model) => explore(model, threads),
             Self::Replacement(model) => explore(model, threads),
             Self::Revocation(model) => explore(model, threads),
         }
