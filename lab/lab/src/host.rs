@@ -106,6 +106,7 @@ impl Host {
         let shared = HostShared {
             stage: stage.clone(),
             bodies,
+            prebuilt: prebuilt::last(&stage)?,
             client_link,
         };
         let mut ports = Ports::default();
@@ -198,17 +199,13 @@ fn install_nodes(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Resu
         .copied()
         .filter(|role| matches!(role, Role::Authority(_) | Role::Cache(_)))
         .collect();
-    let history = dir.join("history");
+    let history = prebuilt::folder(stage);
     if !nodes.is_empty() {
         let recorder = nodes
             .contains(&Role::Authority(0))
             .then(|| Recorder::open(&stage.launch.records, "history"))
             .transpose()?;
-        prebuilt::build(
-            stage,
-            &history,
-            recorder.as_ref().map(|recorder| (bodies, recorder)),
-        )?;
+        prebuilt::build(stage, recorder.as_ref().map(|recorder| (bodies, recorder)))?;
     }
     for role in nodes {
         files::copy(&prepared.join(role.name()), &dir.join(role.name()))?;

@@ -1,10 +1,10 @@
 //! The documents from before the run, so that clients can be behind from its first period on.
 
-use std::path::Path;
+use std::path::PathBuf;
 
 use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role};
+use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, UnverifiedDocument};
 use lanternway_merge::{position_weights, round_weight};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::Archive;
@@ -36,13 +36,22 @@ pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {
         .collect()
 }
 
-/// Signs the history and stores it in `archive`. Every host gets the same bytes.
-pub fn build(
-    stage: &Stage,
-    archive: &Path,
-    record: Option<(&Bodies, &Recorder)>,
-) -> anyhow::Result<()> {
-    let archive = Archive::open(archive, &stage.network, Clock::system())?;
+/// The archive of the history, which each of a host's nodes gets a copy of.
+pub fn folder(stage: &Stage) -> PathBuf {
+    stage.network_dir().join("history")
+}
+
+/// The history's last document, if there is one and this host has nodes.
+pub fn last(stage: &Stage) -> anyhow::Result<Option<UnverifiedDocument>> {
+    let archive = Archive::open(&folder(stage), &stage.network, Clock::system())?;
+    Ok(archive
+        .newest()
+        .map(|document| UnverifiedDocument::clone(&document)))
+}
+
+/// Signs the history and stores it in its [`folder`]. Every host gets the same bytes.
+pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Result<()> {
+    let archive = Archive::open(&folder(stage), &stage.network, Clock::system())?;
     let mut documents = Vec::new();
     sign(stage, 0, |document| {
         let period = document.period();

@@ -48,6 +48,15 @@ fn the_quick_scenario_keeps_every_promise_through_its_faults() {
 }
 
 #[test]
+#[ignore = "needs Python with cryptography, for the checker"]
+fn ports_that_are_too_thin_for_a_text_are_still_judged() {
+    let (_, report) = lab(&["run", "scenarios/thin-ports.toml"]);
+    for promise in 0..4 {
+        assert_eq!(report["promises"][promise]["verdict"], "pass", "{report:#}");
+    }
+}
+
+#[test]
 fn a_mistake_in_a_scenario_is_named_before_anything_starts() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "\u{feff}[run]\r\nperiods = 2\r\nrelais = 5\r\n").unwrap();

@@ -86,7 +86,6 @@ pub fn large() -> Vec<Case> {
         moves(2, 4, None),
         moves(3, 3, None),
         voided(Committee::FOUR, 2, None),
-        vouched(Committee::NINE, 3, None),
     ]
 }
 

@@ -7,6 +7,7 @@ mod child;
 pub mod flood;
 mod links;
 mod observer;
+mod port;
 mod surroundings;
 
 use std::sync::Arc;

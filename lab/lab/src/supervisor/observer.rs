@@ -6,29 +6,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_codec::{decode_lean, encode_lean, lean_part};
-use lanternway_format::{
-    Digest, MAX_DOCUMENT_BYTES, Period, Timestamp, UnverifiedDocument, UnverifiedLean,
-};
+use lanternway_format::{Digest, Period, Timestamp, UnverifiedDocument, UnverifiedLean};
 use lanternway_net::http::{self, StatusCode};
-use lanternway_net::{Endpoint, Tcp, system_time, wire};
+use lanternway_net::{Tcp, system_time, wire};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
+use super::port::{Answer, LONGEST_WAIT, Port};
 use crate::bodies::{self, Bodies};
 use crate::record::{Event, Recorder};
 use crate::stage::{Stage, sleep_until};
 
 /// Between requests that fail at once. A node that is well is waited on, not polled.
 const RETRY: Duration = Duration::from_millis(20);
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Observer {
     pub stage: Arc<Stage>,
     pub recorder: Recorder,
-    pub server: Endpoint,
+    pub port: Port,
     /// An authority's bodies are kept, and it is asked what is in use.
     pub bodies: Option<Arc<Bodies>>,
     pub measures_sizes: bool,
+    /// The last document from before the run. A saturated node can still send a delta from it.
+    pub prebuilt: Option<UnverifiedDocument>,
 }
 
 /// The last document that a node was seen to have.
@@ -53,9 +53,12 @@ impl Observer {
         let first = schedule.round_at(self.stage.authorities_start());
         let mut newest = Seen {
             period: first,
-            text: None,
-            whole: None,
+            text: self.prebuilt.as_ref().map(|it| it.text().clone()),
+            whole: self.prebuilt.clone(),
         };
+        if let Some(text) = &newest.text {
+            self.port.note_file(first, text);
+        }
         // Also in the warm-up, and after the last round while clients may still be asking.
         for period in (first.0 + 1..).map(Period) {
             sleep_until(schedule.cut(period)).await;
@@ -108,10 +111,10 @@ impl Observer {
                 () = sleep_until(again) => {}
                 failure = self.look_after_each_restart(period, &mut text) => failure?,
             }
-            if let Ok(Some(reply)) = self.get(&path).await
-                && reply.1 != text
+            if let Ok(Answer::Text(began, served)) = self.port.look(&path).await
+                && served != text
             {
-                (time, text) = reply;
+                (time, text) = (began, served);
                 self.record(time, period, &text)?;
             }
             if self.bodies.is_some() && again == schedule.deadline(period) {
@@ -137,7 +140,7 @@ impl Observer {
 
     /// Records what an authority's metrics say of the time by step.
     async fn record_work(&self, period: Period) {
-        let Ok(Some((_, metrics))) = self.get("/metrics").await else {
+        let Ok(Some((_, metrics))) = self.port.get("/metrics").await else {
             return;
         };
         let step = |line: &str| {
@@ -161,7 +164,7 @@ impl Observer {
     ) -> anyhow::Result<()> {
         let (path, next) = (wire::document_path(period.0), wire::next_path(period.0));
         loop {
-            while http::send(&Tcp, &self.server, http::get(&next))
+            while http::send(&Tcp, &self.port.server, http::get(&next))
                 .await
                 .is_ok()
             {
@@ -169,7 +172,7 @@ impl Observer {
             }
             let (time, served) = loop {
                 sleep(RETRY).await;
-                if let Ok(Some(reply)) = self.get(&path).await {
+                if let Ok(Some(reply)) = self.port.get(&path).await {
                     break reply;
                 }
             };
@@ -190,7 +193,7 @@ impl Observer {
         let path = wire::document_path(period.0);
         let next = http::send(
             &Tcp,
-            &self.server,
+            &self.port.server,
             http::get(&wire::next_path(newest.period.0)),
         );
         let (reply, time) = (timeout(LONGEST_WAIT, next).await??, system_time());
@@ -198,15 +201,10 @@ impl Observer {
             || wire::number(reply.headers(), &wire::PERIOD) != Some(period.0)
         {
             // The reply names only the newest document, which may already be a later one.
-            return self.get(&path).await;
+            return self.port.get(&path).await;
         }
         let update = update.insert(reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?);
-        let patience = if newest.text.is_some() {
-            LONGEST_WAIT
-        } else {
-            self.stage.schedule().length
-        };
-        if let Ok(Ok(Some((_, text)))) = timeout(patience, self.get(&path)).await {
+        if let Some(Some((_, text))) = self.port.get_if_quick(&path).await {
             return Ok(Some((time, text)));
         }
         block_in_place(|| {
@@ -229,6 +227,7 @@ impl Observer {
             Some(bodies) => bodies.served(period, text),
             None => Ok(bodies::describe(period, text)),
         });
+        self.port.note_file(period, text);
         self.recorder.record_at(time, event?);
         Ok(())
     }
@@ -240,52 +239,32 @@ impl Observer {
         }
         sleep_until(schedule.valid_after(period) + schedule.length / 4).await;
         let asked = system_time();
-        if let Ok(reply) = self.get(wire::DOCUMENT_PATH).await {
-            let text = reply.map(|(_, text)| text);
-            let number = |line: &[u8]| {
-                str::from_utf8(line.strip_prefix(b"period ")?)
-                    .ok()?
-                    .parse()
-                    .ok()
-                    .map(Period)
-            };
-            let period = text
-                .as_ref()
-                .and_then(|text| text.split(|byte| *byte == b'\n').find_map(number));
-            self.recorder.record_at(
-                asked,
-                Event::InUse {
-                    period,
-                    file: text.map(|text| Digest::of(&text)),
-                },
-            );
-        }
+        let (period, file) = match self.port.look(wire::DOCUMENT_PATH).await {
+            Ok(Answer::Text(_, text)) => (period_of(&text), Some(Digest::of(&text))),
+            Ok(Answer::Known(period, file)) => (Some(period), Some(file)),
+            Ok(Answer::NotFound) => (None, None),
+            Err(_) => return Ok(()),
+        };
+        self.recorder
+            .record_at(asked, Event::InUse { period, file });
         Ok(())
-    }
-
-    /// When the reply began, and its text; `None` for a 404.
-    async fn get(&self, path: &str) -> anyhow::Result<Option<(Timestamp, Bytes)>> {
-        let reply = http::send(&Tcp, &self.server, http::get(path)).await?;
-        let time = system_time();
-        match reply.status() {
-            StatusCode::OK => Ok(Some((
-                time,
-                reply.into_body().collect(MAX_DOCUMENT_BYTES).await?,
-            ))),
-            StatusCode::NOT_FOUND => Ok(None),
-            status => anyhow::bail!("status {status}"),
-        }
     }
 
     async fn with_annex(&self, period: Period, text: &[u8]) -> anyhow::Result<UnverifiedDocument> {
         let reply = timeout(
             self.stage.schedule().length / 4,
-            self.get(&wire::annex_path(period.0)),
+            self.port.get(&wire::annex_path(period.0)),
         )
         .await??;
         let annex = reply.map(|(_, annex)| annex).unwrap_or_default();
         Ok(block_in_place(|| UnverifiedDocument::parse(text, &annex))?)
     }
+}
+
+fn period_of(text: &[u8]) -> Option<Period> {
+    let mut lines = text.split(|byte| *byte == b'\n');
+    let number = lines.find_map(|line| line.strip_prefix(b"period "))?;
+    str::from_utf8(number).ok()?.parse().ok().map(Period)
 }
 
 /// The bytes that a client is sent with the document before, and with none. They are encoded here,

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lanternway_files::{config, merge_order};
-use lanternway_format::{KeyCertificate, MergeOrder, Period, SecretKey, Signer, Timestamp};
+use lanternway_format::{
+    KeyCertificate, MergeOrder, Period, SecretKey, Signer, Timestamp, UnverifiedDocument,
+};
 use lanternway_herd::bad_cache;
 use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::link::Link as ClientLink;
@@ -23,6 +25,7 @@ use toml::{Table, toml};
 use super::flood::{self, Flooder};
 use super::links::{Conditions, Link, Links, Way};
 use super::observer::Observer;
+use super::port::Port;
 use crate::bodies::Bodies;
 use crate::layout::{self, Role};
 use crate::plan::{self, Episode};
@@ -39,6 +42,8 @@ const MEASURED_CACHES: usize = 2;
 pub struct HostShared {
     pub stage: Arc<Stage>,
     pub bodies: Arc<Bodies>,
+    /// The last document from before the run.
+    pub prebuilt: Option<UnverifiedDocument>,
     pub client_link: Option<Arc<ClientLink>>,
 }
 
@@ -148,9 +153,10 @@ impl Surroundings {
         let observer = Observer {
             stage: stage.clone(),
             recorder: recorder.clone(),
-            server: public.into(),
+            port: Port::new(public.into()),
             bodies: matches!(role, Role::Authority(_)).then(|| shared.bodies.clone()),
             measures_sizes: matches!(role, Role::Cache(..MEASURED_CACHES)),
+            prebuilt: shared.prebuilt.clone(),
         };
         tasks.spawn(observer.run());
         Ok(Self {
