@@ -13,7 +13,17 @@ const SUFFIX: &str = ".draft";
 pub struct Draft {
     path: PathBuf,
     target: PathBuf,
-    is_removal: bool,
+    change: Change,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Change {
+    Write,
+    /// The draft is a folder, into which the file is moved.
+    MoveAway,
+    /// The draft is a link to its own folder, through which the file is removed.
+    #[cfg(unix)]
+    Unlink,
 }
 
 impl Draft {
@@ -34,7 +44,7 @@ impl Draft {
             let draft = Self {
                 path,
                 target,
-                is_removal: false,
+                change: Change::Write,
             };
             let old = fs::metadata(&draft.target);
             let permissions = old.as_ref().ok().map(fs::Metadata::permissions);
@@ -51,15 +61,37 @@ impl Draft {
         write().map_err(|error| FileError::new(target, error))
     }
 
-    /// Prepares to remove `target`. This draft is a folder, into which the file will be moved, so that
-    /// a removal can be cancelled as a write can.
+    /// Prepares to remove `target`, by a path that leads through this draft. So a removal can be cancelled
+    /// as a write can.
     pub fn removal(target: &Path) -> Result<Self, FileError> {
+        let removal = Self::made_by(|path| fs::create_dir(path), target, Change::MoveAway);
+        #[cfg(unix)]
+        let removal = removal.or_else(|_| Self::removal_without_room(target));
+        removal
+    }
+
+    /// A short link takes no block, so a full disk has room for it. Not every file system has links.
+    #[cfg(unix)]
+    fn removal_without_room(target: &Path) -> Result<Self, FileError> {
+        Self::made_by(
+            |path| std::os::unix::fs::symlink(".", path),
+            target,
+            Change::Unlink,
+        )
+    }
+
+    fn made_by(
+        make: fn(&Path) -> io::Result<()>,
+        target: &Path,
+        change: Change,
+    ) -> Result<Self, FileError> {
         let path = new_path(target);
-        fs::create_dir(&path).map_err(|error| FileError::new(target, error))?;
+        make(&path).map_err(|error| FileError::new(target, error))?;
+        let target = target.to_owned();
         Ok(Self {
             path,
-            target: target.to_owned(),
-            is_removal: true,
+            target,
+            change,
         })
     }
 
@@ -86,14 +118,18 @@ impl Draft {
     /// Makes the change, durably. Returns `false` if it had been cancelled.
     pub fn commit(self) -> Result<bool, FileError> {
         let commit = || -> io::Result<bool> {
-            let renamed = match self.is_removal {
-                true => fs::rename(&self.target, self.path.join("removed")),
-                false => fs::rename(&self.path, &self.target),
+            let name = self.target.file_name().unwrap_or_default();
+            let changed = match self.change {
+                Change::Write => fs::rename(&self.path, &self.target),
+                Change::MoveAway => fs::rename(&self.target, self.path.join(name)),
+                #[cfg(unix)]
+                Change::Unlink => fs::remove_file(self.path.join(name)),
             };
-            match renamed {
+            let is_removal = self.change != Change::Write;
+            match changed {
                 Err(_) if self.is_cancelled() => return Ok(false),
-                Err(error) if self.is_removal && error.kind() == io::ErrorKind::NotFound => {}
-                renamed => renamed?,
+                Err(error) if is_removal && error.kind() == io::ErrorKind::NotFound => {}
+                changed => changed?,
             }
             // Windows can't open a folder as a file.
             #[cfg(unix)]
@@ -150,10 +186,20 @@ mod tests {
 
     #[test]
     fn a_cancelled_removal_leaves_the_file_and_any_other_leaves_nothing() {
+        removes_unless_cancelled(Draft::removal);
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn a_removal_that_takes_no_room_can_be_cancelled_too() {
+        removes_unless_cancelled(Draft::removal_without_room);
+    }
+
+    fn removes_unless_cancelled(prepare: fn(&Path) -> Result<Draft, FileError>) {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("list");
         fs::write(&path, b"1").unwrap();
-        let removal = || Draft::removal(&path).unwrap();
+        let removal = || prepare(&path).unwrap();
         let [early, late] = [removal(), removal()];
         Draft::cancel_others(&path, &[&late]);
         assert!(!early.commit().unwrap() && path.exists());

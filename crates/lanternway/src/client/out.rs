@@ -257,8 +257,10 @@ fn plain_file_behind(path: &Path) -> anyhow::Result<Option<PathBuf>> {
 /// A file that is to go. A link stays, and what it points to is emptied. A pipe or a device is left alone.
 struct Removal {
     path: PathBuf,
-    /// `None` where none can be made, as on a full disk. The file must go all the same.
     draft: Option<Draft>,
+    /// Where no draft can be made, as without a free inode, this very file is emptied. Its name may be a
+    /// newer list's by then.
+    file: Option<File>,
 }
 
 impl Removal {
@@ -268,8 +270,11 @@ impl Removal {
             Ok(Some(file)) if file.exists() => Draft::write(&file, b"").ok(),
             _ => None,
         };
-        let path = path.to_owned();
-        Self { path, draft }
+        let file = path
+            .is_file()
+            .then(|| File::options().write(true).open(path));
+        let (path, file) = (path.to_owned(), file.and_then(Result::ok));
+        Self { path, draft, file }
     }
 
     fn draft(&self) -> Option<&Draft> {
@@ -282,17 +287,37 @@ impl Removal {
             return Ok(is_done);
         }
         let path = &self.path;
-        match (path.is_file(), path.is_symlink()) {
-            (false, _) => Ok(()),
-            (true, true) => fs::write(path, ""),
-            (true, false) => fs::remove_file(path),
+        let cannot = || format!("can't remove the outdated file {}", path.display());
+        if path.is_file() {
+            self.file
+                .with_context(cannot)?
+                .set_len(0)
+                .with_context(cannot)?;
         }
-        .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
-        .with_context(|| format!("can't remove the outdated file {}", path.display()))?;
-        Ok(true)
+        Ok(!path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0))
     }
 }
 
 fn name(path: &Path) -> String {
     path.display().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removal_without_a_draft_empties_its_own_file_and_no_newer_one() {
+        let folder = tempfile::tempdir().unwrap();
+        // A draft's name would be too long.
+        let [path, newer] = ["l".repeat(250), "newer".into()].map(|it| folder.path().join(it));
+        fs::write(&path, "expired").unwrap();
+        let paused = Removal::prepare(&path);
+        fs::write(&newer, "newer").unwrap();
+        fs::rename(&newer, &path).unwrap();
+        assert!(!paused.commit().unwrap());
+        assert_eq!(fs::read(&path).unwrap(), b"newer");
+        assert!(Removal::prepare(&path).commit().unwrap());
+        assert_eq!(fs::read(&path).unwrap(), b"");
+    }
 }
