@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Advice, Descriptor, Document, Flags, Network, Period, Profile, Role, Schedule,
-    SignedDescriptor, Standing, Timestamp, Trust, Word,
+    Advice, Descriptor, Document, Flags, Network, Period, Role, Schedule, SignedDescriptor,
+    Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
@@ -52,8 +52,8 @@ pub struct Agent {
     note_revision: Box<dyn Fn(u32) + Send + Sync>,
     noted: Option<u32>,
     note_receipt: Box<NoteReceipt>,
-    /// The last profile that got a receipt, in this run or an earlier one.
-    promised: Option<Profile>,
+    /// The last descriptor that got a receipt, in this run or an earlier one.
+    promised: Option<Descriptor>,
     /// The first document on which an onion key may be uploaded alone.
     key_alone_from: Period,
 }
@@ -115,11 +115,11 @@ impl Agent {
     }
 
     /// Tells `note` of each receipt, also of one for an onion key that went ahead of other changes, which
-    /// is no [`Event`]. `last` is the last profile that an earlier run was told of.
+    /// is no [`Event`]. `last` is the last descriptor that an earlier run was told of.
     #[must_use]
     pub fn noting_receipts(
         self,
-        last: Option<Profile>,
+        last: Option<Descriptor>,
         note: impl Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -402,16 +402,10 @@ impl Agent {
         let Some(document) = newest.filter(|it| it.period() >= self.key_alone_from) else {
             return;
         };
-        let (own, promised) = (self.signed.profile(), self.promised.as_ref());
-        let alone = old_key::replaced_alone(document.body(), own, promised);
-        let Some(profile) = alone.filter(|_| !self.is_withdrawn(&document)) else {
-            return;
-        };
         let whole = self.signed.descriptor().clone();
-        let alone = Descriptor {
-            family_proof: profile.family.and(whole.family_proof),
-            profile,
-            ..whole.clone()
+        let alone = old_key::replaced_alone(document.body(), &whole, self.promised.as_ref());
+        let Some(alone) = alone.filter(|_| !self.is_withdrawn(&document)) else {
+            return;
         };
         self.sign_above(alone, self.revision());
         match self.try_each_committee().await {
@@ -438,7 +432,7 @@ impl Agent {
         let acknowledgement = outcome?;
         (self.note_receipt)(&self.signed, &acknowledgement);
         self.acknowledged = Some(self.revision());
-        self.promised = Some(self.signed.profile().clone());
+        self.promised = Some(self.signed.descriptor().clone());
         Ok(acknowledgement)
     }
 

@@ -1,41 +1,52 @@
 //! An onion key that stays listed because its successor gets no receipt.
 
-use lanternway_format::{Body, Profile, Standing};
+use lanternway_format::{Body, Descriptor, Profile, Standing};
 
-/// Whether the next documents show an onion key that `own` has replaced. `promised` is the last profile
+/// Whether the next documents show an onion key that `own` has replaced. `promised` is the last descriptor
 /// that has a receipt.
-pub(crate) fn stays_listed(body: &Body, own: &Profile, promised: Option<&Profile>) -> bool {
+pub(crate) fn stays_listed(body: &Body, own: &Profile, promised: Option<&Descriptor>) -> bool {
     last_known(body, own, promised).is_some_and(|last| is_rekeyed(last, own))
 }
 
-/// The profile `own` without the changes that need room, if it has those and a new onion key.
+/// `own` without the changes that need room, if it has those and a new onion key.
 pub(crate) fn replaced_alone(
     body: &Body,
-    own: &Profile,
-    promised: Option<&Profile>,
-) -> Option<Profile> {
-    let last = last_known(body, own, promised).filter(|last| is_rekeyed(last, own))?;
+    own: &Descriptor,
+    promised: Option<&Descriptor>,
+) -> Option<Descriptor> {
+    let last =
+        last_known(body, &own.profile, promised).filter(|it| is_rekeyed(it, &own.profile))?;
+    // To change the family has a price, which may not fit in the allowance beside the key's. But only a
+    // descriptor that named the old one has its consent.
+    let family_of = promised
+        .filter(|it| it.profile.family == last.family)
+        .unwrap_or(own);
     let profile = Profile {
         nickname: last.nickname,
         version: last.version.clone(),
         policy: last.policy.clone(),
         contact: last.contact.clone(),
-        // A first family takes room. Another takes none, and we lack the old one's consent.
-        family: last.family.and(own.family),
-        ..own.clone()
+        // A first family takes room in any case.
+        family: last.family.and(family_of.profile.family),
+        ..own.profile.clone()
     };
-    (profile != *own).then_some(profile)
+    (profile != own.profile).then(|| Descriptor {
+        family_proof: profile.family.and(family_of.family_proof),
+        profile,
+        ..own.clone()
+    })
 }
 
 /// What the next documents show of a listed relay. A document lags the receipts.
 fn last_known<'a>(
     body: &'a Body,
     own: &Profile,
-    promised: Option<&'a Profile>,
+    promised: Option<&'a Descriptor>,
 ) -> Option<&'a Profile> {
     let listed = &body.entry(&own.identity)?.profile;
     Some(
         promised
+            .map(|it| &it.profile)
             .filter(|it| it.revision > listed.revision)
             .unwrap_or(listed),
     )

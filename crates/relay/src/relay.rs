@@ -320,7 +320,7 @@ impl Relay {
             Agent::new(self.network.clone(), self.key.clone(), description)
                 .prefer(self.authority.clone())
                 .noting_revisions(self.folder.revision_writer(self.key.public()))
-                .noting_receipts(last.map(|it| it.profile), self.folder.receipt_writer()),
+                .noting_receipts(last, self.folder.receipt_writer()),
         )
     }
 

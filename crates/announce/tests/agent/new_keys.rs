@@ -1,6 +1,7 @@
 //! A new onion key, while other changes wait for room.
 
 use lanternway_announce::probe::Responder;
+use lanternway_format::Descriptor;
 use lanternway_net::probe;
 
 use super::*;
@@ -31,14 +32,11 @@ async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room()
 }
 
 /// Revision 3, with a new onion key, and a version and a first family that must wait for room.
-fn new_key_and_version() -> Description {
+fn new_key_and_version(network: &TestNetwork) -> Description {
     let mut wanted = testing::descriptor(0, system_time());
     (wanted.profile.revision, wanted.profile.onion_key) = (3, PublicKey([7; 32]));
     wanted.profile.version = "0.1.10".parse().unwrap();
-    wanted.join_family(
-        &Authorities::new(|_, _| GOOD).network.network,
-        &testing::key("family", 0),
-    );
+    wanted.join_family(&network.network, &testing::key("family", 0));
     wanted.into()
 }
 
@@ -53,10 +51,24 @@ async fn goes_alone(last: Option<Profile>, delay: Duration) -> Vec<Profile> {
     exit.profile.policy = "accept:80,443".parse().unwrap();
     let document = network.sign(network.body(LISTED_FROM, None, vec![exit]));
     let (start, (sender, noted)) = (tokio::time::Instant::now(), std::sync::mpsc::channel());
-    let agent = (authorities.agent_for(new_key_and_version()))
-        .noting_receipts(last, move |it, _| {
+    let last = last.map(|profile| {
+        let mut last = Descriptor {
+            profile,
+            ..testing::descriptor(0, system_time())
+        };
+        if last.profile.family.is_some() {
+            last.join_family(&network.network, &testing::key("family", 1));
+        }
+        last
+    });
+    let checked = network.network.clone();
+    let agent = (authorities.agent_for(new_key_and_version(network))).noting_receipts(
+        last,
+        move |it, _| {
+            it.verify(&checked).unwrap();
             sender.send(it.profile().clone()).unwrap()
-        });
+        },
+    );
     let newest = || (start.elapsed() >= delay).then(|| document.clone());
     let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
     let _ = tokio::time::timeout(Duration::from_secs(60), run).await;
@@ -84,6 +96,19 @@ async fn an_onion_key_goes_alone_when_the_first_document_comes_during_the_wait()
     assert_eq!(keys, [(PublicKey([7; 32]), None)]);
 }
 
+/// Another family would cost two bytes more than the allowance has left for a week's second key.
+#[tokio::test(start_paused = true)]
+async fn an_onion_key_that_goes_alone_keeps_the_family_that_has_a_receipt() {
+    let family = Some(testing::key("family", 1).public());
+    let last = Profile {
+        revision: 2,
+        family,
+        ..testing::entry(0).profile
+    };
+    let noted = goes_alone(Some(last), Duration::ZERO).await;
+    assert_eq!(Vec::from_iter(noted.iter().map(|it| it.family)), [family]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
     let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
@@ -91,7 +116,7 @@ async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
     let documents = [LISTED_FROM, LISTED_FROM.next()]
         .map(|period| network.sign(network.body(period, None, vec![testing::entry(0)])));
     let newest = || Some(documents[usize::from(start.elapsed().as_secs() >= 60)].clone());
-    let agent = authorities.agent_for(new_key_and_version());
+    let agent = authorities.agent_for(new_key_and_version(network));
     let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
     let _ = tokio::time::timeout(Duration::from_secs(120), run).await;
     let mut uploads = authorities.uploads.lock().unwrap().clone();

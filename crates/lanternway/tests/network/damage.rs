@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use lanternway_files::Draft;
 use lanternway_format::Period;
 use lanternway_testnet::Node;
 use rand::{Rng as _, SeedableRng as _, rngs::StdRng};
@@ -121,4 +122,21 @@ fn when_every_authority_loses_its_disk_the_chain_goes_on_from_a_cache() {
             .as_str(),
         "heron"
     );
+}
+
+#[test]
+fn an_authority_exits_when_its_runtime_folder_is_emptied_and_its_next_start_clears_drafts_away() {
+    let mut net = Net::start(0);
+    let node = net.authorities[0].clone();
+    for path in files(&node.runtime_dir().unwrap()) {
+        fs::remove_file(path).unwrap();
+    }
+    let status = await_some("its exit", || net.cluster.process(&node)?.exit_status());
+    assert_eq!(status.code(), Some(1));
+    net.cluster.kill(std::slice::from_ref(&node));
+
+    let left = Draft::write(&node.data_dir().join("uptime"), b"half").unwrap();
+    net.cluster.start(std::slice::from_ref(&node)).unwrap();
+    net.await_everyone(&node);
+    assert!(left.is_cancelled());
 }

@@ -359,3 +359,31 @@ fn each_leave_takes_effect_whatever_has_come_before_it() {
     await_receipt(leave());
     await_receipt(leave());
 }
+
+#[test]
+fn a_relay_may_leave_again_after_a_return_that_found_no_quorum() {
+    let mut net = Net::start(0);
+    let (identity, _) = net.upload_once("relay", "");
+    let leave = "relay --network network.toml --dir relay --leave";
+    succeed(net.dir(), leave);
+    let left = await_entry(&net, "its farewell", |it| {
+        it.profile.standing == Standing::Leaving
+    });
+    let address = left.profile.address().unwrap().to_string();
+    let comes_back = relay_command("relay").replace("127.0.0.1:0", &address);
+    let down = net.authorities[..4].to_vec();
+    net.cluster.kill(&down);
+    let failed = run(net.dir(), &format!("{comes_back} --once --timeout 1s"));
+    assert_eq!(failed.code, Some(1));
+    // An origin gives its batch 10 s to find a quorum.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    net.cluster.start(&down).unwrap();
+    net.await_everyone(&net.authorities[8]);
+    let receipt = succeed(net.dir(), leave);
+    let document = net.await_document(&net.authorities[8], "the receipt's", |it| {
+        Some(it.period().0) >= receipt["listed_from"].as_u64()
+    });
+    let Entry { profile, .. } = document.body().entry(&identity).unwrap();
+    assert_eq!(profile.standing, Standing::Leaving);
+    assert_eq!(receipt["revision"], profile.revision);
+}
