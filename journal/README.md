@@ -229,7 +229,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An outage blocked a range's budget for 15 documents](an-outage-blocked-a-ranges-budget.md).
 - [Floods from a few dozen ranges kept out new relays](small-floods-kept-out-new-relays.md).
 - [What a range's budget can't stop (open)](what-a-ranges-budget-cannot-stop.md).
-- [A silent authority keeps a relay `Running` with a replaced onion key](a-silent-authority-keeps-an-old-key-running.md).
+- [A silent authority kept a relay `Running` with a replaced onion key](a-silent-authority-keeps-an-old-key-running.md).
 
 ### Keys and committees
 
@@ -445,7 +445,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A cache that restarted late in a period never opened](a-restarted-cache-never-opened.md).
 - [`relay --once` lost its result when its reader was slow](a-relay-command-lost-its-result.md).
 - [Silent guards made a client behind a proxy late](silent-guards-made-a-proxied-client-late.md).
-- [Behind nginx, a snapshot's download begins again at the top](nginx-restarts-a-download-at-the-top.md).
+- [Behind nginx, a snapshot's download began again at the top](nginx-restarts-a-download-at-the-top.md).
 - [A stray byte cut a reply short](a-stray-byte-cut-a-reply-short.md).
 - [Slow readers were cut off while they read](slow-readers-were-cut-off.md).
 - [Replies to absent neighbours blocked all datagrams](absent-neighbours-blocked-all-datagrams.md).

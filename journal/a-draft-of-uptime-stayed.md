@@ -17,3 +17,4 @@ Only the archive and the client cleared drafts away, each with its own idea of a
 ## Test
 
 `a_draft_that_a_kill_left_in_the_data_folder_is_cleared_away`, `a_draft_that_a_kill_left_is_cleared_away` and `only_drafts_are_cleared_away`.
+`an_authority_exits_when_its_runtime_folder_is_emptied_and_its_next_start_clears_drafts_away` plays it on real processes.

@@ -20,6 +20,14 @@ The state folder's records clear their drafts with the same code. `Draft::remove
 
 `a_paused_client_does_not_remove_a_newer_list` and `a_client_removes_an_expired_list_in_a_way_that_can_be_cancelled`. Both play one of the two clients with the new draft, so only the run under strace was made on the old code.
 
+## On a full disk
+
+No folder can be made there, so at first the file was unlinked by its name, and the race stayed. Now the draft is then a link to its own folder, which takes no block, and the file is unlinked by a path through that link.
+Where not even that can be made, the client empties the file that it opened before it looked, which can't be a newer one.
+
+With strace holding the `unlink` on a full ext4, the newer list was lost before this, and stayed after it. The tests are `a_removal_that_takes_no_room_can_be_cancelled_too` and
+`a_removal_without_a_draft_empties_its_own_file_and_no_newer_one`.
+
 ## Cost
 
-Where no draft can be made, as on a full disk, an expired list is still removed in the old way. It matters more that it goes. A newer one is then lost only if room is freed during such a pause.
+On a disk with no free inode an empty file stays in place of none, and one that the client may not write stays as it is, with an error.

@@ -19,3 +19,4 @@ Writing the file anew from memory would have kept the authority running. It was 
 ## Test
 
 `a_write_to_a_file_that_was_removed_or_replaced_fails_and_the_file_is_named`.
+`an_authority_exits_when_its_runtime_folder_is_emptied_and_its_next_start_clears_drafts_away` plays it on real processes.

@@ -33,6 +33,6 @@ without a probe, and the command then says that it has left.
 
 ## Test
 
-`each_leave_takes_effect_whatever_has_come_before_it` plays leave, return and leave on real processes. The rules have `a_farewell_may_be_repeated_for_nothing_before_a_document_shows_it`,
+`each_leave_takes_effect_whatever_has_come_before_it` plays leave, return and leave on real processes, and `a_relay_may_leave_again_after_a_return_that_found_no_quorum` a return that fails. The rules have `a_farewell_may_be_repeated_for_nothing_before_a_document_shows_it`,
 `one_that_has_left_may_leave_again_whether_or_not_we_have_heard_of_its_return`, `farewells_keep_no_entry_listed_once_it_has_been_idle_for_eight_documents` and
 `a_second_farewell_keeps_an_entry_only_until_earlier_certificates_have_expired`.
