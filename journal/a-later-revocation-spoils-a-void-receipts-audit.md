@@ -1,4 +1,4 @@
-# A later revocation makes the audit call a void receipt bad
+# A later revocation made the audit call a void receipt bad
 
 Found by a model that tested the fixes on real processes.
 
@@ -8,12 +8,16 @@ A stamper revoked its key two documents after a receipt, among periods that were
 
 ## Cause
 
-By reading: the receipt's height counts void documents, and the true chain records the revocation at a lower height, so it seems to have come first.
+The receipt's height counts void documents, and the true chain records the revocation at a lower height, so it seemed to have come first.
 
 ## Fix
 
-None was tried. It is open.
+The audit takes the batch for no higher than [the voiding](a-void-certificate-revived-a-relay.md), nor than the first true document that shows the upload. The second also holds under merge version 3, and once the `voided` line has gone.
+
+## Cost
+
+Stamps of a key that was revoked among the void periods pass even if they came after the revocation. No true document can tell.
 
 ## Test
 
-`audit_after_a_void_revocation.py`, which is expected to fail.
+`a_void_receipt_stays_good_when_a_stamper_revokes_its_key_after_it`.

@@ -5,6 +5,7 @@ Found by a model that tested the fixes to voiding on real processes.
 ## How it showed
 
 A relay uploaded after 22 void documents, and one stamper stayed down through the voiding. The relay was listed, left with revision 2, and was dropped. When that stamper returned, revision 1 was listed again.
+A liar could do the same at will.
 
 ## Cause
 
@@ -12,30 +13,35 @@ A certificate lasts 12 documents and an idle entry 24, which is what keeps a dro
 
 ## Fix
 
-An authority that holds such a certificate *redates* it: its own votes name it for 12 documents from the true one that it then has. The height is stored, so a restart doesn't renew it.
-If it missed the last true documents, it takes the batch's height less the void periods before the batch, where that is more. It stamps no redated batch anew.
+Votes name the void periods of their voter's network file. Once a majority does, the document has a line `voided FIRST LAST HEIGHT`, with the height at which that first happened.
+A batch that is dated in or beside those periods counts as made at that height, for its life and for revocations. Authorities and auditors read that from the vote's parent, so they judge alike whatever file they have.
 
-In catching up, a peer names the height that it counts from, and what has expired by that is not recovered. Otherwise one that is still behind would hand the certificate on with a new life.
-Whether it holds what a peer names is judged by the signed date. My first version compared the two counted heights, and by reading it would never have caught up with a peer whose height was later.
+Twelve documents are enough. Every quorum after the voiding has an honest holder, so the first true document lists all that had a receipt.
 
-## What stays open
+When the true time reaches the void periods, a new batch has the same period as a void one, and may have the same height. Nothing tells them apart, so such a batch is stamped only within six documents of the voiding.
+A batch that is higher than the void documents can have been is surely new, and has its own life.
 
-A peer's vote is still judged by the signed height, so a liar can name such a certificate after its relay was dropped. That takes an upload that came after more than about ten void documents.
-I worked through three rules against that, and built none of them.
+## What was tried
+
+My first fix had each authority store the height at which it first held such a certificate, and stop naming it 12 documents later. That stopped no liar, needed three more rules for catching up, and let an authority that was far behind drop a certificate too soon. It is gone.
+I worked through these too, and built none of them.
 
 | Rule | Why not |
 |---|---|
 | All count from the batch's height less the void periods before it | A gap among the void documents, or a range that was declared too widely, then loses receipts |
 | Each refuses what it has itself seen expire | One that lost its disk can't know that, recovers the certificate from a liar, and has its votes refused. With three such, publication stops |
 | It counts only just after a gap | Each later outage opens the way again |
-
-What would do is a signed statement of the height at which the voiding took effect, in the documents or in the network file. Either changes a released format.
+| The merge reads the network file | Operators restart one by one, and would merge different documents meanwhile |
+| The network file has the height | Every client of 0.3 would refuse the file |
+| Acceptances sign the void periods, as releases do | It needs no pause, but release 0.3 couldn't check those certificates, and each would be tried under every earlier file |
 
 ## Cost
 
-One small record, `redated-`, for each such batch. An authority that missed more than 12 of the last true documents, where as many void periods had no document, lets the certificate go too soon, and the receipt then rests on the other stampers.
+- With `n` void periods, no receipts are given while the chain is between 7 and `n + 6` documents past the voiding and the period is in the void ones, up to 3 before them or up to 4 after. A relay gets 503, and tries again.
+- The line is in each document until 17 periods after the void ones, and a vote has a few bytes more.
+- Merge version 3 has no such line, so there the fault stays, as in release 0.3.
 
 ## Tests
 
-`a_certificate_from_void_periods_brings_back_no_relay_that_has_left` and `it_catches_up_with_peers_that_count_a_void_certificate_from_a_later_document`.
-`a_liar_brings_back_no_relay_with_a_certificate_from_void_periods` is expected to fail.
+`a_certificate_from_void_periods_brings_back_no_relay_that_has_left`, `a_liar_brings_back_no_relay_with_a_certificate_from_void_periods`, all of `voided_uploads/dates.rs`,
+and `void_periods_are_recorded_while_a_majority_names_them_with_the_height_of_the_first_time`.

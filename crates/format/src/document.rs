@@ -50,6 +50,8 @@ pub struct Body<E = Entry> {
     pub final_before_gap: Option<Height>,
     /// The height of the first document that listed a relay. Merge version 3 doesn't record it.
     pub founding_height: Option<Height>,
+    /// The void periods, while a batch from them could still be merged. Merge version 3 records none.
+    pub voidings: crate::Voidings,
     /// The version of the merge's rules.
     pub merge_version: u32,
     /// Absent until the network first changes merge versions.
@@ -104,6 +106,7 @@ impl Default for Body {
             parent: Default::default(),
             final_before_gap: Default::default(),
             founding_height: Default::default(),
+            voidings: Default::default(),
             merge_version: Default::default(),
             merge_plan: Default::default(),
             voters: Default::default(),
@@ -175,6 +178,7 @@ impl<E> Body<E> {
             parent: self.parent,
             final_before_gap: self.final_before_gap,
             founding_height: self.founding_height,
+            voidings: self.voidings.clone(),
             merge_version: self.merge_version,
             merge_plan: self.merge_plan,
             voters: self.voters.clone(),

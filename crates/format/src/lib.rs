@@ -36,6 +36,7 @@ pub mod testing;
 mod text;
 mod time;
 mod trust;
+mod voiding;
 pub mod work;
 
 pub use advice::{Advice, RequiredVersion, is_release};
@@ -69,3 +70,4 @@ pub use span::Span;
 pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};
 pub use trust::{EndorsementError, Trust, VerifyError};
+pub use voiding::Voidings;

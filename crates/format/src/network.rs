@@ -255,7 +255,7 @@ pub struct NetworkFile {
 }
 
 /// A run of periods that have no document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct VoidPeriods {
     /// The first of them.

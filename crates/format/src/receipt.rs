@@ -104,7 +104,18 @@ impl Receipt {
         descriptor: &SignedDescriptor,
         revoked: Revoked,
     ) -> Result<Period, ReceiptError> {
-        let listed_from = self.verify(trust, descriptor.digest())?;
+        self.verify_at(self.batch.height, trust, descriptor, revoked)
+    }
+
+    /// As [`verify_for`](Self::verify_for), with this height for the batch's, which may count void documents.
+    pub fn verify_at(
+        &self,
+        height: Height,
+        trust: &Trust,
+        descriptor: &SignedDescriptor,
+        revoked: Revoked,
+    ) -> Result<Period, ReceiptError> {
+        let listed_from = self.check(height, trust, descriptor.digest())?;
         let first_accepted = descriptor.descriptor().published - MAX_DATE_ERROR;
         let earliest = trust.network().schedule().round_at(first_accepted);
         if self.batch.period.0.saturating_add(MAX_STAMP_DRIFT) < earliest.0 {
@@ -117,6 +128,15 @@ impl Receipt {
     /// Checks that it covers this descriptor, and returns the period from which that is listed.
     /// Its keys are judged by its own batch's date. A relay needs [`verify_for`](Self::verify_for).
     pub fn verify(&self, trust: &Trust, descriptor: Digest) -> Result<Period, ReceiptError> {
+        self.check(self.batch.height, trust, descriptor)
+    }
+
+    fn check(
+        &self,
+        height: Height,
+        trust: &Trust,
+        descriptor: Digest,
+    ) -> Result<Period, ReceiptError> {
         if !self.covers(descriptor) {
             return Err(ReceiptError::OtherDescriptor);
         }
@@ -131,7 +151,7 @@ impl Receipt {
         if listed_from.0 > self.batch.period.0.saturating_add(MAX_STAMP_DRIFT) {
             return Err(ReceiptError::LateStamp(listed_from));
         }
-        let revoked = Revoked::BeforeBatch(self.batch.height);
+        let revoked = Revoked::BeforeBatch(height);
         trust.check_quorum(self.batch.epoch, revoked, self.signed(trust.network()))?;
         Ok(listed_from)
     }

@@ -16,6 +16,7 @@ mod quiet;
 mod retired;
 mod tally;
 mod versions;
+mod voidings;
 mod vote;
 mod weight;
 
@@ -34,6 +35,7 @@ pub use tally::sanctions;
 pub use versions::{
     MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, Version, plan_after,
 };
+pub use voidings::{may_name_void, void_to_name};
 pub use vote::{
     Newcomer, Opinion, Place, Revisions, Settings, Vote, VoteError, VoteParts, continues, place,
 };
@@ -110,6 +112,7 @@ pub fn merge_by<'a>(
         let follows_a_gap = parent.is_some() && !body.follows_at_once();
         body.final_before_gap = follows_a_gap.then(|| old.final_height());
         body.founding_height = founding_height(network, &old, &body);
+        body.voidings = voidings::merge(&old, &ballots);
     }
     body.position_weights = position_weights(&body.entries);
     body

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{
     Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
-    RequiredVersion, Role, Seat, SignedDescriptor, Timestamp, Word,
+    RequiredVersion, Role, Seat, SignedDescriptor, Timestamp, VoidPeriods, Voidings, Word,
     binary::{self, BinaryError},
 };
 use serde::{
@@ -177,6 +177,8 @@ pub struct Settings {
     pub merge: MergeOffer,
     /// The key that clients seal their requests to the voter with. Its word alone decides.
     pub sealing_key: Option<PublicKey>,
+    /// What [`void_to_name`](crate::void_to_name) gives.
+    pub void: BTreeSet<VoidPeriods>,
 }
 
 impl Settings {
@@ -221,6 +223,19 @@ struct Head {
     sealing_key: Option<PublicKey>,
     next_handover: Option<Handover>,
     revocations: Vec<(Seat, KeyCertificate)>,
+}
+
+/// A head, and the void periods that follow it.
+fn read_head(bytes: &[u8]) -> Result<(Head, BTreeSet<VoidPeriods>), VoteError> {
+    let (head, void): (_, Names<_>) = match binary::decode(bytes) {
+        Err(BinaryError::Trailing(_)) => binary::decode(bytes)?,
+        head => return Ok((head?, BTreeSet::new())),
+    };
+    match void.0.len() {
+        0 => Err(BinaryError::Content.into()),
+        1..=Voidings::MAX_RUNS => Ok((head, void.collect()?)),
+        _ => Err(VoteError::TooMany),
+    }
 }
 
 /// A list that keeps one item more than a vote may have, and passes over the rest. Sorting the
@@ -353,7 +368,7 @@ impl Vote {
                     .map_or(0, |weight| weight::to_step(weight) - step) as i16,
             );
         }
-        let head = binary::encode(&Head {
+        let mut head = binary::encode(&Head {
             certificate: self.certificate,
             handover: self.handover.clone(),
             next_handover: self.next_handover.clone(),
@@ -372,6 +387,10 @@ impl Vote {
             sealing_key: self.settings.sealing_key,
             merge: self.settings.merge.clone(),
         });
+        // Without void periods a vote has the bytes that release 0.3 reads.
+        if !self.settings.void.is_empty() {
+            head.extend(binary::encode(&self.settings.void));
+        }
         binary::seal(&VoteParts {
             uploads: self.uploads.clone(),
             head: head.into(),
@@ -394,7 +413,7 @@ impl Vote {
             head,
             columns,
         } = binary::open(bytes)?;
-        let wire: Head = binary::decode(&head)?;
+        let (wire, void) = read_head(&head)?;
         let settings = Settings {
             params: wire.params.collect()?,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
@@ -410,6 +429,7 @@ impl Vote {
                 }),
             sealing_key: wire.sealing_key,
             merge: wire.merge,
+            void,
         };
         if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS {
             return Err(VoteError::TooMany);
@@ -522,8 +542,9 @@ pub enum VoteError {
     #[error("the vote can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error(
-        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters or versions",
-        Settings::MAX_NAMES
+        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters or versions, or {} runs of void periods",
+        Settings::MAX_NAMES,
+        Voidings::MAX_RUNS
     )]
     TooMany,
     #[error("the vote's uploads or revocations are repeated or out of order")]

@@ -14,6 +14,7 @@ fn vote(params: usize, versions: usize) -> Vote {
         listed: Vec::new(),
         newcomers: Vec::new(),
         settings: Settings {
+            void: Default::default(),
             sealing_key: None,
             merge: Default::default(),
             required_version: None,

@@ -3,7 +3,7 @@
 mod world;
 
 use lanternway_format::{
-    Body, Entry, Height, Period, Role, SignedDescriptor, UnverifiedDocument,
+    Body, Entry, Height, Period, Role, SignedDescriptor, UnverifiedDocument, VoidPeriods,
     admission::params::Rules, testing,
 };
 use lanternway_merge::{Opinion, Version, Vote, merge};
@@ -138,4 +138,37 @@ fn version_3_neither_reads_nor_writes_what_version_4_records() {
         (entry.listed_since, entry.is_measured()),
         (Height(50), false)
     );
+}
+
+#[test]
+fn void_periods_are_recorded_while_a_majority_names_them_with_the_height_of_the_first_time() {
+    let mut world = World::new([]);
+    world.only = Some(Version::V4);
+    let (first, last) = (Period(50), Period(60));
+    let void = VoidPeriods { first, last };
+    let seen = [3, 4, 6, 4, 3].map(|naming| {
+        let mut votes = vec![world.vote(Vec::new()); 6];
+        for vote in &mut votes[..naming] {
+            vote.settings.void = [void].into();
+            assert_eq!(Vote::decode(&vote.encode(&[]), &[]).as_ref(), Ok(&*vote));
+        }
+        world.advance(&votes);
+        let read = UnverifiedDocument::parse(world.parent.text(), &world.parent.annex_text());
+        (read.unwrap().unverified_body().voidings.0.get(&void)).map(|it| it.0)
+    });
+    assert_eq!(seen, [None, Some(3), Some(3), Some(3), None]);
+}
+
+#[test]
+fn a_vote_names_at_most_sixteen_runs_of_void_periods() {
+    let is_read = |runs: u64| {
+        let mut vote = World::new([]).vote(Vec::new());
+        let run = |it| VoidPeriods {
+            first: Period(it),
+            last: Period(it),
+        };
+        vote.settings.void = (1..=runs).map(run).collect();
+        Vote::decode(&vote.encode(&[]), &[]).is_ok()
+    };
+    assert_eq!([16, 17].map(is_read), [true, false]);
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Epoch, Format,
     Handover, HandoverError, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES,
-    Network, Period, Revoked, Signature, SignedDescriptor, Statement, Trust, binary,
+    Network, Period, Revoked, Signature, SignedDescriptor, Statement, Trust, Voidings, binary,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use serde::{Deserialize, Serialize};
@@ -56,18 +56,50 @@ impl Date {
 
     /// Whether its batch may have been made on top of a document that is now void. Its height and epoch then
     /// count that document, and can be ahead of the true ones.
-    ///
-    /// Those who accepted it were to vote next in a void period, or in the one after, and allow a batch some lead.
     pub(crate) fn may_follow_void(self, network: &Network) -> bool {
-        network.file().void.iter().any(|void| {
-            let last = void.last.0.saturating_add(1 + MAX_BATCH_LEAD);
-            (void.first.0.saturating_sub(MAX_BATCH_LEAD)..=last).contains(&self.period.0)
-        })
+        (network.file().void.iter()).any(|void| void.may_have_dated(self.period))
     }
 
     /// Whether it is in no way older than the other.
     pub fn outlasts(self, other: Self) -> bool {
         self.epoch >= other.epoch && self.height >= other.height && self.period >= other.period
+    }
+}
+
+/// What a vote's parent says of the certificates that the vote may rest on.
+#[derive(Clone, Default)]
+pub(crate) struct Basis {
+    height: Height,
+    voidings: Voidings,
+}
+
+impl Basis {
+    pub fn of(parent: Option<&Body>) -> Self {
+        parent.map_or_else(Self::default, |parent| Self {
+            height: parent.height,
+            voidings: parent.voidings.clone(),
+        })
+    }
+
+    /// The date that counts for a batch, whose height may include void documents.
+    pub fn count(&self, batch: Date) -> Date {
+        let height = self.voidings.counted_height(batch.period, batch.height);
+        Date { height, ..batch }
+    }
+
+    /// Whether a certificate of one date lasts as long as a batch of the other would.
+    pub fn covers(&self, held: Date, batch: Date) -> bool {
+        self.count(held).outlasts(self.count(batch))
+    }
+
+    /// Which revocations a batch's acceptances are held against: those that the parent shows, and that
+    /// came well before the batch's height.
+    ///
+    /// Whoever stamped it must name it in every vote until it is listed. If a later revocation made
+    /// the others refuse those votes, no six could be merged again, and publication would stop for good.
+    fn revoked(&self, batch: Date) -> Revoked {
+        let height = self.count(batch).height;
+        Revoked::BeforeBatch(height.min(self.height.after(MAX_BATCH_LEAD).next()))
     }
 }
 
@@ -131,9 +163,9 @@ impl Certified {
         Ok(())
     }
 
-    /// Checks it as the proof of what a vote on a parent of this height names.
-    pub(crate) fn verify_on(&self, trust: &Trust, parent: Height) -> Result<(), CertificateError> {
-        let revoked = revocations_on(parent, self.date.height);
+    /// Checks it as the proof of what a vote on this parent names.
+    pub(crate) fn verify_on(&self, trust: &Trust, parent: &Basis) -> Result<(), CertificateError> {
+        let revoked = parent.revoked(self.date);
         let (Some(first), Some(last)) = (self.handovers.first(), self.handovers.last()) else {
             return self.verify(trust, revoked);
         };
@@ -276,8 +308,8 @@ impl Certificate {
         self
     }
 
-    /// Whether one of its keys was revoked too early for it, as far as a parent of this height tells.
-    pub(crate) fn has_revoked_key(&self, trust: &Trust, parent: Height) -> bool {
+    /// Whether one of its keys was revoked too early for it, as far as this parent tells.
+    pub(crate) fn has_revoked_key(&self, trust: &Trust, parent: &Basis) -> bool {
         let header = &self.batch.header;
         let (_, handovers) = self.batch.split().expect("read before");
         let base = (handovers.first()).map_or(header.epoch, |first| first.epoch.previous());
@@ -287,21 +319,12 @@ impl Certificate {
                 let seating = handovers.iter().rfind(|it| it.seat == endorsement.seat);
                 let member = (seating.map(|it| &it.member))
                     .or_else(|| trust.committee_at(base)?.member(endorsement.seat));
-                let when = revocations_on(parent, header.height);
+                let when = parent.revoked(Date::of(header));
                 member.is_some_and(|it| {
                     trust.is_revoked(&it.identity, &endorsement.certificate, when)
                 })
             })
     }
-}
-
-/// Which revocations a batch's acceptances are held against: those that the parent shows, and that
-/// came well before the batch's height.
-///
-/// Whoever stamped it must name it in every vote until it is listed. If a later revocation made
-/// the others refuse those votes, no six could be merged again, and publication would stop for good.
-fn revocations_on(parent: Height, batch: Height) -> Revoked {
-    Revoked::BeforeBatch(batch.min(parent.after(MAX_BATCH_LEAD).next()))
 }
 
 /// A descriptor's bytes without the relay's signature. Acceptances don't cover that, so a certificate

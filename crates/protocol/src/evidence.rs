@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CertificateError, Certified, Topic,
+    certified::Basis,
     message::{Certificate, Date, SignedVote},
 };
 
@@ -62,9 +63,10 @@ impl Evidence {
         for vote in &self.votes {
             check_envelope(vote, epoch, self.period)?;
         }
+        let basis = Basis::of(parent.map(|parent| &**parent.unverified_body()));
         let check = |certificate| {
             let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
-            certified.verify_on(trust, height)?;
+            certified.verify_on(trust, &basis)?;
             Ok(certified)
         };
         self.certificates.iter().map(check).collect()
@@ -95,7 +97,8 @@ impl Evidence {
             .collect();
         let body = parent.map(|parent| &**parent.unverified_body());
         let oldest = Date::oldest_on(body, self.votes[0].signed.claim.epoch);
-        let young = (certificates.iter()).filter(|certified| certified.date.outlasts(oldest));
+        let basis = Basis::of(body);
+        let young = (certificates.iter()).filter(|it| basis.count(it.date).outlasts(oldest));
         let proven: BTreeMap<_, _> = young
             .flat_map(|certified| &certified.descriptors)
             .map(|descriptor| (descriptor.digest(), descriptor))
@@ -177,7 +180,8 @@ impl SignedVote {
             .and_then(|committee| committee.member(seat));
         let is_own_key = vote.certificate == self.signed.endorsement.certificate
             || voter.is_some_and(|voter| vote.certificate.is_from(&voter.identity));
-        if !follows || !is_own_key {
+        let may_name_void = lanternway_merge::may_name_void(parent.map(|it| &**it));
+        if !follows || !is_own_key || !(vote.settings.void.is_empty() || may_name_void) {
             return Err(EvidenceError::Envelope(seat));
         }
         check_carried(&vote, self, trust)?;

@@ -173,6 +173,16 @@ fn plain_body() -> impl Strategy<Value = Body> {
                 merge_version,
                 final_before_gap: (height % 2 == 0).then_some(Height(period)),
                 founding_height: (period % 2 == 0).then_some(Height(height)),
+                voidings: {
+                    let (first, last) = (Period(period / 2), Period(period));
+                    let void = (
+                        lanternway_format::VoidPeriods { first, last },
+                        Height(height),
+                    );
+                    lanternway_format::Voidings(
+                        (height % 3 == 0).then_some(void).into_iter().collect(),
+                    )
+                },
                 merge_plan: None,
                 voters,
                 votes: Digest(votes.0),

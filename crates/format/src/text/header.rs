@@ -7,7 +7,7 @@ use super::{FIRST_WORD, Fields};
 use crate::{
     Body, Committee, Digest, DocumentId, Endorsement, FieldError, Handover, KeyCertificate,
     KeyRecord, NextHandover, Period, PositionWeights, RequiredVersion, Revocation, Seat,
-    UnknownLine,
+    UnknownLine, VoidPeriods,
 };
 
 /// The keyword of the line that names the annex.
@@ -36,6 +36,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     }
     if let Some(height) = body.founding_height {
         line!(out, "founding-height {height}");
+    }
+    for (VoidPeriods { first, last }, since) in &body.voidings.0 {
+        line!(out, "voided {first} {last} {since}");
     }
     line!(out, "merge {}", body.merge_version);
     if let Some(plan) = body.merge_plan {
@@ -148,6 +151,13 @@ pub(super) fn read_header_line<E>(
         }
         "final-height" => body.final_before_gap = Some(fields.next("a height")?),
         "founding-height" => body.founding_height = Some(fields.next("a height")?),
+        "voided" => {
+            let void = VoidPeriods {
+                first: Period(fields.next("a period")?),
+                last: Period(fields.next("a period")?),
+            };
+            body.voidings.0.insert(void, fields.next("a height")?);
+        }
         "merge" => body.merge_version = fields.next("a merge version")?,
         "merge-plan" => body.merge_plan = Some(crate::MergePlan::read(fields)?),
         "merge-before" => {

@@ -108,14 +108,20 @@ fn a_receipt_is_found_honoured_pending_broken_or_forged() {
     fail(dir, &line, 1, "has no such relay");
 }
 
+/// Leaves in the folder a network file with so many void periods, well after its documents.
+fn declare_void(saved: &Saved, periods: u64) -> VoidPeriods {
+    let (first, last) = (Period(PARENT + 30), Period(PARENT + 29 + periods));
+    let mut file = saved.net.network.file().clone();
+    file.void.push(VoidPeriods { first, last });
+    saved.write("network.toml", file.to_toml());
+    VoidPeriods { first, last }
+}
+
 #[test]
 fn a_receipt_that_was_given_among_void_periods_is_judged_by_the_true_documents() {
     let saved = listing();
     let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
-    let (first, last) = (Period(PARENT + 30), Period(PARENT + 32));
-    let mut file = saved.net.network.file().clone();
-    file.void.push(VoidPeriods { first, last });
-    saved.write("network.toml", file.to_toml());
+    let VoidPeriods { first, last } = declare_void(&saved, 3);
     let mut newest = saved.child.clone();
     let mut publish_empty = |period| {
         newest = (saved.net).sign(saved.net.body(period, Some(&newest), Vec::new()));
@@ -143,10 +149,7 @@ fn a_receipt_that_was_given_among_void_periods_is_judged_by_the_true_documents()
 fn a_void_receipt_stays_honoured_when_its_relay_is_dropped_and_returns() {
     let saved = listing();
     let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
-    let (first, last) = (Period(PARENT + 30), Period(PARENT + 32));
-    let mut file = saved.net.network.file().clone();
-    file.void.push(VoidPeriods { first, last });
-    saved.write("network.toml", file.to_toml());
+    let first = declare_void(&saved, 3).first;
     let mut newest = saved.child.clone();
     for (after, entries) in [(2, vec![]), (33, vec![]), (34, vec![testing::entry(1)])] {
         let body = (saved.net).body(Period(PARENT + after), Some(&newest), entries);
@@ -159,6 +162,31 @@ fn a_void_receipt_stays_honoured_when_its_relay_is_dropped_and_returns() {
     // Without the document that honoured it, nobody can be blamed.
     fs::remove_file(dir.join(format!("{}.txt", saved.child.period()))).unwrap();
     fail(dir, &line, 1, "too old to check");
+}
+
+#[test]
+fn a_void_receipt_stays_good_when_a_stamper_revokes_its_key_after_it() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let void = declare_void(&saved, 30);
+    let publish = |since, edit: &dyn Fn(&mut Body)| {
+        let mut body = Body::clone(saved.child.body());
+        (body.keys[0].revoked_below, body.keys[0].revoked_since) = (u32::MAX, Height(since));
+        edit(&mut body);
+        saved.put(&saved.net.sign_by(body, 1..9));
+    };
+    let list = |body: &mut Body| body.entries = vec![testing::entry(2)];
+    promise(&saved, 2, void.first, |_| {});
+    publish(PARENT + 1, &list);
+    assert_eq!(succeed(dir, &line)["verdict"], "honoured");
+    publish(PARENT - 3, &list);
+    fail(dir, &line, 1, "stamps are not good");
+
+    // One that no document shows is not called forged either.
+    publish(PARENT + 1, &|body| {
+        body.voidings.0 = [(void, body.height)].into()
+    });
+    assert_eq!(succeed(dir, &line)["verdict"], "pending");
 }
 
 #[test]

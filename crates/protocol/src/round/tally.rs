@@ -7,13 +7,14 @@ use std::{
 };
 
 use lanternway_format::{
-    Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
+    Digest, DocumentId, Fingerprint, Period, PublicKey, Seat, UnverifiedDocument,
 };
 use lanternway_merge::{Vote, VoteError};
 
 use super::votes::is_on_older_parent;
 use crate::{
     Evidence, EvidenceError, Signed, Work,
+    certified::Basis,
     context::Context,
     effects::Effects,
     evidence,
@@ -55,7 +56,7 @@ enum State {
 struct Open {
     vote: Vote,
     /// Of its parent.
-    height: Height,
+    parent: Basis,
     /// The oldest certificate that counts on that parent.
     date: Date,
     missing: Lacking<Dated, { 2 * MAX_FETCH_ITEMS }>,
@@ -73,7 +74,7 @@ impl Open {
     ) -> Result<&[Dated], VoteError> {
         let mut is_repeated = false;
         let missing = self.missing.next(|wanted| {
-            let proof = held.prove(*wanted, &cx.trust, self.height);
+            let proof = held.prove(*wanted, &cx.trust, &self.parent);
             if let Some((proof, upload)) = proof.zip(held.get(&wanted.descriptor)) {
                 proofs.insert(*wanted, proof.clone());
                 // One relay can have any number of descriptors certified, and each would lengthen the merge.
@@ -181,7 +182,7 @@ impl Votes {
                         let mut missing = Lacking::default();
                         missing.extend(named.map(|descriptor| Dated { descriptor, date }));
                         State::Open(Open {
-                            height: body.map_or(Height::ZERO, |body| body.height),
+                            parent: Basis::of(body),
                             date,
                             missing,
                             relays: BTreeSet::new(),

@@ -137,6 +137,7 @@ impl Round {
                     self.period(),
                     body,
                 ),
+                void: lanternway_merge::void_to_name(cx.network(), body),
                 // Peers would refuse the whole vote for settings that are too large.
                 ..Some(effects.judge.settings())
                     .filter(Settings::fit)

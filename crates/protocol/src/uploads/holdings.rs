@@ -14,14 +14,14 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Handover, Height, Period, Seat, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Handover, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
 
-use super::{Reserve, Undone, may_recover, redated::Redated};
+use super::{Reserve, Undone, may_recover};
 use crate::{
     Certified, Stored,
-    certified::{Date, Dated},
+    certified::{Basis, Date, Dated},
     context::Context,
     effects::Effects,
     message::Certificate,
@@ -50,7 +50,8 @@ pub(crate) struct Holdings {
     /// Those that our newest document doesn't show or supersede.
     unlisted: BTreeSet<Digest>,
     proofs: BTreeMap<Record, Arc<Proof>>,
-    redated: Redated,
+    /// That of our newest document.
+    basis: Basis,
     pub undone: Undone,
 }
 
@@ -71,10 +72,8 @@ pub(crate) struct Upload {
 /// A certificate as it is stored, which carries only the descriptors that we needed it for.
 pub(crate) struct Proof {
     record: Record,
-    /// The batch's, unless we have stamped it and it is [redated](super::redated).
-    date: Date,
     /// The batch's own.
-    signed: Date,
+    date: Date,
     /// The period from which our votes name its descriptors, unless it was only fetched.
     stamped_from: Option<Period>,
     /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
@@ -94,14 +93,17 @@ impl Proof {
     }
 
     fn is_good(&self, cx: &Context) -> bool {
-        !self.is_suspect && self.date.outlasts(oldest(cx))
+        !self.is_suspect
+            && Basis::of(cx.newest_body())
+                .count(self.date)
+                .outlasts(oldest(cx))
     }
 
     /// Whether a vote that names this proof's descriptors keeps every promise made with the other.
-    fn replaces(&self, other: &Self, next_round: Period) -> bool {
+    fn replaces(&self, other: &Self, next_round: Period, basis: &Basis) -> bool {
         let both = self.stamped_from.zip(other.stamped_from);
         both.is_some_and(|(own, other)| own <= other.max(next_round))
-            && self.date.outlasts(other.date)
+            && basis.covers(self.date, other.date)
     }
 }
 
@@ -162,7 +164,7 @@ impl Holdings {
         undone: Undone,
     ) -> Result<Self, StartError> {
         let mut holdings = Self {
-            redated: Redated::restore(stored)?,
+            basis: Basis::of(cx.newest_body()),
             undone,
             ..Self::default()
         };
@@ -196,13 +198,13 @@ impl Holdings {
         descriptors: impl IntoIterator<Item = &'a SignedDescriptor>,
         ground: Ground,
     ) -> Vec<Digest> {
-        let date = self.date_of(cx, effects, certified, ground);
+        let date = certified.date;
         let is_new = |descriptor: &&SignedDescriptor| {
             let descriptor = descriptor.digest();
             match ground {
                 Ground::Stamped(_) => !self.has_stamped(Dated { descriptor, date }),
                 Ground::Fetched => {
-                    !(self.proofs_of(Dated { descriptor, date })).any(|it| !it.is_suspect)
+                    !(self.lasting(Dated { descriptor, date })).any(|it| !it.is_suspect)
                 }
             }
         };
@@ -219,25 +221,6 @@ impl Holdings {
             effects.store_sealed(proof.record.clone(), proof.sealed.clone());
         }
         new.into_iter().map(SignedDescriptor::digest).collect()
-    }
-
-    /// A peer's vote is judged by the batch's own date, as auditors will judge it.
-    fn date_of(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        certified: &Certified,
-        ground: Ground,
-    ) -> Date {
-        match ground {
-            Ground::Stamped(_) => self.redated.date_of(cx, effects, certified),
-            Ground::Fetched => certified.date,
-        }
-    }
-
-    /// Whether our votes name this batch for less long than a new stamp would promise.
-    pub fn is_redated(&self, batch: &Digest) -> bool {
-        self.redated.has(batch)
     }
 
     /// Returns nothing for a certificate that we can't prove to peers.
@@ -260,10 +243,9 @@ impl Holdings {
         let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
         let proof = Arc::new(Proof {
             record: record(&sealed),
-            date: self.date_of(cx, effects, certified, ground),
-            signed: certified.date,
+            date: certified.date,
             stamped_from,
-            is_suspect: (certificate.seated_by(&handovers)).has_revoked_key(&cx.trust, cx.height()),
+            is_suspect: (certificate.seated_by(&handovers)).has_revoked_key(&cx.trust, &self.basis),
             sealed,
             handovers,
         });
@@ -308,9 +290,10 @@ impl Holdings {
     /// Drops what a new document has made needless, and what it has voided or made expire.
     pub fn prune(&mut self, cx: &Context, effects: &mut Effects, reserve: &mut Reserve) {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
+        self.basis = Basis::of(newest);
         let alive = self.proofs.values().filter(|proof| {
-            proof.date.outlasts(oldest)
-                && !proof.certificate().has_revoked_key(&cx.trust, cx.height())
+            self.basis.count(proof.date).outlasts(oldest)
+                && !proof.certificate().has_revoked_key(&cx.trust, &self.basis)
         });
         let alive: BTreeSet<_> = alive.map(|proof| &proof.record).collect();
         for upload in self.uploads.values_mut() {
@@ -342,7 +325,6 @@ impl Holdings {
         for record in unused.into_keys() {
             effects.forget(record);
         }
-        self.redated.prune(cx, effects);
     }
 
     /// Drops each stamped proof whose promise another keeps, by naming the same descriptor or one
@@ -351,20 +333,24 @@ impl Holdings {
     ///
     /// A fetched proof goes if another of that descriptor lasts as long. Liars can supply any number.
     fn drop_replaced(&mut self, next_round: Period) {
+        let basis = &self.basis;
         let mut best_first: Vec<_> = self.uploads.iter_mut().collect();
         best_first.sort_by_key(|(_, upload)| (upload.relay, Reverse(upload.rank)));
         for of_relay in best_first.chunk_by_mut(|(_, a), (_, b)| a.relay == b.relay) {
             let mut kept: Vec<Arc<Proof>> = Vec::new();
             for (_, upload) in of_relay {
-                let stamped_date = |proof: &Arc<Proof>| proof.stamped_from.map(|_| proof.date);
+                let stamped_date =
+                    |proof: &Arc<Proof>| proof.stamped_from.map(|_| basis.count(proof.date));
                 upload
                     .proofs
                     .sort_by_key(|proof| Reverse(stamped_date(proof)));
                 let mut dates: Vec<Date> = Vec::new();
                 upload.proofs.retain(|proof| {
                     let is_needed = match proof.stamped_from {
-                        Some(_) => !kept.iter().any(|other| other.replaces(proof, next_round)),
-                        None => !dates.iter().any(|date| date.outlasts(proof.date)),
+                        Some(_) => !kept
+                            .iter()
+                            .any(|other| other.replaces(proof, next_round, basis)),
+                        None => !dates.iter().any(|date| basis.covers(*date, proof.date)),
                     };
                     if is_needed && proof.stamped_from.is_some() {
                         kept.push(proof.clone());
@@ -384,26 +370,33 @@ impl Holdings {
         self.uploads.get_mut(descriptor)
     }
 
-    fn proofs_of(&self, wanted: Dated) -> impl Iterator<Item = &Arc<Proof>> {
-        let all = self.get(&wanted.descriptor).into_iter();
-        (all.flat_map(|upload| &upload.proofs)).filter(move |it| it.date.outlasts(wanted.date))
+    fn proofs_of(&self, descriptor: Digest) -> impl Iterator<Item = &Arc<Proof>> {
+        (self.get(&descriptor).into_iter()).flat_map(|upload| &upload.proofs)
     }
 
-    /// A certificate that proves an upload in a vote on a parent of this height.
-    pub fn prove(&self, wanted: Dated, trust: &Trust, parent: Height) -> Option<&Arc<Proof>> {
-        (self.proofs_of(wanted))
+    /// Those that last as long as a batch of this date.
+    fn lasting(&self, like: Dated) -> impl Iterator<Item = &Arc<Proof>> {
+        (self.proofs_of(like.descriptor)).filter(move |it| self.basis.covers(it.date, like.date))
+    }
+
+    /// A certificate that proves an upload in a vote on this parent.
+    pub fn prove(&self, wanted: Dated, trust: &Trust, parent: &Basis) -> Option<&Arc<Proof>> {
+        (self.proofs_of(wanted.descriptor))
+            .filter(|proof| parent.count(proof.date).outlasts(wanted.date))
             .find(|proof| !proof.is_suspect || !proof.certificate().has_revoked_key(trust, parent))
+    }
+
+    /// What a peer asks for: one for a vote, or the very one that we named as it catches up.
+    pub fn to_serve(&self, wanted: Dated, trust: &Trust) -> Option<&Arc<Proof>> {
+        let named = || {
+            (self.proofs_of(wanted.descriptor)).find(|it| it.date == wanted.date && !it.is_suspect)
+        };
+        self.prove(wanted, trust, &self.basis).or_else(named)
     }
 
     /// Whether our votes will name this upload for as long as a certificate of this date lasts.
     pub fn has_stamped(&self, upload: Dated) -> bool {
-        (self.proofs_of(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
-    }
-
-    /// Whether we hold what a peer names in catching up. Each may have redated it to another height.
-    pub fn has_recovered(&self, upload: Dated) -> bool {
-        let mut stamped = (self.get(&upload.descriptor).into_iter()).flat_map(Upload::stamped);
-        stamped.any(|proof| proof.signed.outlasts(upload.date) && !proof.is_suspect)
+        (self.lasting(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
     }
 
     /// What our vote in this period names: of each relay's stamped uploads that our newest document
@@ -440,7 +433,8 @@ impl Holdings {
         let (date, mut best) = (oldest(cx), BTreeMap::new());
         for &descriptor in &self.unlisted {
             let upload = &self.uploads[&descriptor];
-            let mut proofs = self.proofs_of(Dated { descriptor, date });
+            let is_alive = |it: &&Arc<Proof>| self.basis.count(it.date).outlasts(date);
+            let mut proofs = upload.proofs.iter().filter(is_alive);
             if let Some(proof) = proofs.find(|proof| counts(proof)) {
                 // Digests ascend, so of equal ranks the smaller digest stays, as in the merge.
                 let candidate = (upload.rank, descriptor, proof);
@@ -497,10 +491,10 @@ impl Holdings {
                             || self.unlisted.contains(&descriptor))
                 };
                 let mut proofs: Vec<_> = upload.proofs.iter().filter(is_owed).collect();
-                proofs.sort_unstable_by_key(|proof| Reverse(proof.date));
+                proofs.sort_unstable_by_key(|proof| Reverse(self.basis.count(proof.date)));
                 for proof in proofs {
                     let date = proof.date;
-                    if !named.iter().any(|other| other.outlasts(date)) {
+                    if !named.iter().any(|other| self.basis.covers(*other, date)) {
                         named.push(date);
                         let its = by_certificate.entry((is_its_own == is_lost, &proof.record));
                         its.or_default().push(Dated { descriptor, date });

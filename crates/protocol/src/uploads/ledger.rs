@@ -285,7 +285,7 @@ impl Ledger {
 
     /// Takes note of a certificate whose signatures are good, however it came.
     pub fn handle_certificate(&mut self, cx: &Context, certified: &Certified) {
-        let date = certified.date;
+        let date = crate::certified::Basis::of(cx.newest_body()).count(certified.date);
         if is_expired(date.height, cx.height()) {
             return;
         }

@@ -18,7 +18,6 @@ mod probes;
 mod queue;
 mod quota;
 mod receipts;
-mod redated;
 mod reserve;
 mod retirements;
 mod revisions;

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
-pub(super) const DOCUMENTS_KEPT: u64 = 168;
+const DOCUMENTS_KEPT: u64 = 168;
 
 /// The period and height of the document that made us drop it, and a certificate.
 type Reserved = (Period, Height, Certificate);

@@ -1,5 +1,6 @@
 //! Whether what was acknowledged or final outlasts the voiding of the documents that showed it.
 
+mod dates;
 mod handovers;
 
 use lanternway_format::{Period, Seat, SignedDescriptor, Standing, testing};
@@ -256,9 +257,8 @@ fn it_catches_up_with_peers_that_count_a_void_certificate_from_a_later_document(
     assert_eq!(shown(&nine, &uploads), [true; 2]);
 }
 
-/// A known issue: no document says when the voiding was, so a peer's vote is judged by the certificate's own height.
+/// Seat 8 holds it as if it were new. What peers make of a vote that names it is tested in `dates`.
 #[test]
-#[should_panic(expected = "the relay is back")]
 fn a_liar_brings_back_no_relay_with_a_certificate_from_void_periods() {
     let (mut nine, upload) = left_after_a_late_upload();
     wait_until_dropped(&mut nine, &upload);

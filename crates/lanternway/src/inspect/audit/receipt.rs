@@ -44,11 +44,15 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     let is_uncheckable = shown.is_some()
         && trust.committee_at(receipt.batch.epoch).is_none()
         && receipt.covers(descriptor.digest());
+    // Its height counts void documents, so a revocation that came after it could seem to have come before.
+    let height =
+        (newest.body().voidings).counted_height(receipt.batch.period, receipt.batch.height);
+    let height = (shown.as_ref()).map_or(height, |it| height.min(it.body().height));
     let verify = |beside: &Document| {
         let revoked = Revoked::BeforeBatch(least_height(&receipt.batch, beside));
         match is_uncheckable {
             true => Ok(from),
-            false => receipt.verify_for(&trust, &descriptor, revoked),
+            false => receipt.verify_at(height, &trust, &descriptor, revoked),
         }
     };
     verify(shown.as_ref().unwrap_or(&newest))?;
