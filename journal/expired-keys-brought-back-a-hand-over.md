@@ -23,5 +23,4 @@ Refusing every lapsed document was dropped. After an outage that outlasts the ke
 `it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document`, `expired_keys_cannot_shut_a_new_reader_out_with_a_revocation` and
 `a_true_revocation_outlasts_the_keys_that_signed_its_document`. The search's seeds from 4,000,000 draw these forgeries, and honest keys that run out.
 
-**What is left.** A forged document that records a withdrawn hand-over still shuts out a new client or cache. It looks to them like a true one, whose hand-over they have promised never to drop.
-`expired_keys_cannot_shut_a_new_reader_out_with_a_withdrawn_handover` is expected to fail.
+A forged document that recorded a withdrawn hand-over still shut out a new client or cache, until [a later fix](a-withdrawn-hand-over-shut-new-readers-out.md).

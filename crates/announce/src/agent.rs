@@ -177,7 +177,7 @@ impl Agent {
         let mut retry = lanternway_net::Backoff::new(FIRST_RETRY, period_length / 4);
         loop {
             if let Some(document) = newest() {
-                self.trust.learn(&document);
+                self.trust.learn_at(&document, system_time());
                 let own = self.signed.profile();
                 if own.standing != Standing::Retired
                     && listing::is_retired(&document, &own.identity)
@@ -271,7 +271,7 @@ impl Agent {
             }
             let (period, own) = (document.period(), self.signed.profile());
             unseen = period.next();
-            self.trust.learn(&document);
+            self.trust.learn_at(&document, system_time());
             let body = document.body();
             let for_relay = (own.role == Role::Relay).then(|| body.relay_advice(&own.version));
             let advice: Vec<_> = for_relay

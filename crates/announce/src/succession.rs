@@ -4,7 +4,7 @@
 //! until then the agent would take a good receipt for a bad one.
 
 use lanternway_format::{Trust, Word};
-use lanternway_net::Transport;
+use lanternway_net::{Transport, system_time};
 
 use crate::{NoReceipt, UploadError, published};
 
@@ -25,7 +25,7 @@ pub(crate) async fn learn(transport: &dyn Transport, trust: &mut Trust, error: &
     };
     for (authority, period) in one_is_honest {
         match published::lean(transport, trust, authority, *period).await {
-            Ok(document) => trust.learn(&document),
+            Ok(document) => trust.learn_at(&document, system_time()),
             Err(error) => tracing::debug!(authority = %authority.name, %error, "no document"),
         }
         if trust.committee().epoch() > known {

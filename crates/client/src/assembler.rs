@@ -43,6 +43,8 @@ pub(crate) struct Assembler<'a> {
     pub via: Via,
     /// The documents that are set aside until the download ends, and how each came.
     pub premature: Vec<(LeanDocument, Via)>,
+    /// The latest document that was left because we [doubt](Trust::doubts) it.
+    pub doubted: Option<Period>,
 }
 
 impl Assembler<'_> {
@@ -77,6 +79,11 @@ impl Receiver for Assembler<'_> {
         };
         let period = document.period();
         if Some(period) <= self.newest || self.is_premature(period) {
+            return Ok(period);
+        }
+        // Its server isn't to blame: after an outage that outlasts the keys, the true list looks the same.
+        if self.trust.doubts(&document, self.client.now()) {
+            self.doubted = self.doubted.max(Some(period));
             return Ok(period);
         }
         if self.must_wait(&document) {

@@ -170,6 +170,7 @@ impl Client {
             wanted: attempt.wanted,
             via: Via::Unchanged,
             premature: Vec::new(),
+            doubted: None,
         };
         let size_of = |prefix: &Prefix| (prefix.outline, prefix.bytes.len());
         let (mut told, mut kept) = (None, prefix.as_ref().map(size_of));
@@ -209,6 +210,9 @@ impl Client {
                 guards.join(stored);
             }
             *stored = guards;
+        }
+        if assembler.doubted > assembler.newest {
+            (report.held, report.corroborated) = (assembler.newest, false);
         }
         let was_answered = !assembler.premature.is_empty() || report.stale_answers() > 0;
         let via = self

@@ -203,6 +203,26 @@ impl TestNetwork {
         }
     }
 
+    /// A document that records a hand-over of seat 0, by keys of seats 1 to 6 that expire as its period ends.
+    pub fn lapsing_with_handover(&self, period: Period) -> Document {
+        let mut handover = crate::Handover {
+            epoch: crate::Epoch(1),
+            from: period,
+            seat: Seat(0),
+            member: member(9, &key("authority", 9)),
+            approvals: Vec::new(),
+        };
+        for (seat, identity) in (0..).zip(&self.identities) {
+            handover.approve(self.network.id(), Seat(seat), identity);
+        }
+        let (mut old, mut body) = (self.clone(), self.body(period, None, vec![entry(0)]));
+        let expiring = |identity| expiring_signer(identity, body.valid_until);
+        old.signers = self.identities.iter().map(expiring).collect();
+        body.handovers.push(handover);
+        let document = old.sign_by(body, 1..7);
+        self.trust().verify(document).expect("six have signed it")
+    }
+
     /// The body with every signature.
     pub fn sign(&self, body: Body) -> Document {
         let signed = self.sign_by(body, self.network.founders().seats().map(|seat| seat.0));

@@ -9,7 +9,7 @@ use std::{
 use crate::{
     AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
     KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature,
-    Statement, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
+    Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
 /// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole
@@ -161,10 +161,31 @@ impl Trust {
         signatures.iter().filter(is_live).count() <= self.committee().liars()
     }
 
+    /// Whether this document has lapsed by this period, but for its last newcomer's key. If that hand-over
+    /// was withdrawn, the newcomer never had a seat, and could be a third liar.
+    pub fn may_be_forged<D: AnyDocument>(&self, document: &Verified<D>, period: Period) -> bool {
+        let handed = (document.0.unverified_body().handovers.last()).map(|it| it.seat);
+        let mut signatures = document.0.signatures().to_vec();
+        signatures.retain(|it| Some(it.seat) != handed);
+        self.has_lapsed(&signatures, period)
+    }
+
+    /// Whether a reader must not learn from a document that comes now. It has expired, it records a hand-over
+    /// that is new to us, and it [may be forged](Self::may_be_forged).
+    ///
+    /// A reader never drops a hand-over, so one that was withdrawn would make it refuse every true document.
+    /// The next document that is in use records a true one again.
+    pub fn doubts<D: AnyDocument>(&self, document: &Verified<D>, now: Timestamp) -> bool {
+        let (body, schedule) = (document.0.unverified_body(), self.network.schedule());
+        body.epoch() > self.committee().epoch()
+            && now > schedule.usable_until(body.period)
+            && self.may_be_forged(document, schedule.period_at(now))
+    }
+
     /// What we hold against a document of this period.
     ///
     /// A reader with no recent document takes one of any age. If it [has lapsed](Self::has_lapsed), it must
-    /// not shut out the true ones by revoking every key. Its hand-overs stand, since nothing shows which are false.
+    /// not shut out the true ones by revoking every key. Its hand-overs stand, since we didn't [doubt](Self::doubts) it.
     fn against(&self, period: Period) -> Cow<'_, Self> {
         let mut trust = Cow::Borrowed(self);
         if self.newest > Period(0) && self.has_lapsed(&self.signatures, period) {
@@ -198,6 +219,13 @@ impl Trust {
         trust.handovers.truncate(epoch.index());
         trust.committees.truncate(trust.handovers.len() + 1);
         trust
+    }
+
+    /// As [`learn`](Self::learn), unless we [doubt](Self::doubts) the document now.
+    pub fn learn_at<D: AnyDocument>(&mut self, document: &Verified<D>, now: Timestamp) {
+        if !self.doubts(document, now) {
+            self.learn(document);
+        }
     }
 
     /// This trust, and the hand-overs of `chain` that it lacks. The chain may start at any known

@@ -370,13 +370,34 @@ fn a_handover_outlasts_the_keys_that_signed_its_document() {
     assert!(!takes_a_later(&test, seating(&test), 0));
 }
 
-/// A known issue. To the reader this is the same as the test above, which a promise demands.
 #[test]
-#[should_panic(expected = "the true document is refused")]
 fn expired_keys_cannot_shut_a_new_reader_out_with_a_withdrawn_handover() {
     let test = network();
-    let is_taken = takes_a_later(&test, seating(&test), 2);
-    assert!(is_taken, "the true document is refused");
+    let last_use = test.network.schedule().usable_until(Period(5));
+    let takes_the_true_one = |now| {
+        let mut trust = test.trust();
+        trust.learn_at(&test.lapsing_with_handover(Period(5)), now);
+        trust.verify(test.sign_by(body(&test, 10), 3..9)).is_ok()
+    };
+    let taken = [last_use + Duration::from_millis(1), last_use].map(takes_the_true_one);
+    assert_eq!(taken, [true, false]);
+}
+
+#[test]
+fn an_expired_handover_is_doubted_unless_three_live_keys_signed_it_beside_the_newcomers() {
+    let test = network();
+    let schedule = test.network.schedule();
+    for (live, is_doubted) in [(2, true), (3, false)] {
+        let mut old = test.clone();
+        old.signers[0] = handover(&test, 6).1;
+        for seat in 1 + live..9 {
+            let until = schedule.valid_until(Period(5));
+            old.signers[seat] = testing::expiring_signer(&test.identities[seat], until);
+        }
+        let document = test.trust().verify(old.sign_by(seating(&test), 0..6));
+        let now = schedule.valid_after(Period(20));
+        assert_eq!(test.trust().doubts(&document.unwrap(), now), is_doubted);
+    }
 }
 
 #[test]

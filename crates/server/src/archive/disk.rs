@@ -12,7 +12,7 @@ use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, Network, Period, limits::MAX_DELTA_BYTES};
 use rustix::fs::{Mode, OFlags};
 
-use super::{ArchiveError, Index};
+use super::{ArchiveError, Index, doubt::Doubt};
 
 const MAGIC: &[u8] = b"lanternway archive\n";
 const FORMAT: u8 = 2;
@@ -46,7 +46,10 @@ impl Disk {
         let failed = |error| FileError::new(folder, error);
         fs::create_dir_all(folder).map_err(failed)?;
         Draft::remove_all(folder);
-        let mut index = Index::default();
+        let mut index = Index {
+            doubt: Doubt::read(folder),
+            ..Index::default()
+        };
         for entry in fs::read_dir(folder).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             let name = entry.file_name().to_string_lossy().into_owned();

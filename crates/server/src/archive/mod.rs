@@ -6,6 +6,7 @@
 
 mod content;
 mod disk;
+mod doubt;
 mod hints;
 mod padded;
 mod replies;

@@ -33,6 +33,7 @@ pub(super) struct Shared {
 
 #[derive(Default)]
 pub(super) struct Index {
+    pub(super) doubt: Option<super::doubt::Doubt>,
     /// Every period held, with its parent or zero.
     pub(super) parents: BTreeMap<Period, Period>,
     /// The latest period whose file may be whole, and couldn't be read.

@@ -119,7 +119,21 @@ impl Follower {
                 document = self.search_when_overdue(&transfers, &sources, held.as_ref()) => document,
             };
             tracing::info!(period = document.period().0, digest = %document.digest(), "serving a new document");
-            self.store(document).await;
+            self.store_newest(document).await;
+        }
+    }
+
+    async fn store_newest(&self, document: Document) {
+        let before_doubt = self.archive.trust_before_doubt();
+        let sure = before_doubt.clone().unwrap_or_else(|| self.trust().clone());
+        if sure.doubts(&document, self.archive.now()) {
+            let (period, epoch) = (document.period(), sure.committee().epoch());
+            let note = move |archive: &Archive| archive.note_doubt(period, epoch);
+            self.archive.work(note).await;
+        }
+        self.store(document).await;
+        if before_doubt.is_some() {
+            *self.trust() = sure;
         }
     }
 
@@ -238,15 +252,21 @@ impl Follower {
         held: Option<&Document>,
         patience: Patience,
     ) -> Answer {
-        let path = wire::next_path(period_of(held).0);
-        let (path, patience) = match patience {
-            Patience::LongPoll => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
-            Patience::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
+        let ask_from = async |base: Option<&Document>| {
+            let path = wire::next_path(period_of(base).0);
+            let (path, patience) = match patience {
+                Patience::LongPoll => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
+                Patience::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
+            };
+            let is_newer = |document: &Document| document.period() > period_of(held);
+            (self.ask(transfers, source, &path, patience, base, is_newer)).await
         };
-        self.ask(transfers, source, &path, patience, held, |document| {
-            document.period() > period_of(held)
-        })
-        .await
+        let may_be_forged = |it| self.archive.trust().may_be_forged(it, self.current());
+        match ask_from(held).await {
+            // The delta may start from the true document of that period.
+            Err(SourceError::Decode(_)) if held.is_some_and(may_be_forged) => ask_from(None).await,
+            answer => answer,
+        }
     }
 
     /// `None` if the source has nothing to send. `patience` is for the reply's head.
@@ -277,10 +297,12 @@ impl Follower {
             };
 
             let (base, trust) = (base.cloned(), self.trust().clone());
-            let check = move |_: &Archive| {
+            let check = move |archive: &Archive| {
                 let document =
-                    lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes);
-                Ok::<_, SourceError>(trust.verify(document?)?)
+                    lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes)?;
+                let is_newer = Some(document.period()) > archive.newest_period();
+                let before_doubt = archive.trust_before_doubt().filter(|_| is_newer);
+                Ok::<_, SourceError>(before_doubt.unwrap_or(trust).verify(document)?)
             };
             let document = self.archive.work(check).await?;
             if is_wanted(&document) {

@@ -40,8 +40,10 @@ impl Roll {
 
     /// Reads the addresses again whenever there is a new document.
     pub(super) async fn keep(&self, archive: &Archive) -> Infallible {
-        let (mut newest, mut trust) = (archive.subscribe(), archive.trust().clone());
+        let mut newest = archive.subscribe();
         loop {
+            // A document that was doubted may have had other hand-overs than this one.
+            let mut trust = archive.trust().clone();
             if let Some(document) = archive.newest() {
                 trust.learn(&document);
                 *self.caches.lock().expect("no panic under the lock") = tested_caches(&document);

@@ -327,3 +327,39 @@ async fn a_cache_passes_on_the_lines_of_a_later_release_unchanged() {
     assert_rebuilds(&delta, documents.first(), &documents[3]);
     following.abort();
 }
+
+/// The true chain has a document of the forged one's period, so its deltas are of no use either.
+#[tokio::test]
+async fn expired_keys_cannot_shut_a_new_cache_out_with_a_withdrawn_handover() {
+    for restarts in [false, true] {
+        let upstream = free_address();
+        let test = network_at(14, |file| authorities_at(upstream, file));
+        let mut cache = Host::closed(free_address(), &test, &[], Limits::default());
+        let forged = [test.lapsing_with_handover(Period(5))];
+        let liar = Host::closed(upstream, &test, &forged, Limits::default());
+        liar.gate.open();
+        let mut following = follow(&test, &cache);
+        let file = cache.folder.path().join("5.snapshot");
+        eventually("it keeps the lapsed list", async || file.exists()).await;
+        if restarts {
+            following.abort();
+            let folder = cache.folder.path();
+            cache.archive = Archive::open(folder, &test.network, Clock::system()).unwrap();
+            following = follow(&test, &cache);
+        }
+        let later = chain(&test, [14], relays(10)).remove(0);
+        drop(liar);
+        eventually("the port is free", async || {
+            TcpListener::bind(upstream).await.is_ok()
+        })
+        .await;
+        let true_ones = [chain(&test, [5], relays(10)).remove(0), later];
+        let source = Host::closed(upstream, &test, &true_ones, Limits::default());
+        source.gate.open();
+        eventually("it takes the true list", async || {
+            cache.archive.periods().contains(&Period(14))
+        })
+        .await;
+        following.abort();
+    }
+}
