@@ -2,7 +2,10 @@
 
 use lanternway_format::{Document, Period, UnverifiedDocument, VerifyError};
 
-use super::{Authority, seating::Expectation};
+use super::{
+    Authority,
+    seating::{Expectation, handovers_in},
+};
 use crate::{Action, Offence, Work};
 
 impl Authority {
@@ -50,14 +53,17 @@ impl Authority {
     fn may_be_forged(&self, document: &Document) -> bool {
         let cx = &self.cx;
         let present = cx.network().schedule().period_at(cx.now.wall);
-        let holders = (self.peers.values()).filter(|peer| peer.newest == Some(document.id()));
+        // If the hand-over was withdrawn, its newcomer could be a third liar.
+        let newcomer = (handovers_in(document.body()).next_back()).map(|it| &it.member.identity);
+        let holders = (self.peers.iter())
+            .filter(|(it, peer)| Some(*it) != newcomer && peer.newest == Some(document.id()));
         let needed = match self.seating.expectation_of(document.body()) {
             Expectation::Met => return false,
-            Expectation::Lacking => cx.committee.liars() + 1,
+            Expectation::Open => cx.committee.liars() + 1,
             // More than the liars and two others that have lost their disks. It may be ours that was replaced.
             Expectation::Contradicted => cx.enough_peers(),
         };
-        cx.trust.has_lapsed(document.signatures(), present)
+        cx.trust.may_be_forged(document, present)
             && holders.count() <= cx.committee.liars()
             && cx.peers_not_past(document.period()) < needed
     }

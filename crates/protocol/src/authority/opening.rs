@@ -67,6 +67,9 @@ impl Authority {
             // Messages may be lost, so these are repeated with every ping until a document has
             // them.
             self.seating.spread(&self.cx, &mut self.effects, None);
+            if let Some(doubted) = &self.doubted {
+                (self.seating).ask_for_rank(&self.cx, &mut self.effects, doubted.body());
+            }
             let peers = self.cx.peers();
             self.revocations.spread(&self.cx, &mut self.effects, &peers);
         }

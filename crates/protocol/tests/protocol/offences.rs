@@ -72,6 +72,6 @@ const _: fn(Offence) -> fn() = |offence| {
     }
     Offence::ForgedRevocation(_) => revocations::a_revocation_needs_the_identity_keys_signature,
     Offence::ForeignKey => revocations::it_takes_only_its_own_authoritys_signing_keys,
-    Offence::LapsedDocument(_) => stale_keys::it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document,
+    Offence::LapsedDocument(_) => lapsed_documents::it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document,
 }
 };

@@ -11,7 +11,7 @@ use lanternway_protocol::{
 use crate::rig::*;
 
 /// A seat's key, certified for this period and those before it.
-fn key_until(rig: &Rig, seat: u8, last: u64) -> Signer {
+pub fn key_until(rig: &Rig, seat: u8, last: u64) -> Signer {
     let signer = rig.net.signers[usize::from(seat)].clone();
     let span = Timestamp(0)..rig.schedule().valid_until(Period(last));
     let identity = &rig.net.identities[usize::from(seat)];
@@ -201,133 +201,6 @@ fn six_expired_keys_cannot_make_an_authority_without_a_document_refuse_the_true_
         rig.give(Input::Document(signed)).unwrap();
         assert_eq!(rig.newest().id(), newest.id());
     }
-}
-
-#[test]
-pub fn it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document() {
-    let mut rig = Rig::new();
-    let handover = rig.handover(5, 0).handover;
-    rig.newest = None;
-    rig.script(1..=8, |peer| peer.tells_time = false);
-    rig.restart();
-    let mut net = rig.net.clone();
-    net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
-    let mut body = net.body(Period(5), None, Vec::new());
-    body.handovers.push(handover);
-    let old = net.sign_by(body, 1..7);
-    for seat in 1..=3 {
-        let (id, signatures) = (old.id(), old.signatures().to_vec());
-        rig.hear(seat, Message::Published { id, signatures })
-            .unwrap();
-        assert_eq!(rig.give(Input::Document(old.clone())).is_ok(), seat == 3);
-        assert_eq!(rig.newest.is_some(), seat == 3);
-    }
-}
-
-/// It has no document, and so many peers answer that they have none. Returns a lapsed one with a hand-over.
-fn beside_a_lapsed_document(
-    level: u8,
-    knows_rival: bool,
-) -> (Rig, lanternway_format::UnverifiedDocument) {
-    let mut rig = Rig::new();
-    let (handover, rival) = (rig.handover(5, 0).handover, rig.handover(1000, 1));
-    if knows_rival {
-        rig.give(Input::Handover(rival)).unwrap();
-    }
-    rig.newest = None;
-    rig.script(1..=8, |peer| peer.tells_time = false);
-    rig.script(1..=level, |peer| peer.tells_time = true);
-    rig.restart();
-    let mut net = rig.net.clone();
-    net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
-    let mut body = net.body(Period(5), None, Vec::new());
-    body.handovers.push(handover);
-    (rig, net.sign_by(body, 1..7))
-}
-
-#[test]
-fn it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_or_five_beside_a_rival() {
-    for (level, knows_rival, is_taken) in [
-        (3, false, true),
-        (2, false, false),
-        (5, true, true),
-        (4, true, false),
-    ] {
-        let (mut rig, old) = beside_a_lapsed_document(level, knows_rival);
-        let outcome = rig.give(Input::Document(old));
-        assert_eq!(rig.newest.is_some(), is_taken, "{level}, {knows_rival}");
-        assert_eq!(outcome.is_ok(), is_taken);
-    }
-}
-
-/// A known issue. The sixth is the newcomer, to which it has no link until it takes the document.
-#[test]
-#[should_panic(expected = "it waits")]
-fn one_that_missed_a_replacement_takes_a_lapsed_document_among_the_last_six() {
-    let (mut rig, old) = beside_a_lapsed_document(4, true);
-    for seat in 1..=2 {
-        let (id, signatures) = (old.id(), old.signatures().to_vec());
-        rig.hear(seat, Message::Published { id, signatures })
-            .unwrap();
-    }
-    assert!(rig.give(Input::Document(old)).is_ok(), "it waits");
-}
-
-#[test]
-fn it_does_not_vote_beside_a_doubted_document_and_takes_it_from_three_holders() {
-    let (mut rig, _) = beside_a_lapsed_document(8, true);
-    let mut net = rig.net.clone();
-    net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
-    let mut body = net.body(Period(5), None, Vec::new());
-    body.handovers.push(rig.handover(5, 0).handover);
-    let old = net.sign_by(body, 1..7);
-    // It has caught up. Then four peers fall silent for so long that their answers no longer count.
-    rig.script(5..=8, |peer| peer.tells_time = false);
-    rig.wait(rig.schedule().length * 2);
-    assert!(rig.give(Input::Document(old.clone())).is_err());
-    rig.give(Input::FallbacksChecked).unwrap();
-    rig.forget();
-    rig.wait_for_cut();
-    assert_eq!(
-        rig.waiting().last(),
-        Some(&lanternway_protocol::Waiting::NoDocument)
-    );
-    for seat in 1..=3 {
-        let (id, signatures) = (old.id(), old.signatures().to_vec());
-        rig.hear(seat, Message::Published { id, signatures })
-            .unwrap();
-        assert_eq!(rig.newest.is_some(), seat == 3);
-    }
-}
-
-#[test]
-fn it_does_not_vote_on_an_older_document_beside_a_doubted_one() {
-    for is_shown in [false, true] {
-        let mut rig = Rig::stopped(3, |_| {}).started();
-        rig.give(Input::Handover(rig.handover(1000, 1))).unwrap();
-        rig.script(5..=8, |peer| peer.tells_time = false);
-        rig.wait(rig.schedule().length * 5);
-        let mut net = rig.net.clone();
-        net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
-        let mut body = net.body(Period(5), None, Vec::new());
-        body.handovers.push(rig.handover(5, 0).handover);
-        if is_shown {
-            let outcome = rig.give(Input::Document(net.sign_by(body, 1..7)));
-            assert_eq!(outcome, Err(Offence::LapsedDocument(Period(5))));
-        }
-        rig.forget();
-        rig.wait_for_cut();
-        assert_eq!(rig.has_voted(), !is_shown);
-    }
-}
-
-#[test]
-fn it_keeps_a_doubted_document_and_takes_it_once_it_is_backed() {
-    let (mut rig, old) = beside_a_lapsed_document(4, true);
-    assert!(rig.give(Input::Document(old.clone())).is_err());
-    rig.script(1..=8, |peer| peer.tells_time = true);
-    rig.wait_for_cut();
-    assert_eq!(rig.newest().id(), old.id());
 }
 
 #[test]

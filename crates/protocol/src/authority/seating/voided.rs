@@ -59,6 +59,9 @@ impl Seating {
     }
 
     pub fn handle_doubt(&self, effects: &mut Effects, from: PublicKey, handover: &Handover) {
+        if let Some(ranked) = self.ranked(handover) {
+            effects.send(from, Message::Approved(ranked.clone()));
+        }
         if self.denies(handover) {
             effects.send(
                 from,
