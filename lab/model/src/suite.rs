@@ -148,6 +148,11 @@ pub fn broken() -> Vec<Case> {
         vouched(Committee::FOUR, 2, Some(Word::RepeatsUnprepared)),
         vouched(Committee::NINE, 1, Some(Word::VouchesBeforeJournal)),
         vouched(Committee::NINE, 1, Some(Word::BodyNotCodedAgain)),
+        voided(
+            Committee::FOUR,
+            1,
+            Some(voiding::Broken::ForgetsPledgeWithoutFinalNaming),
+        ),
         handed(2, Change::ReleasesOfAnyPeriod),
         handed(2, Change::PledgeOnDataDisk),
         handed(2, Change::PledgeCoversCommit),

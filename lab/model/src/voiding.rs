@@ -2,10 +2,13 @@
 //!
 //! There is one hand-over, which replaces an honest member, and one voiding. A document that names the hand-over is
 //! true or void, and anyone may come to hold either. A naming can be final once a quorum holds it, and members
-//! then pledge. Each operator brings in the new network file at any time, or never.
+//! then pledge. If there was an earlier voiding they may pledge without that, so the model lets them at any time.
+//! Each operator brings in the new network file at any time, or never.
 //!
 //! The periods are the true ones before the void ones. A pledge that begins later says nothing of them, and is left
 //! out. Nothing here is on the data disk, so the model covers every loss of one.
+
+use std::mem;
 
 use stateright::{Model, Property};
 
@@ -35,6 +38,8 @@ pub enum Broken {
     PledgesBeforeNaming,
     /// Releases from before and after the voiding add up.
     SameSubject,
+    /// A member may forget a pledge that it made while no naming was final.
+    ForgetsPledgeWithoutFinalNaming,
 }
 
 /// Which network file a member has, and so which subject it signs.
@@ -60,6 +65,8 @@ struct Node {
     held_true_naming: bool,
     held_void_naming: bool,
     pledged: Option<Period>,
+    /// Whether a naming was final when it pledged under the old file.
+    has_grounds: bool,
     /// By file, the earliest period that it has released.
     released: [Option<Period>; 2],
     /// Whether what was so at its restart lets it forget its pledge. Later answers can only tell less.
@@ -120,7 +127,7 @@ impl Model for Voiding {
             for period in 1..=self.periods {
                 let epochs = (0..2).filter(|epoch| self.may_act(state, node, *epoch, period));
                 steps.extend(epochs.map(|epoch| Step::Act(index, epoch, period)));
-                if self.may_pledge(state, node, period) {
+                if self.may_pledge(node, period) {
                     steps.push(Step::Pledge(index, period));
                 }
             }
@@ -129,7 +136,9 @@ impl Model for Voiding {
                 steps.extend(node.may_forget.then_some(Step::Forget(index)));
                 steps.extend((self.breaks(Broken::NamingsOnDataDisk)).then_some(Step::Wipe(index)));
                 if node.file == OLD {
-                    steps.extend([Step::HoldVoid(index), Step::Restart(index)]);
+                    steps.push(Step::Restart(index));
+                    // It holds that to vote on it, which a pledge of an earlier period forbids.
+                    steps.extend(node.pledged.is_none().then_some(Step::HoldVoid(index)));
                 }
             }
         }
@@ -147,11 +156,16 @@ impl Model for Voiding {
                 let node = &mut nodes[index];
                 (node.pledged, node.may_forget) = (Some(period), false);
                 node.released[node.file] = Some(period);
+                node.has_grounds =
+                    node.file == OLD && (state.is_truly_final || state.is_void_final);
             }
             Step::Restart(index) => {
                 let node = &mut nodes[index];
                 node.file = NEW;
-                node.may_forget = node.pledged.is_some() && self.may_be_shown_unnamed(state);
+                let has_grounds = mem::take(&mut node.has_grounds)
+                    || self.breaks(Broken::ForgetsPledgeWithoutFinalNaming);
+                node.may_forget =
+                    node.pledged.is_some() && has_grounds && self.may_be_shown_unnamed(state);
             }
             Step::Forget(index) => {
                 (nodes[index].pledged, nodes[index].may_forget) = (None, false);
@@ -189,13 +203,10 @@ impl Voiding {
         !state.is_truly_final || deniers.count() + spared >= self.committee.honest_in_quorum()
     }
 
-    fn may_pledge(&self, state: &State, node: &Node, period: Period) -> bool {
-        // Under the new file it may confirm on a naming that isn't final, so there the model asks for none.
-        let has_grounds = node.file == NEW
-            || (state.is_truly_final || state.is_void_final)
-                && (!node.held_void_naming || self.breaks(Broken::PledgesBeforeNaming));
+    fn may_pledge(&self, node: &Node, period: Period) -> bool {
+        let is_before_naming = node.file == OLD && node.held_void_naming;
         node.member[0]
-            && has_grounds
+            && (!is_before_naming || self.breaks(Broken::PledgesBeforeNaming))
             && node.pledged.is_none_or(|from| period <= from)
             && node.acted[0] >> period == 0
     }
