@@ -18,8 +18,8 @@ My first idea was to forget the pledge once the authority has caught up, since f
 **The model** is `lab/model/src/voiding.rs`. It has one hand-over and one voiding, and fails without any one of its four rules. It takes the key folder to be kept, as every pledge does.
 At 3 of 4 it is safe in 68,800 states for one period, and in 3,071,120 for two. At 6 of 9 it had not ended after three minutes, so that size rests on the count above.
 
-**What stays.** Denials don't end a pledge that was made or signed for under an earlier voiding which could have named the same hand-over. Such a pledge may rest on a naming that wasn't final, which only three honest authorities hold.
-Nor does an authority deny that has held a true naming which was passed over. In those cases the pledge still waits for a recent document, or for a naming. `a_pledge_between_two_voidings_that_only_void_documents_led_to_costs_no_vote` is kept as an expected failure.
+**What stays.** An authority doesn't deny if it has held a true naming which was passed over, and the pledge then still waits for a recent document, or for a naming.
+[A pledge between two voidings](a-pledge-between-two-voidings.md) took a further fix.
 
 **Cost.** One more file in the key folder for each hand-over, written once for each document that names it before it is confirmed. A key folder that takes no write now stops its authority at the naming, a period sooner.
 

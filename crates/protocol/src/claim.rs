@@ -51,6 +51,8 @@ pub enum Topic {
     Document,
     /// Which hand-over can no longer be replaced.
     Confirmation,
+    /// Which hand-over it confirms after a voiding, though it knows of no final naming.
+    Reconfirmation,
     /// For which hand-over it leaves the committee.
     Release,
     /// Which proposal it has merged itself in this view, and which document it had then.
@@ -71,7 +73,11 @@ impl Topic {
             | Self::Vouch(view)
             | Self::Commit(view)
             | Self::ViewChange(view) => view,
-            Self::Vote { .. } | Self::Document | Self::Confirmation | Self::Release => View::FIRST,
+            Self::Vote { .. }
+            | Self::Document
+            | Self::Confirmation
+            | Self::Reconfirmation
+            | Self::Release => View::FIRST,
         }
     }
 
@@ -86,6 +92,7 @@ impl Topic {
             Self::Vouch(view) => (Purpose::Vouch, view.0),
             Self::Document => (Purpose::Document, 0),
             Self::Confirmation => (Purpose::Confirmation, 0),
+            Self::Reconfirmation => (Purpose::Confirmation, 1),
             Self::Release => (Purpose::Release, 0),
         }
     }
@@ -105,6 +112,7 @@ impl Topic {
             // could pass for many claims.
             (Purpose::Document, 0) => Self::Document,
             (Purpose::Confirmation, 0) => Self::Confirmation,
+            (Purpose::Confirmation, 1) => Self::Reconfirmation,
             (Purpose::Release, 0) => Self::Release,
             _ => return None,
         })
@@ -206,7 +214,7 @@ impl Claim {
         // a round, so two of them are not two answers in one.
         !matches!(
             self.topic,
-            Topic::Confirmation | Topic::Release | Topic::Vouch(_)
+            Topic::Confirmation | Topic::Reconfirmation | Topic::Release | Topic::Vouch(_)
         ) && self.subject != other.subject
             && (self.topic, self.epoch, self.period) == (other.topic, other.epoch, other.period)
     }

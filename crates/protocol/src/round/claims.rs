@@ -89,7 +89,7 @@ impl Claims {
             Topic::Commit(_) => Step::Commit,
             Topic::ViewChange(_) => Step::ViewChange,
             Topic::Document => Step::Sign,
-            Topic::Confirmation | Topic::Release | Topic::Vouch(_) => {
+            Topic::Confirmation | Topic::Reconfirmation | Topic::Release | Topic::Vouch(_) => {
                 return Err(Offence::NotAStep(topic.purpose()));
             }
         };

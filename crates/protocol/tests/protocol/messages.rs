@@ -88,9 +88,10 @@ fn uploads_and_fetched_things_keep_out_of_the_rounds_lane() {
 #[test]
 fn a_document_signature_has_one_spelling() {
     assert_eq!(Topic::decode(Purpose::Document, 0), Some(Topic::Document));
-    for purpose in [Purpose::Document, Purpose::Confirmation, Purpose::Release] {
+    for purpose in [Purpose::Document, Purpose::Release] {
         assert_eq!(Topic::decode(purpose, 1), None);
     }
+    assert_eq!(Topic::decode(Purpose::Confirmation, 2), None);
     assert_eq!(Topic::decode(Purpose::Stamp, 0), None);
 }
 

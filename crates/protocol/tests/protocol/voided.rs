@@ -6,7 +6,7 @@ use lanternway_format::{
 use lanternway_protocol::{
     Claim, Input, Message, Offence,
     StoragePlace::{Disk, Journal, Keys},
-    Topic::{Confirmation, Release, Vote},
+    Topic::{self, Confirmation, Reconfirmation, Release, Vote},
 };
 
 use crate::{handovers::*, pledges::voted_in, rig::*, rounds::ROUND};
@@ -51,7 +51,9 @@ fn in_doubt() -> (Rig, Handover) {
 }
 
 fn has_signed(rig: &Rig) -> bool {
-    own(rig, Confirmation).or(own(rig, Release)).is_some()
+    [Confirmation, Reconfirmation, Release]
+        .iter()
+        .any(|it| own(rig, *it).is_some())
 }
 
 #[test]
@@ -214,16 +216,14 @@ fn denials_end_no_pledge_that_was_signed_for_after_an_earlier_voiding() {
     assert_eq!(rig.records(Keys, "pledge-"), 1);
 }
 
-/// A known issue: it can't tell whether the confirmations that it followed were signed anew after the first voiding.
-#[test]
-#[should_panic(expected = "it sits out")]
-fn a_pledge_between_two_voidings_that_only_void_documents_led_to_costs_no_vote() {
+/// After a voiding it follows five to a pledge. So many of them knew of a final naming.
+fn pledged_after_a_voiding(firm: u8) -> (Rig, Handover) {
     let mut rig = Rig::new();
     void_after(&mut rig, 0);
     let handover = rig.handover(ROUND + 2, 1).handover;
     let confirm = |seat: u8| {
         let claim = Claim {
-            topic: Confirmation,
+            topic: confirmation(seat <= firm),
             epoch: Epoch(0),
             period: Period(ROUND),
             subject: subject(&handover),
@@ -237,6 +237,69 @@ fn a_pledge_between_two_voidings_that_only_void_documents_led_to_costs_no_vote()
     let confirmations = (1..=5).map(confirm).collect();
     hear(&mut rig, &handover, confirmations, Vec::new()).unwrap();
     assert_eq!(released(&rig), Some(ROUND + 2));
+    (rig, handover)
+}
+
+fn confirmation(is_final: bool) -> Topic {
+    if is_final {
+        Confirmation
+    } else {
+        Reconfirmation
+    }
+}
+
+#[test]
+fn a_pledge_between_two_voidings_that_only_void_documents_led_to_costs_no_vote() {
+    let (mut rig, handover) = pledged_after_a_voiding(5);
+    assert!(
+        votes_after_voiding_again(&mut rig, &handover, Period(700)),
+        "it sits out"
+    );
+}
+
+#[test]
+fn denials_end_such_a_pledge_only_if_three_who_confirmed_knew_of_a_final_naming() {
+    for (firm, is_final) in [(2, false), (3, true)] {
+        let (mut rig, handover) = pledged_after_a_voiding(firm);
+        assert!(own(&rig, confirmation(is_final)).is_some());
+        let votes = votes_after_voiding_again(&mut rig, &handover, Period(700));
+        assert_eq!(votes, is_final);
+    }
+}
+
+#[test]
+fn after_a_voiding_its_confirmation_says_whether_the_naming_is_final() {
+    for is_final in [false, true] {
+        let (mut rig, handover) = in_doubt();
+        let mut body = rig.child(rig.round());
+        body.next_handover = Some(NextHandover {
+            named_in: body.period.previous(),
+            handover,
+        });
+        if is_final {
+            body.parent.as_mut().unwrap().period = body.period.previous();
+        }
+        rig.give(Input::Document(rig.net.sign_by(body, 1..=6)))
+            .unwrap();
+        assert!(own(&rig, confirmation(is_final)).is_some());
+    }
+}
+
+#[test]
+fn it_denies_no_naming_that_it_has_held_after_it_confirmed() {
+    let (mut rig, handover) = pledged_ahead(0, ROUND + 2);
+    publish_naming(&mut rig, &handover);
+    rig.newest = None;
+    void_after(&mut rig, 0);
+    rig.hear(1, Message::Doubt(handover.clone())).unwrap();
+    assert!(!rig.sent(1).contains(&Message::Denial(subject(&handover))));
+}
+
+/// A known issue: with no final naming, three honest members and the liars can have led six to release.
+#[test]
+#[should_panic(expected = "it sits out")]
+fn a_pledge_that_was_signed_anew_between_two_voidings_costs_no_vote() {
+    let (mut rig, handover) = pledged_after_a_voiding(0);
     assert!(
         votes_after_voiding_again(&mut rig, &handover, Period(700)),
         "it sits out"

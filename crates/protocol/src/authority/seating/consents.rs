@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{
-    Committee, Digest, EndorsementError, Epoch, Handover, KeyCertificate, Network, Period, Revoked,
-    Seat, Trust, VoidPeriods,
+    Committee, Digest, EndorsementError, Epoch, Handover, KeyCertificate, Network, Period, Purpose,
+    Revoked, Seat, Trust, VoidPeriods,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,18 @@ pub(super) struct StoredConsents {
     pub subject: Digest,
     confirmations: Vec<Signed>,
     releases: Vec<Signed>,
+}
+
+impl StoredConsents {
+    pub fn show_final_naming(&self, committee: &Committee) -> bool {
+        show_final_naming(committee, self.confirmations.iter().copied())
+    }
+}
+
+/// Whether an honest one among these confirmations' signers knew that a naming was final.
+pub(super) fn show_final_naming(committee: &Committee, all: impl Iterator<Item = Signed>) -> bool {
+    let firm = all.filter(|it| it.claim.topic == Topic::Confirmation);
+    firm.count() > committee.liars()
 }
 
 /// What is worth a write. A liar can send ever earlier releases, and that alone changes none of this.
@@ -149,10 +161,10 @@ pub(super) fn claim(network: &Network, topic: Topic, handover: &Handover, period
     }
 }
 
-/// Checks that a peer's list has only claims on this topic and hand-over.
+/// Checks that a peer's list has only claims of this purpose on this hand-over.
 pub(super) fn check_list(
     cx: &Context,
-    topic: Topic,
+    purpose: Purpose,
     handover: &Handover,
     list: &[Signed],
 ) -> Result<(), Offence> {
@@ -161,8 +173,10 @@ pub(super) fn check_list(
         Offence::TooManyReleases(list.len()),
     )?;
     list.iter().try_for_each(|signed| {
+        let Claim { topic, period, .. } = signed.claim;
         require(
-            signed.claim == claim(cx.network(), topic, handover, signed.claim.period),
+            topic.purpose() == purpose
+                && signed.claim == claim(cx.network(), topic, handover, period),
             Offence::ReleaseOfOtherHandover(signed.seat()),
         )
     })

@@ -1,4 +1,4 @@
-//! Which documents we have held that named a hand-over, before we confirmed it.
+//! Which documents we have held that named a hand-over.
 //!
 //! A naming is final only once four honest authorities have voted on it, and each has noted it here first. So after a
 //! voiding, a quorum that has noted no true one shows that none was final. If a void one was, those four had released

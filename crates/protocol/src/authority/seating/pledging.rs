@@ -2,11 +2,12 @@
 
 use std::{slice, sync::Arc};
 
-use lanternway_format::{Committee, Epoch, Handover, Period, PublicKey, Seat};
+use lanternway_format::{Committee, Epoch, Handover, Period, PublicKey, Purpose, Seat};
 
 use super::{
     Pledge, Seating, Standing,
     consents::{self, BySeat, claim, is_current, subject},
+    finally_named,
     leaving::{self, late_opening},
 };
 use crate::{
@@ -37,8 +38,8 @@ impl Seating {
             let checked = checked.map_err(|error| outcome = Err(error.into())).ok()?;
             Some((signed.seat(), checked))
         };
-        consents::check_list(cx, Topic::Confirmation, handover, confirmations)?;
-        consents::check_list(cx, Topic::Release, handover, releases)?;
+        consents::check_list(cx, Purpose::Confirmation, handover, confirmations)?;
+        consents::check_list(cx, Purpose::Release, handover, releases)?;
         if (self.pending()).is_some_and(|ours| ours.digest() != handover.digest()) {
             // Only one hand-over an epoch ever has six confirmations, so ours is lost if a rival has
             // them. Those who have pledged need us, and one confirmation more for it changes nothing.
@@ -137,7 +138,7 @@ impl Seating {
         let own = |topic, period| claim(cx.network(), topic, &handover, period);
         let mut has_news = false;
         if let Some(seat) = seat {
-            let claim = own(Topic::Confirmation, unused);
+            let claim = own(self.topic_to_confirm(cx, &handover), unused);
             let says_it = |known: &Claim| known.subject == claim.subject;
             has_news |= sign(cx, &mut self.consents.confirmations, seat, claim, says_it);
         }
@@ -153,6 +154,19 @@ impl Seating {
         self.consents.store(cx, effects, &handover);
         if has_news {
             self.spread(cx, effects, None);
+        }
+    }
+
+    /// After a voiding a member may confirm on a naming that isn't final, and others may follow it. They say so,
+    /// since denials after a further voiding can end only a pledge that rests on a final naming.
+    fn topic_to_confirm(&self, cx: &Context, handover: &Handover) -> Topic {
+        let named = cx.newest_body().and_then(finally_named);
+        let is_final = subject(cx.network(), handover) == handover.digest()
+            || named.is_some_and(|it| it.digest() == handover.digest())
+            || consents::show_final_naming(&cx.committee, self.confirmations_of(cx, handover));
+        match is_final {
+            true => Topic::Confirmation,
+            false => Topic::Reconfirmation,
         }
     }
 

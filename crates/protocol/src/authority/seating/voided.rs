@@ -39,11 +39,14 @@ impl Seating {
 
     /// The next hand-over, if we pledged to it before a voiding and our peers' denials can end that.
     ///
-    /// They can't if we had signed for it anew after an earlier voiding, since that takes no final naming.
+    /// They can if it rests on a final naming, true or void. After an earlier voiding, only its confirmations tell.
     fn doubted(&self) -> Option<&Handover> {
         let epoch = self.next_epoch();
         let handover = &self.voided.pledges.get(&epoch)?.handover;
-        (self.restored.get(&epoch)?.subject == handover.digest()).then_some(handover)
+        let consents = self.restored.get(&epoch)?;
+        let was_final = consents.subject == handover.digest()
+            || consents.show_final_naming(self.learned.committee());
+        was_final.then_some(handover)
     }
 
     pub(super) fn spread_doubt(
