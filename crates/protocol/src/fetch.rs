@@ -26,6 +26,10 @@ pub(crate) const MAX_FETCH_ITEMS: usize = 512;
 /// The most items first asked of one peer in one tick.
 const MAX_ITEMS_AT_ONCE: usize = 8 * MAX_FETCH_ITEMS;
 
+/// The longest that we take a peer's answers to need. Liars can fill our link for a while, and must not
+/// hold up copies for long after that.
+const MAX_DELAY_VIEWS: u32 = 2;
+
 #[derive(Default)]
 pub(crate) struct Fetcher {
     wants: BTreeMap<Item, Want>,
@@ -34,6 +38,10 @@ pub(crate) struct Fetcher {
     next_body: BTreeMap<PublicKey, Duration>,
     last_answers: BTreeMap<PublicKey, Answer>,
     slowest: BTreeMap<PublicKey, Slowest>,
+    /// When we asked to run again.
+    next_tick: Duration,
+    /// When we last ran after a pause of our own, which says nothing of any peer.
+    resumed: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -228,6 +236,14 @@ impl Fetcher {
                 );
             }
         }
+        self.notice_pause(cx);
+        self.next_tick = effects.wakeup();
+    }
+
+    fn notice_pause(&mut self, cx: &Context) {
+        if cx.now.monotonic > self.next_tick + cx.timing.grace {
+            self.resumed = cx.now.monotonic;
+        }
     }
 
     /// Whether this is the first answer to a request of ours. Others aren't worth checking.
@@ -240,7 +256,9 @@ impl Fetcher {
         source.owes_answer = false;
         let (asked, came) = (source.asked, cx.now.monotonic);
         self.last_answers.insert(from, Answer { asked, came });
-        self.expect_delay(cx, from, came - asked);
+        self.notice_pause(cx);
+        let took = came - asked.max(self.resumed);
+        self.expect_delay(cx, from, took.min(MAX_DELAY_VIEWS * cx.timing.view));
         true
     }
 

@@ -249,6 +249,30 @@ fn an_upload_is_fetched_once_whoever_tells_of_it_and_however_often() {
     assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), 1);
 }
 
+/// Seat 6's answer comes after `delay`. It must be asked for a copy of what seat 5 owes just this long after seat 5 was.
+fn assert_copy_after(delay: impl FnOnce(&mut Rig), copy_after: Duration) {
+    let mut rig = Rig::new();
+    let [first, second] = [0, 1].map(|it| [rig.certify(rig.batch(&[rig.relay(it)]))]);
+    tell(&mut rig, 6, &first);
+    rig.wait(GRACE);
+    delay(&mut rig);
+    serve(&mut rig, 6, &first);
+    tell(&mut rig, 5, &second);
+    rig.wait(INSTANT);
+    rig.hear(6, rig.told(1, digests(&second))).unwrap();
+    let item = rig.item(upload_of(&second[0]));
+    let is_asked = |rig: &Rig| [5, 6].map(|seat| rig.fetched(seat).contains(&item));
+    rig.wait(GRACE + copy_after - 2 * INSTANT);
+    assert_eq!(is_asked(&rig), [true, false]);
+    rig.wait(INSTANT);
+    assert_eq!(is_asked(&rig), [true, true]);
+}
+
+#[test]
+fn its_own_pause_is_not_taken_for_a_peers_slowness() {
+    assert_copy_after(|rig| rig.pause(PERIOD / 3), GRACE / 2);
+}
+
 #[test]
 fn a_peer_whose_answers_are_slow_is_asked_for_a_copy_only_after_twice_their_time() {
     let slow = GRACE + millis(400);
@@ -270,6 +294,21 @@ fn a_peer_whose_answers_are_slow_is_asked_for_a_copy_only_after_twice_their_time
         rig.wait(INSTANT);
         assert_eq!(is_asked(&rig), [true, true]);
     }
+}
+
+#[test]
+fn one_very_slow_answer_holds_copies_back_for_four_views_at_most() {
+    let mut rig = Rig::new();
+    let [first, second] = [0, 1].map(|it| [rig.certify(rig.batch(&[rig.relay(it)]))]);
+    tell(&mut rig, 6, &first);
+    // It asks again after 1, 3 and 7 s, and next after 15 s.
+    rig.wait(15 * RESEND);
+    serve(&mut rig, 6, &first);
+    tell(&mut rig, 5, &second);
+    rig.wait(INSTANT);
+    rig.hear(6, rig.told(1, digests(&second))).unwrap();
+    rig.wait(GRACE + 4 * VIEW);
+    assert!(rig.fetched(6).contains(&rig.item(upload_of(&second[0]))));
 }
 
 #[test]
