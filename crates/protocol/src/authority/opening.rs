@@ -102,6 +102,7 @@ impl Authority {
             unused,
             uncommitted: is_uncommitted.then_some(period),
             voters: self.round.voters(),
+            stalled: self.round.stalled_for(&self.cx),
         };
         self.seating.tick(&self.cx, &mut self.effects, &standing);
     }

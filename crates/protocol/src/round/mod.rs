@@ -86,6 +86,8 @@ pub(crate) struct Round {
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
+    /// When we first asked to leave the view that we are in.
+    leaving_since: Option<Duration>,
     /// The view that we have asked for and that doesn't begin, and when we give it up.
     stalled: Option<(View, Duration)>,
     signatures_since: Option<Duration>,
@@ -139,6 +141,7 @@ impl Round {
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
+            leaving_since: None,
             stalled: None,
             signatures_since: None,
             signature: None,

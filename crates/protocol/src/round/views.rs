@@ -32,6 +32,12 @@ impl Round {
         self.requested_view() > self.progress.view
     }
 
+    /// For how long we have asked in vain for a later view.
+    pub fn stalled_for(&self, cx: &Context) -> Duration {
+        let since = (self.leaving_since).filter(|_| self.progress.decided.is_none());
+        since.map_or(Duration::ZERO, |since| cx.now.monotonic - since)
+    }
+
     /// Whether we have had to forget the requests on which we entered our view.
     pub(super) fn lacks_new_view(&self) -> bool {
         self.progress.view > View::FIRST && self.progress.new_view.is_none()
@@ -94,6 +100,7 @@ impl Round {
                 prepared: self.progress.prepared.clone(),
             };
             self.progress.request = Some(change.clone());
+            self.leaving_since.get_or_insert(cx.now.monotonic);
             self.say(cx, effects, Message::ViewChange(change));
         }
     }
@@ -187,7 +194,7 @@ impl Round {
     ) {
         let new_view = new_view.into_inner();
         if new_view.view() > self.progress.view {
-            (self.proposal, self.view_since) = (None, None);
+            (self.proposal, self.view_since, self.leaving_since) = (None, None, None);
         }
         self.progress.view = new_view.view();
         self.progress.new_view = Some(new_view.clone());

@@ -1,13 +1,18 @@
 //! From which period a member leaves the old committee. If only some left, neither committee might have
 //! a quorum. These rules decide only whether a period is lost, and promise 1 holds whatever they choose.
 
-use lanternway_format::{Period, Seat, Timestamp};
+use std::time::Duration;
 
-use super::consents::Consents;
+use lanternway_format::{Period, Seat};
+
+use super::Seating;
 use crate::context::Context;
 
 /// How long six honest members may need to decide, with slow clocks and three bad leaders.
 const VIEWS_IN_A_ROUND: u32 = 6;
+
+/// How long before a cut a member leaves unprompted. The newcomer needs some time to get ready.
+const NOTICE_SKEWS: u32 = 3;
 
 /// How far an authority has come in its rounds.
 pub(crate) struct Standing {
@@ -17,62 +22,65 @@ pub(crate) struct Standing {
     pub uncommitted: Option<Period>,
     /// Whose votes it has heard of in that round.
     pub voters: Vec<Seat>,
+    /// For how long it has asked for another view of that round.
+    pub stalled: Duration,
 }
 
-/// The earliest period that it will pledge now, for a hand-over that is due in period `due`.
-pub(super) fn period_to_pledge(
-    cx: &Context,
-    consents: &Consents,
-    due: Period,
-    standing: &Standing,
-) -> Period {
-    // A decision takes six commits, so we may still leave a round in which we have only voted and
-    // prepared.
-    let abandoned = (standing.uncommitted)
-        .filter(|open| due <= *open && is_abandoned(cx, consents, *open, &standing.voters));
-    abandoned.unwrap_or_else(|| first_in_time(cx, consents, due.max(standing.unused)))
-}
+impl Seating {
+    /// The earliest period that it will pledge now, for a hand-over that is due in period `due`.
+    pub(super) fn period_to_pledge(
+        &self,
+        cx: &Context,
+        due: Period,
+        standing: &Standing,
+    ) -> Period {
+        // A decision takes six commits, so we may still leave a round in which we have only voted and
+        // prepared.
+        let is_left = |open| self.is_in_time(cx, open) || self.is_abandoned(cx, open, standing);
+        let left = (standing.uncommitted).filter(|open| due <= *open && is_left(*open));
+        left.unwrap_or_else(|| self.first_in_time(cx, due.max(standing.unused)))
+    }
 
-/// The first period from `earliest` on that every connected honest member will pledge too.
-///
-/// A liar can show its release to one member at any moment, so no single time limit would do.
-/// As in Dolev and Strong's broadcast, each release that we hold gives us one step longer. Ours
-/// then makes one more, which gives our peers the step that they need to hear of it. Four
-/// releases include one by the six who are connected, and that member told everybody in time.
-fn first_in_time(cx: &Context, consents: &Consents, earliest: Period) -> Period {
-    let step = cx.network().schedule().skew() + cx.timing.grace;
-    let is_in_time = |period: &Period| {
-        let steps = surely_one_good(cx).saturating_sub(consents.releasers(*period).count());
-        steps == 0 || cx.now.wall + step * (steps as u32) < late_opening(cx, *period)
-    };
-    // If neither is in time, our clock is wrong or the second's cut is near.
-    let first = [earliest, earliest.next()].into_iter().find(is_in_time);
-    first.unwrap_or(earliest.next().next())
-}
+    fn first_in_time(&self, cx: &Context, earliest: Period) -> Period {
+        // If neither is in time, our clock is wrong or the second's cut is near.
+        let mut both = [earliest, earliest.next()].into_iter();
+        (both.find(|it| self.is_in_time(cx, *it))).unwrap_or(earliest.next().next())
+    }
 
-/// Whether so many have left the open round that only the new committee is likely to finish it.
-///
-/// Four releases leave the old committee without a quorum. Fewer may be the liars', who must not be able
-/// to end a round that six honest members would finish. So we follow those only once the round has shown that
-/// it has no such six: their votes would have come by now, or they would have decided.
-fn is_abandoned(cx: &Context, consents: &Consents, period: Period, voters: &[Seat]) -> bool {
-    let gone = Vec::from_iter(consents.releasers(period));
-    let left = voters.iter().filter(|seat| !gone.contains(seat)).count();
-    let patience = match left < cx.committee.quorum() {
-        true => cx.network().schedule().skew() + cx.timing.view,
-        false => VIEWS_IN_A_ROUND * cx.timing.view,
-    };
-    gone.len() >= surely_one_good(cx)
-        || !gone.is_empty() && cx.now.wall >= late_opening(cx, period) + patience
+    /// Whether every connected honest member will pledge this period too.
+    ///
+    /// A liar can show its release to one member at any moment, so no single time limit would do.
+    /// As in Dolev and Strong's broadcast, each release that we hold gives us one step longer. Ours
+    /// then makes one more, which gives our peers the step that they need to hear of it. Four
+    /// releases include one by the six who are connected, and that member told everybody in time.
+    fn is_in_time(&self, cx: &Context, period: Period) -> bool {
+        let schedule = cx.network().schedule();
+        match self.consents.releasers(period).count() {
+            0 => cx.now.wall + NOTICE_SKEWS * schedule.skew() < schedule.cut(period),
+            count if count >= surely_one_good(cx) => true,
+            count => cx.now.wall < self.countdown.after_steps(cx, period, count),
+        }
+    }
+
+    /// Whether some have left the open round, and only the new committee is likely to finish it.
+    ///
+    /// They may be the liars, who must not be able to end a round that six honest members would finish. So we
+    /// follow only once the round has shown that it has no such six: their votes would have come by now, or
+    /// their requests for the next view, or they would have decided.
+    fn is_abandoned(&self, cx: &Context, period: Period, standing: &Standing) -> bool {
+        let (skew, view) = (cx.network().schedule().skew(), cx.timing.view);
+        let gone = Vec::from_iter(self.consents.releasers(period));
+        let left = (standing.voters.iter()).filter(|seat| !gone.contains(seat));
+        let patience = match left.count() < cx.committee.quorum() {
+            true => skew + view,
+            false => VIEWS_IN_A_ROUND * view,
+        };
+        let is_overdue = cx.now.wall >= self.countdown.late_opening(cx, period) + patience;
+        !gone.is_empty() && (is_overdue || standing.stalled >= skew + 2 * view)
+    }
 }
 
 /// So many members include one of any quorum.
-fn surely_one_good(cx: &Context) -> usize {
+pub(super) fn surely_one_good(cx: &Context) -> usize {
     cx.committee.members().len() - cx.committee.quorum() + 1
-}
-
-/// When the old committee votes in a period for which a hand-over is due and has not started.
-pub(super) fn late_opening(cx: &Context, period: Period) -> Timestamp {
-    let schedule = cx.network().schedule();
-    schedule.cut(period) + 2 * schedule.skew()
 }

@@ -8,7 +8,6 @@ use super::{
     Pledge, Seating, Standing,
     consents::{self, BySeat, claim, is_current, subject},
     finally_named,
-    leaving::{self, late_opening},
 };
 use crate::{
     Checked, Claim, Event, Message, Signed, Topic,
@@ -128,8 +127,13 @@ impl Seating {
     /// Tells of our confirmation, then pledges and releases.
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects, standing: &Standing) {
         let unused = standing.unused;
+        let due = self.first_due(cx);
+        (self.countdown).tick(cx, effects, due);
         if self.awaits_releases(cx, unused) {
-            effects.wake_at(cx.after(late_opening(cx, unused).since(cx.now.wall)));
+            let cut = cx.network().schedule().cut(unused);
+            for time in [cut, self.countdown.late_opening(cx, unused)] {
+                effects.wake_at(cx.after(time.since(cx.now.wall)));
+            }
         }
         let Some(handover) = self.pending().cloned() else {
             return;
@@ -188,7 +192,7 @@ impl Seating {
         // Only a naming that was signed ahead of time, and then lost with the disk, makes this later.
         let named = self.namings.latest(cx.network(), handover);
         let due = handover.from.max(named.unwrap_or_default().next());
-        let from = leaving::period_to_pledge(cx, &self.consents, due, standing);
+        let from = self.period_to_pledge(cx, due, standing);
         if let Some(pledged) = pledged.filter(|pledged| *pledged <= from) {
             return Some(pledged);
         }
@@ -213,12 +217,21 @@ impl Seating {
 
     /// Whether the old committee holds back its votes, so that releases of this period can spread.
     pub fn awaits_releases(&self, cx: &Context, period: Period) -> bool {
+        self.first_due(cx).is_some_and(|due| due <= period)
+            && cx.now.wall < self.countdown.late_opening(cx, period)
+    }
+
+    /// The first period that members may have released, unless the hand-over has started.
+    fn first_due(&self, cx: &Context) -> Option<Period> {
         // Nobody confirms before the naming is final, which takes a document after the first that names it.
-        let first = cx.newest_body().and_then(|it| it.next_handover.as_ref());
-        let may_be_final = first.is_some_and(|it| it.named_in.next() < period);
-        let next = (self.pending()).or(self.named.as_ref().filter(|_| may_be_final));
-        next.is_some_and(|next| next.epoch > cx.committee.epoch() && next.from <= period)
-            && cx.now.wall < late_opening(cx, period)
+        let named = cx.newest_body().and_then(|it| it.next_handover.as_ref());
+        let named = named.map(|it| (&it.handover, it.named_in.next().next()));
+        let (next, earliest) = self.pending().map(|it| (it, Period(0))).or(named)?;
+        (next.epoch > cx.committee.epoch()).then(|| next.from.max(earliest))
+    }
+
+    pub fn handle_cut(&mut self, cx: &Context, from: PublicKey, period: Period) {
+        self.countdown.handle_cut(cx, from, period);
     }
 
     /// Tells one peer, or all, how far the next hand-over has come.

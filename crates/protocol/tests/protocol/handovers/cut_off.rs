@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lanternway_protocol::{Input, Message, Topic};
+use lanternway_format::{Epoch, Period, Seat};
+use lanternway_protocol::{Claim, Input, Message, Topic};
 
 use crate::{rig::*, rounds::*};
 
@@ -51,9 +52,14 @@ fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
     handover_cut_off(6, &[]);
 }
 
-/// Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's first round. Seats 7 and 8 lie:
-/// in that round they say only what `says` allows. Returns how long after its cut the seven have published.
+/// Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's first round.
 fn handover_cut_off_beside_liars(pledgers: u8, says: fn(&Message) -> bool) -> Option<Duration> {
+    healed_after(secs(6), pledgers, says)
+}
+
+/// The same until this long after its cut. Seats 7 and 8 lie: until 6 s into that round they say only what `says`
+/// allows, and then nothing. Returns how long after its cut the seven have published.
+fn healed_after(delay: Duration, pledgers: u8, says: fn(&Message) -> bool) -> Option<Duration> {
     let mut nine = Nine::without(&[], |_| 0);
     let hears = move |to, it: &Message| to < pledgers || !matches!(it, Message::Handover { .. });
     nine.connect(move |_, to, it| hears(to, it));
@@ -61,7 +67,12 @@ fn handover_cut_off_beside_liars(pledgers: u8, says: fn(&Message) -> bool) -> Op
     nine.wait_until(nine.cut(ROUND + 2) - secs(20));
     assert_eq!(nine.newest_periods(), [ROUND + 1; 9]);
     nine.connect(move |from, to, it| hears(to, it) && (from < 7 || says(it)));
-    nine.wait(secs(26));
+    nine.wait(secs(20) + delay);
+    if delay < secs(6) {
+        nine.heal();
+        nine.connect(move |from, _, it| from < 7 || says(it));
+        nine.wait(secs(6) - delay);
+    }
     [7, 8].into_iter().for_each(|liar| nine.stop(liar));
     nine.heal();
     nine.wait_until(nine.cut(ROUND + 3) + DEADLINE);
@@ -85,23 +96,80 @@ fn a_handover_that_two_have_released_loses_no_period_to_liars_that_vote_and_stal
     assert!(time.is_some(), "the period is lost");
 }
 
-/// A known issue: the five can't tell that the liars' votes will lead to nothing, until a whole round's time has passed.
 #[test]
-#[should_panic(expected = "it is late")]
 fn a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall() {
     let time = handover_cut_off_beside_liars(2, is_vote).unwrap();
     assert!(time <= DEADLINE, "it is late, after {time:?}");
 }
 
-/// A known issue: the five have committed and the two have left, so neither committee has six.
+fn is_vote_or_prepare(message: &Message) -> bool {
+    match message {
+        Message::Claim(it) => matches!(it.claim.topic, Topic::Prepare(_)),
+        _ => is_vote(message) || matches!(message, Message::Ready(_)),
+    }
+}
+
+#[test]
+fn a_handover_that_some_have_released_is_on_time_beside_liars_if_all_connect_by_the_cut() {
+    for pledgers in 1..=3 {
+        let time = healed_after(Duration::ZERO, pledgers, is_vote_or_prepare);
+        assert!(
+            time.is_some_and(|it| it <= DEADLINE),
+            "{pledgers}: {time:?}"
+        );
+    }
+}
+
+/// A known issue: the five have committed and the two have left before they hear each other, so neither
+/// committee has six.
 #[test]
 #[should_panic(expected = "the period is lost")]
 fn a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit() {
-    let time = handover_cut_off_beside_liars(2, |message| match message {
-        Message::Claim(it) => matches!(it.claim.topic, Topic::Prepare(_)),
-        _ => is_vote(message) || matches!(message, Message::Ready(_)),
-    });
+    let time = handover_cut_off_beside_liars(2, is_vote_or_prepare);
     assert!(time.is_some(), "the period is lost");
+}
+
+/// Six honest members are connected, and three of their clocks are nearly a skew slow. They hear of the
+/// confirmations a second before the cut. The liars help in the old committee up to the commits, and show their
+/// releases to one member at the worst moment.
+#[test]
+fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
+    const SIX: [u8; 6] = [0, 1, 2, 3, 4, 5];
+    let ranked = Rig::new().handover(ROUND + 2, 0);
+    for (target, tenths) in [0, 5]
+        .into_iter()
+        .flat_map(|it| (2..40).step_by(3).map(move |at| (it, at)))
+    {
+        let mut nine = Nine::without(&[6], |seat| if seat < 3 { -1900 } else { 0 });
+        nine.connect(|_, _, it| !matches!(it, Message::Handover { .. }));
+        nine.give(0, Input::Handover(ranked.clone()));
+        nine.wait_until(nine.cut(ROUND + 2) - secs(1));
+        nine.heal();
+        nine.connect(|from, _, it| from < 7 || is_vote_or_prepare(it));
+        nine.wait(secs(1) + millis(100) * tenths);
+        let release = Claim {
+            topic: Topic::Release,
+            epoch: Epoch(0),
+            period: Period(ROUND + 2),
+            subject: ranked.handover.digest(),
+        };
+        let net = &nine.net;
+        let sign =
+            |seat: u8| release.sign(&net.network, &net.signers[usize::from(seat)], Seat(seat));
+        let message = Message::Handover {
+            handover: ranked.handover.clone(),
+            confirmations: Vec::new(),
+            releases: [7, 8].map(sign).into(),
+        };
+        let (from, bytes) = (net.signers[8].identity, message.encode());
+        nine.give(target, Input::Message { from, bytes });
+        nine.wait_until(nine.cut(ROUND + 2) + DEADLINE);
+        let time = nine.served_after(&SIX, ROUND + 2);
+        assert!(
+            time.is_some(),
+            "shown to seat {target} after {tenths} tenths"
+        );
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! From which period a member leaves the old committee.
 
+use std::time::Duration;
+
 use lanternway_format::Epoch;
 use lanternway_protocol::{
     Claim, Message, Offence,
@@ -17,21 +19,41 @@ fn by_itself_it_pledges_no_round_that_opens_within_three_skews() {
     assert_eq!(released(&pledged(3 * SKEW).0), Some(ROUND + 1));
 }
 
+fn hear_cuts(rig: &mut Rig, seats: RangeInclusive<u8>) {
+    seats.for_each(|seat| rig.hear(seat, Message::Cut(Period(ROUND))).unwrap());
+}
+
 #[test]
-fn each_release_of_a_round_gives_it_a_skew_and_a_grace_longer_to_follow() {
-    for releases in 1..=4 {
-        let time = u32::from(releases) * (SKEW + GRACE);
+fn each_release_of_a_round_gives_it_a_grace_longer_to_follow() {
+    for (releases, (cuts, start)) in (1..=4).flat_map(|it| [(it, (4, SKEW)), (it, (5, RESEND))]) {
+        let time = start + u32::from(releases) * GRACE;
         for (wait, period) in [(time - INSTANT, ROUND), (time, ROUND + 1)] {
             let (mut rig, handover) = pledged(3 * SKEW);
             // A release of a later round doesn't count, and one of an earlier round does.
             hear_releases(&mut rig, &handover, 5..=8, ROUND + 1);
-            rig.wait(wait);
+            rig.wait(3 * SKEW + RESEND);
+            hear_cuts(&mut rig, 1..=cuts);
+            rig.wait(wait - RESEND);
             hear_releases(&mut rig, &handover, 1..=releases, ROUND - 1);
             // Four leave the old committee no quorum, so it follows them even after its vote.
             let expected = if releases == 4 { ROUND } else { period };
             assert_eq!(released(&rig), Some(expected), "{releases} after {wait:?}");
             assert_eq!(rig.has_voted(), releases == 4 && period > ROUND);
         }
+    }
+}
+
+#[test]
+fn it_repeats_that_the_cut_has_come_if_three_say_so_within_a_skew_of_its_own() {
+    for (early, seats, repeats) in [
+        (SKEW, 3, true),
+        (SKEW, 2, false),
+        (SKEW + INSTANT, 8, false),
+    ] {
+        let mut rig = Rig::new();
+        rig.wait_until(rig.next_cut() - early);
+        hear_cuts(&mut rig, 1..=seats);
+        assert_eq!(rig.sent(1).contains(&Message::Cut(Period(ROUND))), repeats);
     }
 }
 
@@ -58,7 +80,7 @@ fn commit(rig: &mut Rig) {
 #[test]
 fn it_never_pledges_a_round_that_it_has_committed_in_or_sits_out() {
     for lost in [None, Some(&[][..]), Some(&[Disk]), Some(&[Journal])] {
-        let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+        let (mut rig, handover) = pledged(Duration::ZERO);
         commit(&mut rig);
         lost.inspect(|lost| rig.restart_without(lost));
         hear_releases(&mut rig, &handover, 1..=5, ROUND);
@@ -69,7 +91,7 @@ fn it_never_pledges_a_round_that_it_has_committed_in_or_sits_out() {
 
 #[test]
 fn it_says_no_more_in_a_round_that_it_has_left_after_its_vote() {
-    let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+    let (mut rig, handover) = pledged(Duration::ZERO);
     rig.hear_votes(1..=5);
     hear_releases(&mut rig, &handover, 1..=4, ROUND);
     assert_eq!((rig.has_voted(), released(&rig)), (true, Some(ROUND)));
@@ -77,19 +99,38 @@ fn it_says_no_more_in_a_round_that_it_has_left_after_its_vote() {
     assert_eq!(rig.said(COMMIT), None);
 }
 
+/// Lets this much time pass, in which its peers join each of its requests for another view.
+fn change_views_for(rig: &mut Rig, time: Duration) {
+    let (end, mut view) = (rig.time() + time, 1);
+    while rig.time() < end {
+        rig.wait(GRACE.min(end.since(rig.time())));
+        if rig.has_asked_for_view(view) {
+            rig.hear_requests(1..=6, view);
+            view += 1;
+        }
+    }
+}
+
 #[test]
 fn it_follows_fewer_than_four_releases_once_six_others_should_have_voted_or_decided() {
-    let (voted, decided) = (3 * SKEW + VIEW, 2 * SKEW + 6 * VIEW);
-    for (releases, voters, time) in [
-        (3, 8, decided),
-        (2, 7, decided),
-        (2, 6, voted),
-        (1, 5, voted),
+    let (voted, decided) = (SKEW + VIEW, 6 * VIEW);
+    // It asks for the second view two views after the cut.
+    let asked = 2 * VIEW - 2 * SKEW + SKEW + 2 * VIEW;
+    for (releases, voters, changes_views, time) in [
+        (3, 8, true, decided),
+        (2, 7, true, decided),
+        (2, 7, false, asked),
+        (2, 6, false, voted),
+        (1, 5, false, voted),
     ] {
-        let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+        let (mut rig, handover) = pledged(Duration::ZERO);
         rig.hear_votes(1..=voters);
+        rig.wait(2 * SKEW);
         hear_releases(&mut rig, &handover, 1..=releases, ROUND);
-        rig.wait(time - INSTANT);
+        match changes_views {
+            true => change_views_for(&mut rig, time - INSTANT),
+            false => rig.wait(time - INSTANT),
+        }
         assert_eq!(released(&rig), Some(ROUND + 1), "{releases} {voters}");
         rig.wait(RESEND);
         assert_eq!(released(&rig), Some(ROUND), "{releases} {voters}");
@@ -98,7 +139,7 @@ fn it_follows_fewer_than_four_releases_once_six_others_should_have_voted_or_deci
 
 #[test]
 fn it_leaves_no_open_round_that_nobody_has_released() {
-    let (mut rig, _) = pledged(std::time::Duration::ZERO);
+    let (mut rig, _) = pledged(Duration::ZERO);
     rig.wait(PERIOD - SKEW);
     assert_eq!(released(&rig), Some(ROUND + 1));
 }
