@@ -264,6 +264,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An address edited in the network file was ignored after a hand-over](an-edited-address-was-ignored.md).
 - [A pending hand-over silenced an authority's checks of its own ports](a-pending-hand-over-silenced-port-alerts.md).
 - [A replaced hand-over made the true list look forged](a-stale-rival-hid-the-true-list.md).
+- [Six expired keys and a withdrawn hand-over shut a new client or cache out](a-withdrawn-hand-over-shut-new-readers-out.md).
+- [A pledge between two voidings kept an authority out](a-pledge-between-two-voidings.md).
+- [An authority's own pause held back the copies that it needed](a-pause-held-copies-back.md).
+- [Liars that voted and stalled made a hand-over late, or cost its period](liars-stalled-a-hand-over.md).
 
 ### Rounds, clocks and links
 

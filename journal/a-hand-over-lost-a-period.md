@@ -23,7 +23,4 @@ The deadline was the wrong measure: votes are due long before it, and at a perio
 
 **Cost.** A round that is late can be ended by one release while some have committed in it.
 
-**What is left.** Liars that vote and stall still make that period late, if it is a minute long: `a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall` is expected to fail. To the five, the run looks like
-one in which the two that released are the liars, and three leaders are bad. The period is still lost if liars help some members to commit while others that have released are cut off, as
-`a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit` shows.
-Carrying locks into the new committee would close that, and changes the argument for promise 1.
+Liars that voted and stalled could still make that period late, or cost it, until [a later fix](liars-stalled-a-hand-over.md).

@@ -10,6 +10,6 @@ But in this round there were no releases to wait for. Nobody confirms before the
 
 **Tests.** `three_bad_leaders_and_slow_clocks_cost_no_deadline_while_a_hand_over_is_overdue`, and `the_old_committee_votes_two_skews_late_in_a_period_whose_handover_has_not_started`.
 
-**What is left.** The wait remains after a missed period, and if the six reach each other only in the last three skews before the cut. A round that is at its worst in every other way is then still late.
+The wait remained after a missed period, and if the six reached each other only in the last three skews before the cut. [A later fix](liars-stalled-a-hand-over.md) shortened it.
 Two other ideas were reasoned through and dropped. A shorter wait makes members stop pledging sooner, so that a partition must heal earlier. Voting at once and holding back only the commit gains 0.3 s, since a
 bad first leader can still use up the wait.
