@@ -131,7 +131,9 @@ impl Undone {
         self.open(cx).flat_map(move |trust| {
             unrecorded(cx, trust).iter().filter(move |handover| {
                 let before = trust.committee_at(handover.epoch.previous());
+                // A member that only changes its address keeps its stamps.
                 before.is_some_and(|it| it.seat_of(&leaver) == Some(handover.seat))
+                    && handover.member.identity != leaver
             })
         })
     }

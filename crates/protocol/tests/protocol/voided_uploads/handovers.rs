@@ -32,17 +32,21 @@ fn approve_nth_handover(nine: &mut Nine, epoch: u8, from: u64) -> (usize, Handov
         member: testing::member((8 + epoch).into(), &identity),
         approvals: Vec::new(),
     };
+    (newcomer, install(nine, &[0, newcomer], handover))
+}
+
+fn install(nine: &mut Nine, hosts: &[usize], handover: Handover) -> Handover {
     let (number, approvals) = (0, Vec::new());
     let rank = Rank { number, approvals };
     let mut ranked = RankedHandover { handover, rank };
     for (seat, identity) in (0..6).zip(&nine.net.identities) {
         ranked.approve(nine.net.network.id(), Seat(seat), identity);
     }
-    for host in [0, newcomer] {
-        nine.give(host, Input::Handover(ranked.clone()));
+    for host in hosts {
+        nine.give(*host, Input::Handover(ranked.clone()));
     }
     nine.wait(PING);
-    (newcomer, ranked.handover)
+    ranked.handover
 }
 
 #[test]
@@ -251,6 +255,26 @@ fn a_leaver_makes_up_for_a_void_handover_only_once() {
     next_document(&mut nine, 2);
     nine.split(&[&[0, 1, 2, 3, 4, 8]]);
     [0, 8].into_iter().for_each(|host| nine.restart(host));
+    next_document(&mut nine, 2);
+}
+
+#[test]
+fn a_member_that_only_moved_among_void_periods_has_nothing_to_make_up_for() {
+    let mut nine = after_a_document();
+    let mut member = testing::member(8, &nine.net.identities[8]);
+    member.peer = "127.0.0.1:1000".into();
+    let handover = Handover {
+        epoch: Epoch(1),
+        from: Period(START + 50),
+        seat: Seat(8),
+        member,
+        approvals: Vec::new(),
+    };
+    install(&mut nine, &[0], handover);
+    let first = go_ahead(&mut nine, 60);
+    assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
+    nine.split(&[&[0, 1, 2, 3, 4, 8]]);
+    void_from(&mut nine, first);
     next_document(&mut nine, 2);
 }
 
