@@ -1,10 +1,13 @@
 //! The uploads of a committee that only void documents seated.
 
 use lanternway_format::{
-    Document, Epoch, Handover, Period, Rank, RankedHandover, Seat, SignedDescriptor, VoidPeriods,
+    Digest, Document, Epoch, Handover, Period, Rank, RankedHandover, Seat, SignedDescriptor,
+    VoidPeriods,
     testing::{self, TestNetwork},
 };
-use lanternway_protocol::{Claim, Input, Message, StoragePlace::Keys, Topic};
+use lanternway_protocol::{
+    Claim, Event, Input, Loss, Message, StoragePlace::Keys, Topic, message::Voided,
+};
 
 use super::{go_ahead, next_document, promise, shown, void_from};
 use crate::{
@@ -196,7 +199,12 @@ fn nor_if_the_leaver_was_down_throughout_and_few_know_of_the_handover() {
     assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
     retire_among(&mut nine, &[3, 4, 5, 6, 7, newcomer]);
     void_from(&mut nine, first);
+    // It hears of that in the answers to its own catch-up.
+    nine.is_lost = |_, _, message| matches!(message, Message::Voided(_));
+    nine.split(&[&[0, 1, 2, 8]]);
     [1, 2, 8].into_iter().for_each(|host| nine.restart(host));
+    nine.wait(PING);
+    assert!(nine.hosts[8].awaited.is_some());
     assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 8], 5);
 }
 
@@ -284,6 +292,44 @@ fn with_void(first: u64, last: u64) -> Rig {
         it.void.push(VoidPeriods { first, last })
     });
     Rig::stopped_in(net, START, |_| {}).started()
+}
+
+#[test]
+fn a_leaver_is_lost_on_a_peers_word_only_for_an_approved_handover_that_a_voiding_can_have_undone() {
+    let is_lost = |from, edit: fn(&mut Voided)| {
+        let mut rig = with_void(100, 110);
+        let handover = Handover {
+            seat: Seat(0),
+            member: testing::member(9, &testing::key("authority", 9)),
+            ..rig.handover(from, 0).handover
+        };
+        let approvals = Vec::new();
+        let handover = rig
+            .approved(
+                Handover {
+                    approvals,
+                    ..handover
+                },
+                0,
+            )
+            .handover;
+        let mut told = Voided {
+            periods: Digest::of_value(&rig.net.network.file().void),
+            undone: vec![handover],
+            pending: None,
+        };
+        edit(&mut told);
+        rig.hear(1, Message::Voided(told)).unwrap();
+        find!(rig.events(), Event::Lost(Loss::Voided) => ()).is_some()
+    };
+    assert!(is_lost(90, |_| {}));
+    assert!(!is_lost(200, |_| {}));
+    assert!(!is_lost(90, |it| it.undone[0].approvals.truncate(5)));
+    assert!(!is_lost(90, |it| it.pending = it.undone.pop().map(Box::new)));
+    // This peer has pledged, and has yet to get the new network file.
+    assert!(is_lost(90, |it| {
+        (it.periods, it.pending) = (Digest::default(), it.undone.pop().map(Box::new))
+    }));
 }
 
 /// Whether it takes as a vote's proof a certificate of this date, with so many acceptances that are no member's.
