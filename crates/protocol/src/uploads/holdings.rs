@@ -14,11 +14,11 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Handover, Period, Seat, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
 
-use super::{Reserve, Undone, may_recover};
+use super::{Bundle, Proof, Reserve, Undone, may_recover, proof::oldest};
 use crate::{
     Certified, Stored,
     certified::{Basis, Date, Dated},
@@ -69,44 +69,6 @@ pub(crate) struct Upload {
     proofs: Vec<Arc<Proof>>,
 }
 
-/// A certificate as it is stored, which carries only the descriptors that we needed it for.
-pub(crate) struct Proof {
-    record: Record,
-    /// The batch's own.
-    date: Date,
-    /// The period from which our votes name its descriptors, unless it was only fetched.
-    stamped_from: Option<Period>,
-    /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
-    is_suspect: bool,
-    sealed: Bytes,
-    /// Those that seated its committee, if peers may not know them. Release 0.3 couldn't read a record with them.
-    handovers: Vec<Handover>,
-}
-
-impl Proof {
-    pub fn certificate(&self) -> Certificate {
-        self.stored().seated_by(&self.handovers)
-    }
-
-    fn stored(&self) -> Certificate {
-        binary::open(&self.sealed).expect("sealed here")
-    }
-
-    fn is_good(&self, cx: &Context) -> bool {
-        !self.is_suspect
-            && Basis::of(cx.newest_body())
-                .count(self.date)
-                .outlasts(oldest(cx))
-    }
-
-    /// Whether a vote that names this proof's descriptors keeps every promise made with the other.
-    fn replaces(&self, other: &Self, next_round: Period, basis: &Basis) -> bool {
-        let both = self.stamped_from.zip(other.stamped_from);
-        both.is_some_and(|(own, other)| own <= other.max(next_round))
-            && basis.covers(self.date, other.date)
-    }
-}
-
 impl Upload {
     /// The first of its certificates.
     pub fn proof(&self) -> &Arc<Proof> {
@@ -120,39 +82,6 @@ impl Upload {
 
     fn stamped(&self) -> impl Iterator<Item = &Arc<Proof>> {
         (self.proofs.iter()).filter(|proof| proof.stamped_from.is_some())
-    }
-}
-
-/// Descriptors, by the stored certificates that prove them.
-#[derive(Default)]
-pub(crate) struct Bundle(BTreeMap<Record, (Arc<Proof>, BTreeSet<Digest>)>);
-
-impl<'a> FromIterator<(Digest, &'a Arc<Proof>)> for Bundle {
-    fn from_iter<I: IntoIterator<Item = (Digest, &'a Arc<Proof>)>>(all: I) -> Self {
-        let mut bundle = Self::default();
-        for (digest, proof) in all {
-            let entry = bundle.0.entry(proof.record.clone());
-            let (_, digests) = entry.or_insert_with(|| (proof.clone(), BTreeSet::new()));
-            digests.insert(digest);
-        }
-        bundle
-    }
-}
-
-impl Bundle {
-    /// Certificates that carry these descriptors and no others.
-    pub fn certificates(&self) -> impl Iterator<Item = Certificate> {
-        (self.0.values()).map(|(proof, digests)| proof.certificate().carrying(digests.clone()))
-    }
-
-    /// The descriptors, each with the date of its certificate.
-    pub fn descriptors(&self, cx: &Context) -> impl Iterator<Item = (Date, SignedDescriptor)> {
-        self.certificates().flat_map(|certificate| {
-            let Certified {
-                date, descriptors, ..
-            } = Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
-            descriptors.into_iter().map(move |each| (date, each))
-        })
     }
 }
 
@@ -465,8 +394,8 @@ impl Holdings {
             let proof = self.uploads[digest].stamped().find(|it| it.is_good(cx));
             Some((*digest, proof?))
         };
-        let Bundle(bundle) = self.unlisted.iter().filter_map(stamped).collect();
-        (bundle.into_values().flat_map(|(_, digests)| digests)).collect()
+        let bundle: Bundle = self.unlisted.iter().filter_map(stamped).collect();
+        bundle.into_digests().collect()
     }
 
     /// What the peer in this seat must hold to have caught up with us: all that we stamped, or it told us
@@ -511,11 +440,6 @@ impl Holdings {
         });
         lots.into_iter().flat_map(|(_, lot)| lot).collect()
     }
-}
-
-/// The oldest date that our own votes may rely on.
-fn oldest(cx: &Context) -> Date {
-    Date::oldest_on(cx.newest_body(), cx.committee.epoch())
 }
 
 /// Whether a document shows this upload, or supersedes it.

@@ -23,7 +23,8 @@ use super::{
     waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
-    Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
+    Certified, Stored, UploadError, certified::Basis, context::Context, effects::Effects,
+    records::StartError,
 };
 use charges::{UnderWay, over_budget};
 use farewells::Farewell;
@@ -285,7 +286,7 @@ impl Ledger {
 
     /// Takes note of a certificate whose signatures are good, however it came.
     pub fn handle_certificate(&mut self, cx: &Context, certified: &Certified) {
-        let date = crate::certified::Basis::of(cx.newest_body()).count(certified.date);
+        let date = Basis::of(cx.newest_body()).count(certified.date);
         if is_expired(date.height, cx.height()) {
             return;
         }

@@ -129,6 +129,30 @@ fn what_a_committee_acknowledged_that_only_void_documents_seated_is_in_the_next_
     assert_eq!(shown(&nine, &uploads), [true; 2]);
 }
 
+#[test]
+fn so_it_is_if_its_holders_lose_their_disks_one_by_one_and_periods_are_voided_again() {
+    let mut nine = after_a_document();
+    let (newcomer, _) = approve_handover(&mut nine, START + 50);
+    let first = go_ahead(&mut nine, 60);
+    nine.split(&[&[0, 1, 2, 3, 4, newcomer]]);
+    let uploads = promise(&mut nine);
+    void_from(&mut nine, first);
+    nine.is_lost = |_, _, message| matches!(message, Message::Propose(_));
+    nine.split(&[ALL]);
+    for holder in 0..5 {
+        nine.pass(1);
+        nine.wipe(holder);
+    }
+    nine.pass(1);
+    assert_eq!(shown(&nine, &uploads), [false; 2]);
+    nine.is_lost = |_, _, _| false;
+    let first = go_ahead(&mut nine, 20);
+    assert_eq!(shown(&nine, &uploads), [true; 2]);
+    void_from(&mut nine, first);
+    next_document(&mut nine, 2);
+    assert_eq!(shown(&nine, &uploads), [true; 2]);
+}
+
 /// Hands over so many seats, one after another. The newcomers' hosts follow the founders'.
 fn hand_over(nine: &mut Nine, seats: u8) {
     for epoch in 1..=seats {
