@@ -168,7 +168,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
 - [Voiding lost the receipts that were given among the void periods](voiding-loses-receipts-given-among-void-periods.md).
-- [A certificate from void periods brought back a relay that had left](a-void-certificate-revived-a-relay.md). A liar still can.
+- [A certificate from void periods brought back a relay that had left](a-void-certificate-revived-a-relay.md).
 - [Five acceptances could prove an upload beside void periods](five-acceptances-beside-void-periods.md).
 - [A certificate from three void hand-overs on stopped publication](three-void-hand-overs-stopped-publication.md).
 - [A voiding made authorities with whole disks lost](voiding-made-sound-authorities-lost.md).
@@ -506,5 +506,5 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A revoked key still blamed the peer port](a-revoked-key-still-blamed-the-port.md).
 - [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).
 - [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
-- [A later revocation makes the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).
+- [A later revocation made the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).
 - [The test of the upgrade from 0.1 failed now and then](the-upgrade-test-failed-now-and-then.md).
