@@ -118,7 +118,7 @@ fn address_bytes(profile: &Profile) -> u32 {
     profile.ipv4.map_or(IPV6_BYTES, |_| IPV4_BYTES)
 }
 
-fn entry_bytes(profile: &Profile) -> u32 {
+pub(crate) fn entry_bytes(profile: &Profile) -> u32 {
     ENTRY_BYTES + address_bytes(profile)
 }
 

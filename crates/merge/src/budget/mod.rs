@@ -7,7 +7,7 @@
 pub(crate) mod cost;
 pub(crate) mod size;
 
-use std::collections::HashMap;
+use std::{cmp::Reverse, collections::HashMap};
 
 use lanternway_format::{
     Body, Entry, Network, Profile, Standing,
@@ -197,6 +197,9 @@ impl Budgets {
         });
         self.vocabulary = Vocabulary::of(body.entries.iter().filter(|entry| lasts(&rules, entry)));
         self.rules = rules;
+        if documents != 1 {
+            self.recall_newcomers(body);
+        }
         self.footprint = Footprint::of(&body.entries);
         self.size = Size::default();
         self.sizes.clear();
@@ -258,7 +261,12 @@ impl Budgets {
         change.prefixes().try_for_each(|prefix| {
             self.check_snapshot(prefix, change, part)?;
             self.check_share(prefix, change, part)?;
-            self.check_delta(prefix, change.charge.prefix_bytes, part)
+            let kept = if part == Part::Origin {
+                self.kept_for_peers(prefix)
+            } else {
+                0
+            };
+            self.check_delta(prefix, change.charge.prefix_bytes, kept)
         })
     }
 
@@ -318,10 +326,27 @@ impl Budgets {
         *size = size.plus(growth);
     }
 
-    fn check_delta(&self, prefix: Prefix, bytes: u32, part: Part) -> Result<(), OverBudget> {
-        let Limits { burst, rate, .. } = Limits::of(prefix);
-        let burst = self.rules.get(burst);
-        let kept = if part == Part::Origin { burst / 4 } else { 0 };
+    /// Whether an origin has room for these bytes in a delta, if others have a claim to some before them.
+    pub fn check_behind(
+        &self,
+        prefix: Prefix,
+        bytes: u32,
+        ahead_bytes: u32,
+    ) -> Result<(), OverBudget> {
+        self.check_delta(prefix, bytes, self.kept_for_peers(prefix) + ahead_bytes)
+    }
+
+    /// Whether an origin has room for these bytes when a prefix's budget is whole.
+    pub fn could_ever_take(&self, prefix: Prefix, bytes: u32) -> bool {
+        bytes + self.kept_for_peers(prefix) <= self.rules.get(Limits::of(prefix).burst)
+    }
+
+    fn kept_for_peers(&self, prefix: Prefix) -> u32 {
+        self.rules.get(Limits::of(prefix).burst) / 4
+    }
+
+    fn check_delta(&self, prefix: Prefix, bytes: u32, kept: u32) -> Result<(), OverBudget> {
+        let rate = Limits::of(prefix).rate;
         let left = self.left(prefix).saturating_sub(kept);
         if bytes <= left {
             return Ok(());
@@ -382,6 +407,27 @@ impl Budgets {
         let owed = spent_bytes.saturating_sub(earned(&self.rules, prefix, documents));
         let spent = &mut self.accounts.entry(prefix).or_default().spent_bytes;
         *spent = owed.max(*spent);
+    }
+
+    /// Takes up the spending that a list shows by itself, after documents that we may not have counted for.
+    /// It shows when each entry came, and not when one changed.
+    fn recall_newcomers(&mut self, body: &Body) {
+        let has_paid = |entry: &&Entry| self.rules.age(Some(entry)) != u32::MAX;
+        let mut newest_first = Vec::from_iter(body.entries.iter().filter(has_paid));
+        newest_first.sort_by_key(|entry| Reverse(entry.listed_since));
+        let mut spent_since = HashMap::<Prefix, u32>::new();
+        for entry in newest_first {
+            let documents = self.rules.height().since(entry.listed_since);
+            for prefix in entry.profile.prefixes() {
+                let spent = spent_since.entry(prefix).or_default();
+                *spent += cost::entry_bytes(&entry.profile);
+                // They may have come under a larger budget than today's.
+                let burst = self.rules.get(Limits::of(prefix).burst);
+                let most =
+                    burst.saturating_add(earned(&self.rules, prefix, documents.saturating_sub(1)));
+                self.recall(prefix, most.min(*spent), documents);
+            }
+        }
     }
 
     fn hold(&mut self, change: Change<'_>) {

@@ -2,6 +2,7 @@
 
 mod charges;
 mod farewells;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,7 @@ use super::{
     probes::{Probes, needs_probe},
     retirements::Retirements,
     revisions::{self, Revisions},
+    senders::Sender,
     waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
@@ -28,6 +30,7 @@ use crate::{
 };
 use charges::{UnderWay, over_budget};
 use farewells::Farewell;
+use turns::Turns;
 
 /// New revisions of one relay that are accepted between two documents. Each document makes room again,
 /// or those that found no quorum in an outage would keep the relay out until they expired.
@@ -48,6 +51,7 @@ pub(crate) struct Ledger {
     /// Running entries and accepted newcomers.
     crowding: Crowding,
     budgets: Budgets,
+    turns: Turns,
     /// What we have admitted as the origin and our peers may not have counted yet.
     under_way: BTreeMap<Digest, UnderWay>,
     /// What a certificate has just overtaken. The origin takes these out, and refuses those that it has open.
@@ -59,7 +63,7 @@ pub(crate) struct Ledger {
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
     /// Its relay, so we are the origin.
-    Relay,
+    Relay(Sender),
     /// An origin, in a batch of this height.
     Peer { origin: Seat, height: Height },
 }
@@ -67,14 +71,14 @@ pub(crate) enum Source {
 impl Source {
     fn part(self) -> Part {
         match self {
-            Self::Relay => Part::Origin,
+            Self::Relay(_) => Part::Origin,
             Self::Peer { .. } => Part::Peer,
         }
     }
 
     fn origin(self, cx: &Context) -> Option<Seat> {
         match self {
-            Self::Relay => cx.seat(),
+            Self::Relay(_) => cx.seat(),
             Self::Peer { origin, .. } => Some(origin),
         }
     }
@@ -82,7 +86,7 @@ impl Source {
     /// The height from which the life of its certificate would count.
     fn height(self, cx: &Context) -> Height {
         match self {
-            Self::Relay => cx.height(),
+            Self::Relay(_) => cx.height(),
             Self::Peer { height, .. } => height,
         }
     }
@@ -120,6 +124,7 @@ impl Ledger {
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
+            turns: Turns::default(),
             overtaken: BTreeMap::new(),
             probes: Probes::default(),
         };
@@ -237,7 +242,7 @@ impl Ledger {
         if let Some(Farewell::Free) = farewell {
             change.charge = Charge::default();
         }
-        match self.budgets.check(change, part) {
+        match self.check_budgets(cx, change, source) {
             // A refused relay asks the next authority at once. If that one had yet to count what we
             // have under way, it would fill its budget with this upload, and both could miss a quorum.
             Err(OverBudget::Delta { prefix, .. })
@@ -342,6 +347,7 @@ impl Ledger {
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         self.restatements.clear();
         self.new_revisions.clear();
+        self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, held);
         self.revisions.expire(effects, cx.height());
         if let Some(body) = cx.newest_body() {
@@ -379,6 +385,7 @@ impl Ledger {
             .map(|change| (change.profile.identity.id(), change.profile.address()))
             .collect();
         (newcomers.into_values()).for_each(|address| self.crowding.count(address));
+        self.charge_arrears(cx, effects);
     }
 }
 

@@ -124,7 +124,7 @@ impl Origin {
 
     pub fn handle_document(&mut self) {
         self.tickets.handle_document();
-        self.quota = OwnQuota::default();
+        self.quota.handle_document();
     }
 
     /// `next` is the next period that this authority votes in, if it is ready for uploads. It may use
@@ -216,7 +216,8 @@ impl Origin {
             .quota
             .find(cx, ledger.rules(), sender, descriptor)
             .and_then(|purse| {
-                let admitted = ledger.admit(cx, effects, descriptor, probed, Source::Relay)?;
+                let admitted =
+                    ledger.admit(cx, effects, descriptor, probed, Source::Relay(sender))?;
                 Ok((admitted, purse))
             });
         match verdict {

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    Digest, Fingerprint, Seat, SignedDescriptor, Standing, admission::params::Rules,
+    Digest, Fingerprint, Seat, SignedDescriptor, Standing,
+    admission::{Prefix, params::Rules},
 };
 
 use super::{
@@ -23,6 +24,11 @@ const RESERVED_FOR_AN_ENTRY: usize = 2;
 
 /// Retirements of unlisted keys that an origin takes. No budget pays for them, and each is remembered.
 pub(super) const UNLISTED_RETIREMENTS: usize = 16;
+
+/// So many more are kept for ranges that have sent none for [`RETIREMENT_MEMORY`] documents. A flood uses
+/// up its ranges' turns, so it needs this many new ones for each document.
+const SPARE_RETIREMENTS: usize = 8;
+const RETIREMENT_MEMORY: u32 = 168;
 
 /// The start of a digest. Whoever finds two that start alike gets one upload for nothing.
 type Mark = [u8; 8];
@@ -67,6 +73,8 @@ pub(super) struct OwnQuota {
     common: Held<64>,
     newcomers: Held<8>,
     unlisted_retirements: Held<4>,
+    /// The ranges that have lately sent one of those, and how many documents have come since.
+    retiring_ranges: BTreeMap<Prefix, u32>,
 }
 
 /// The part of the quota that an upload comes out of.
@@ -80,6 +88,15 @@ pub(super) enum Purse {
 }
 
 impl OwnQuota {
+    pub fn handle_document(&mut self) {
+        let mut retiring_ranges = std::mem::take(self).retiring_ranges;
+        retiring_ranges.retain(|_, documents| {
+            *documents += 1;
+            *documents < RETIREMENT_MEMORY
+        });
+        self.retiring_ranges = retiring_ranges;
+    }
+
     /// Finds room for an upload, without taking it.
     pub fn find(
         &self,
@@ -104,7 +121,10 @@ impl OwnQuota {
         } else if listed.is_some() {
             Ok(Purse::Common)
         } else if retires {
-            let has_room = (self.unlisted_retirements).has_room(sender, UNLISTED_RETIREMENTS);
+            let is_new = (sender.range()).is_some_and(|it| !self.retiring_ranges.contains_key(&it));
+            let with_spares = UNLISTED_RETIREMENTS + SPARE_RETIREMENTS;
+            let has_room = (self.unlisted_retirements).has_room(sender, UNLISTED_RETIREMENTS)
+                || is_new && self.unlisted_retirements.has_room(sender, with_spares);
             let refusal = UploadError::Share("retirements of unlisted keys");
             has_room.then_some(Purse::UnlistedRetirement).ok_or(refusal)
         } else {
@@ -133,6 +153,8 @@ impl OwnQuota {
             Purse::UnlistedRetirement => {
                 self.common.take(sender);
                 self.unlisted_retirements.take(sender);
+                self.retiring_ranges
+                    .extend(sender.range().map(|it| (it, 0)));
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::{
     context::Context,
 };
 
-/// Retirements of unlisted keys that a peer may pass on between two documents. It is twice what an
+/// Retirements of unlisted keys that a peer may pass on between two documents. It is more than an
 /// honest one takes, as its documents don't come at the same moment as ours.
 const MAX_UNLISTED_RETIREMENTS: usize = 2 * UNLISTED_RETIREMENTS;
 

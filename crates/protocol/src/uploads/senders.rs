@@ -16,12 +16,16 @@ const FIRST_PLACES_PART: usize = 4;
 /// The IPv4 address or IPv6 /64 that an upload came from, and its /16 or /32. In a test network all
 /// relays may share one address, so there it is unknown and nothing is divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Sender(Option<[Prefix; 2]>);
+pub(crate) struct Sender(Option<[Prefix; 2]>);
 
 impl Sender {
     pub fn new(address: Option<IpAddr>) -> Self {
         let prefixes = |ip: IpAddr| [Width::Host, Width::Wide].map(|it| Prefix::of(ip, it));
         Self(address.map(|address| prefixes(address.to_canonical())))
+    }
+
+    pub fn may_be_at(self, address: IpAddr) -> bool {
+        self.0.is_none() || self == Self::new(Some(address))
     }
 
     pub fn range(self) -> Option<Prefix> {

@@ -1,14 +1,18 @@
-//! What the budgets of address ranges don't stop. Each marked test is a known issue, which `docs/admission.md` states.
+//! Ways to block a range's budget, or to get round it.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use lanternway_format::{ExitPolicy, testing};
-use lanternway_protocol::StoragePlace::{self, Disk, Journal};
+use lanternway_format::{Entry, ExitPolicy, SignedDescriptor, testing};
+use lanternway_protocol::{
+    StoragePlace::{self, Disk, Journal},
+    UploadError,
+};
 
 use crate::{
     admission::{NEWCOMER_BYTES, set},
     relays::{ALL, descriptor},
     rig::{twins::Nine, *},
+    senders::address,
 };
 
 /// Three newcomers of one range upload at once, and each reaches three authorities before the rest.
@@ -70,7 +74,6 @@ fn beside_a_busy_neighbour(address: Ipv4Addr) {
 }
 
 #[test]
-#[should_panic(expected = "the newcomer is always refused: [Budget")]
 fn a_neighbour_that_always_comes_first_keeps_no_newcomer_out() {
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255));
 }
@@ -78,6 +81,36 @@ fn a_neighbour_that_always_comes_first_keeps_no_newcomer_out() {
 #[test]
 fn control_it_keeps_out_none_of_another_range() {
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 1, 255));
+}
+
+/// Whether relay 3 gets a budget that has room for one, so many documents after relay 2 was refused.
+fn goes_first(documents: u64, is_stranger: bool, refused_price_is_payable: bool) -> bool {
+    let mut rig = Rig::with(|body| {
+        list(body, [0]);
+        set(body, "narrow-burst-bytes", NEWCOMER_BYTES * 3 / 2);
+    });
+    rig.upload(&rig.relay(1)).unwrap();
+    let refused = rig.profile(2, |it| {
+        if !refused_price_is_payable {
+            it.version = "a-version-that-nobody-has".parse().unwrap();
+        }
+    });
+    let own = refused.profile().address().map(|it| it.ip());
+    rig.sender = if is_stranger { address(0, 1) } else { own };
+    assert!(matches!(
+        rig.upload(&refused),
+        Err(UploadError::Budget { .. })
+    ));
+    rig.publish(|body| list(body, [1]));
+    rig.pass(documents - 1);
+    rig.sender = None;
+    rig.upload(&rig.relay(3)).is_ok()
+}
+
+#[test]
+fn a_turn_lasts_two_documents_and_is_not_for_a_stranger_or_a_price_that_never_fits() {
+    assert!(!goes_first(2, false, true) && goes_first(3, false, true));
+    assert!(goes_first(1, true, true) && goes_first(1, false, false));
 }
 
 /// A range spends its whole budget on a relay that is then listed, and the authority restarts.
@@ -88,7 +121,11 @@ fn spent_budget_outlasts(lost: &[StoragePlace]) {
         set(body, "narrow-rate-bytes", 1);
     });
     assert!(rig.accepts(&rig.relay(1)));
-    rig.publish(|body| list(body, [1]));
+    rig.publish(|body| {
+        list(body, [1]);
+        let at = body.index_of(&testing::entry(1).profile.identity).unwrap();
+        body.entries[at].listed_since = body.height;
+    });
     rig.restart_without(lost);
     rig.pass(1);
     assert!(!rig.accepts(&rig.relay(2)), "the budget is whole again");
@@ -96,7 +133,6 @@ fn spent_budget_outlasts(lost: &[StoragePlace]) {
 }
 
 #[test]
-#[should_panic(expected = "the budget is whole again")]
 fn a_lost_disk_refills_no_budget() {
     spent_budget_outlasts(&[Disk, Journal]);
 }
@@ -107,38 +143,56 @@ fn control_a_reboot_refills_none() {
 }
 
 /// An upload has a long policy, which its range can afford only while a listed relay has it too. Its origin
-/// passes it on before or after that relay goes, and shows the certificate only afterwards.
-fn policy_that_is_gone(is_accepted_before: bool) {
+/// passes it on, and may show the certificate only once that relay has gone. A liar needs no stamp for that,
+/// as its own vote can name the upload. Returns whether the range can afford a newcomer once it is listed.
+fn has_room_after_a_borrowed_policy(is_gone: bool, restarts: bool) -> bool {
+    let (mut rig, upload) = beside_a_long_policy();
+    assert!(rig.accepts(&upload));
+    rig.publish(|body| {
+        body.entries
+            .retain(|it| !is_gone || it.id() != testing::entry(256).id())
+    });
+    rig.publish(|body| {
+        body.entries.push(Entry::new(upload.profile().clone()));
+        body.entries.sort_by_key(Entry::id);
+    });
+    if restarts {
+        rig.restart();
+    }
+    rig.accepts(&rig.relay(2))
+}
+
+fn beside_a_long_policy() -> (Rig, SignedDescriptor) {
     let ports = Vec::from_iter((0..40).map(|at| (1000 + 7 * at).to_string()));
     let policy: ExitPolicy = format!("accept:{}", ports.join(",")).parse().unwrap();
-    let mut rig = Rig::with(|body| {
+    let rig = Rig::with(|body| {
         list(body, [256]);
         body.entries[0].profile.policy = policy.clone();
         list(body, [0]);
         set(body, "narrow-burst-bytes", NEWCOMER_BYTES + 10);
+        set(body, "narrow-rate-bytes", NEWCOMER_BYTES);
     });
     let upload = rig.profile(1, |it| it.policy = policy);
-    let certify = |rig: &mut Rig| (rig.accepts(&upload)).then(|| rig.certificate(upload.clone()));
-    let early = is_accepted_before.then(|| certify(&mut rig).unwrap());
-    rig.publish(|body| {
-        body.entries
-            .retain(|it| it.id() != testing::entry(256).id())
-    });
-    if let Some(certificate) = early.or_else(|| certify(&mut rig)) {
-        rig.hold(&certificate).unwrap();
-    }
-    rig.wait_for_cut();
-    let named = rig.opened_vote().uploads.len();
-    assert_eq!(named, 0, "it votes for a policy that nobody has paid for");
+    (rig, upload)
 }
 
 #[test]
-#[should_panic(expected = "it votes for a policy that nobody has paid for")]
 fn a_certificate_that_a_liar_holds_back_brings_back_no_policy_unpaid() {
-    policy_that_is_gone(true);
+    for restarts in [false, true] {
+        assert!(
+            !has_room_after_a_borrowed_policy(true, restarts),
+            "nobody has paid for the policy"
+        );
+        assert!(has_room_after_a_borrowed_policy(false, restarts));
+    }
 }
 
 #[test]
 fn control_an_upload_that_comes_later_brings_back_none() {
-    policy_that_is_gone(false);
+    let (mut rig, upload) = beside_a_long_policy();
+    rig.publish(|body| {
+        body.entries
+            .retain(|it| it.id() != testing::entry(256).id())
+    });
+    assert!(!rig.accepts(&upload));
 }

@@ -6,7 +6,7 @@ use lanternway_format::{
     Digest, Fingerprint, Height, MAX_BATCH_LEAD, Profile, SignedDescriptor,
     admission::{Prefix, params::UNLIMITED},
 };
-use lanternway_merge::budget::{Change, Limits, OverBudget, Part};
+use lanternway_merge::budget::{Change, Charge, Limits, OverBudget, Part};
 
 use super::{Admitted, Ledger, Source, WaitingUpload, listed, unpaid};
 use crate::{UploadError, context::Context, effects::Effects};
@@ -54,7 +54,7 @@ impl Ledger {
             self.waiting.add(WaitingUpload { height, ..waiting });
             return Ok(Admitted::Now);
         }
-        (self.budgets.check(change, source.part()))
+        self.check_budgets(cx, change, source)
             .map_err(|budget| over_budget(cx, profile.identity.id(), budget))?;
         let has_room = match waiting.is_refunded {
             true => self.take_room(cx, descriptor.digest(), change, source),
@@ -68,6 +68,38 @@ impl Ledger {
         self.budgets.pay(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
+    }
+
+    /// Whether the budgets have room for a change. As its origin we also keep room for those that we have
+    /// refused before it, and give it a turn if it must wait.
+    pub(super) fn check_budgets(
+        &mut self,
+        cx: &Context,
+        change: Change<'_>,
+        source: Source,
+    ) -> Result<(), OverBudget> {
+        let verdict = self.budgets.check(change, source.part());
+        let Source::Relay(sender) = source else {
+            return verdict;
+        };
+        let (profile, bytes) = (change.profile, change.charge.prefix_bytes);
+        let verdict = verdict.and_then(|()| {
+            self.limited(change).try_for_each(|prefix| {
+                let ahead = self.turns.bytes_ahead(prefix, profile);
+                self.budgets.check_behind(prefix, bytes, ahead)
+            })
+        });
+        // It may not have been probed, so only its sender shows that it is no stranger to the range. And a
+        // turn that could never come would hold up all that follow it.
+        if let Err(OverBudget::Delta { prefix, .. }) = verdict
+            && profile
+                .address()
+                .is_some_and(|it| sender.may_be_at(it.ip()))
+            && self.budgets.could_ever_take(prefix, bytes)
+        {
+            self.turns.wait(prefix, profile, bytes, cx.height());
+        }
+        verdict
     }
 
     pub(super) fn book(
@@ -85,6 +117,7 @@ impl Ledger {
         if self.limited(change).next().is_none() {
             return self.waiting.add(upload);
         }
+        self.turns.end(change.profile);
         // The payment covers batches up to the greatest height that we would take now, so sending the upload
         // again is free for a few documents.
         let upload = WaitingUpload {
@@ -93,6 +126,37 @@ impl Ledger {
             ..upload
         };
         self.waiting.add_paid(effects, &self.budgets, upload);
+    }
+
+    /// Charges each waiting upload what its price has risen by, as when its policy has left the list.
+    ///
+    /// It may be too late to refuse it, since a liar can put a certificate in its own vote. So its prefixes
+    /// go into debt if they must, and holding a certificate back gains nothing.
+    pub(super) fn charge_arrears(&mut self, cx: &Context, effects: &mut Effects) {
+        let bytes = |charge: Charge| charge.prefix_bytes + charge.allowance_bytes;
+        let paid = self.waiting.all().filter(|it| bytes(it.charge) > 0);
+        let arrears = paid.filter_map(|upload| {
+            let price = self
+                .budgets
+                .price(listed(cx, &upload.profile), &[], &upload.profile);
+            let owed = bytes(price.charge).saturating_sub(bytes(upload.charge));
+            (owed > 0).then(|| (upload.clone(), owed))
+        });
+        for (mut upload, prefix_bytes) in Vec::from_iter(arrears) {
+            let change = Change {
+                listed: listed(cx, &upload.profile),
+                profile: &upload.profile,
+                charge: Charge {
+                    prefix_bytes,
+                    allowance_bytes: 0,
+                },
+            };
+            if self.limited(change).next().is_some() {
+                self.budgets.pay(change);
+                upload.charge.prefix_bytes += prefix_bytes;
+                self.waiting.add_paid(effects, &self.budgets, upload);
+            }
+        }
     }
 
     /// The prefixes whose budget a change draws on.
