@@ -15,8 +15,10 @@ GRADED = frozenset({"throttle", "clock", "delay", "partition"})
 TOLERATED_DELAY = 1 / 240
 # A throttled authority still counts if it can send this much for each entry between cut and deadline.
 ROUND_BYTES_PER_ENTRY = 256
-# Two by the protocol's rule, and one for the process to start and for its peers' clocks.
-SIT_OUT_SKEWS = 3
+# A start is recorded before the process reads its clock: by this much at most, or a skew if that is less.
+STARTING_MS = 500
+# One that has lost its disk or is new to its seat has this long to fetch what its peers name.
+CATCH_UP_SKEWS = 3
 # One that has lost its disk or is new to its seat asks a quorum of peers after this long, unless all answer.
 RECEIPT_WINDOW_MS = 10_000
 
@@ -70,13 +72,24 @@ class Availability:
             for name in group
         }
 
+    def heals(self, start_ms: int, end_ms: int) -> list[int]:
+        """The moments at which a fault or a loss ended."""
+        losses = {math.ceil(it.end_ms) for it in self._losses if start_ms < it.end_ms <= end_ms}
+        return sorted({*losses, *self._history.fault_ends(start_ms, end_ms)})
+
     def _is_down(self, fault: Fault) -> bool:
         if fault.kind == "throttle":
             return fault.bits_per_second < self._needed_bits_per_second
         return fault.kind in DOWN
 
     def _sits_out(self, name: str, period: int, end_ms: int) -> bool:
-        earliest_ms = self._network.cut_ms(period) - SIT_OUT_SKEWS * self._network.skew_ms
+        """Whether it started without its journal when an honest clock could have opened the round."""
+        network, history = self._network, self._history
+        earliest_ms = network.cut_ms(period) - network.skew_ms - network.grace_ms
+        errors = (
+            ms for it in history.honest_authorities for ms in history.clock_errors(it, earliest_ms, end_ms)
+        )
+        earliest_ms -= min(STARTING_MS, network.skew_ms) + min(max([0, *errors]), network.skew_ms)
         voted_ms = self._last_vote_ms.get((name, period), 0)
         return any(
             start.node == name and earliest_ms <= start.time_ms <= end_ms and voted_ms < start.time_ms
@@ -109,7 +122,7 @@ class Availability:
         }
         while (now_ms := min(chances, default=math.inf)) < math.inf:
             chances.remove(now_ms)
-            all_ms = now_ms + SIT_OUT_SKEWS * network.skew_ms
+            all_ms = now_ms + CATCH_UP_SKEWS * network.skew_ms
             quorum_ms = all_ms + RECEIPT_WINDOW_MS
             for loss in (it for it in losses if it.time_ms <= now_ms < it.end_ms):
                 lost = {it.node for it in losses if it.time_ms <= quorum_ms and now_ms < it.end_ms}
@@ -127,11 +140,11 @@ class Availability:
         return {it for it in up - {name} if name in up and self._is_linked(name, faults[name], it, faults[it])}
 
     def _is_seated(self, name: str, period: int, start_ms: int, end_ms: int) -> bool:
-        """The outgoing authority counts before its hand-over starts, and the newcomer after that period."""
+        """The outgoing authority counts before its hand-over starts, and the newcomer from then on."""
         own = (fault for fault in self._history.all(Fault) if fault.node == name)
         taken_ms = next((fault.time_ms for fault in own if fault.kind == "take-over"), math.inf)
         starts = min((h.starts for h in self._handovers if h.seat == name), default=math.inf)
-        return period < starts if end_ms < taken_ms else period > starts and taken_ms < start_ms
+        return period < starts if end_ms < taken_ms else period >= starts and taken_ms < start_ms
 
     def _is_linked(self, a: str, of_a: list[Fault], b: str, of_b: list[Fault]) -> bool:
         on_link = [fault for fault in of_a if b in fault.peers] + [fault for fault in of_b if a in fault.peers]

@@ -10,12 +10,13 @@ def check_bytes(history: History, catalogue: Catalogue) -> Finding:
     finding = Finding("exact-bytes", needs="refreshes by delta")
     for refreshes in history.all(Refreshes):
         source, period = refreshes.source, refreshes.period
-        if period > max(history.periods, default=period) and not catalogue.has(refreshes.file):
+        # A dishonest source may show the lab one file and a client another.
+        of_source = catalogue.files(source, period) if source and history.is_honest(source) else set()
+        is_past_the_end = period > max(history.periods, default=period)
+        if is_past_the_end and not of_source and not catalogue.has(refreshes.file):
             finding.count("not judged, as the lab had stopped asking", refreshes.count)
             continue
         finding.count(f"refreshes by {refreshes.via}", refreshes.count)
-        # A dishonest source may show the lab one file and a client another.
-        of_source = catalogue.files(source, period) if source and history.is_honest(source) else set()
         finding.count("compared with their own source", refreshes.count if of_source else 0)
         flaw = catalogue.flaw(refreshes.file, period)
         if not flaw and of_source and refreshes.file not in of_source:

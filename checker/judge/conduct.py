@@ -25,11 +25,7 @@ def check_crashes(history: History) -> Finding:
     finding.count("processes started", len(history.all(Started)))
     for crash in history.all(Fault):
         if crash.kind == "crash" and history.is_honest(crash.node):
-            faults = history.faults(crash.node, crash.time_ms - history.network.skew_ms, crash.time_ms)
-            if any(fault.kind == "full-disk" for fault in faults):
-                finding.count("ended on a full disk")
-            else:
-                finding.violate(f"{crash.node} ended by itself at {crash.time_ms}: {crash.status}")
+            finding.violate(f"{crash.node} ended by itself at {crash.time_ms}: {crash.status}")
     return finding
 
 

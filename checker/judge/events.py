@@ -23,6 +23,12 @@ class Vote(Event):
 
 
 @dataclass(slots=True)
+class Decided(Event):
+    period: int
+    view: int
+
+
+@dataclass(slots=True)
 class Acknowledged(Event):
     batch: str
     listed_from: int
@@ -128,6 +134,7 @@ class Finished(Event):
 KINDS: dict[str, type[Event]] = {
     "signature": Signature,
     "vote": Vote,
+    "decided": Decided,
     "acknowledged": Acknowledged,
     "accused": Accused,
     "served": Served,

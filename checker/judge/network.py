@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 UNIT_SECONDS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 STALE_PERIODS = 3
 MAX_SKEW_MS = 10_000
+MAX_GRACE_MS = 2000
 PRIME = 2**255 - 19
 ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
 SMALL_ORDER_YS = {0, 1, PRIME - 1, ORDER_8_Y, PRIME - ORDER_8_Y}
@@ -39,6 +40,10 @@ class Network:
     @property
     def skew_ms(self) -> int:
         return min(self.period_ms // 30, MAX_SKEW_MS)
+
+    @property
+    def grace_ms(self) -> int:
+        return min(self.period_ms // 120, MAX_GRACE_MS)
 
     @property
     def round_ms(self) -> int:

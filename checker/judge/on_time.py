@@ -2,9 +2,12 @@
 
 from .availability import Availability
 from .catalogue import Catalogue
-from .events import InUse, Started
+from .events import Decided, InUse, Started
 from .findings import Finding
 from .history import History
+
+# Later views double in length, and three bad leaders may each take one.
+SHORT_VIEWS = 4
 
 
 def check(history: History, catalogue: Catalogue, availability: Availability) -> Finding:
@@ -83,17 +86,19 @@ def must_hold(history: History, catalogue: Catalogue, node: str, period: int, ti
 
 
 def check_recovery(history: History, catalogue: Catalogue, availability: Availability) -> Finding:
-    """A round goes on until the next cut: six that come together a round's length before it finish."""
+    """A round goes on until the next cut: six that come together late have a round's length from then."""
     finding = Finding("recovery", needs="rounds healed")
     network = history.network
     for period in history.periods:
         cut_ms, next_cut_ms = network.cut_ms(period), network.cut_ms(period + 1)
         if availability.connected(period, cut_ms, network.deadline_ms(period)):
             continue
-        for healed_ms in history.fault_ends(cut_ms, next_cut_ms - network.round_ms):
-            if connected := availability.connected(period, healed_ms, next_cut_ms):
+        has_long_views = any(it.period == period and it.view >= SHORT_VIEWS for it in history.all(Decided))
+        for healed_ms in availability.heals(cut_ms, next_cut_ms - network.round_ms):
+            due_ms = next_cut_ms if has_long_views else healed_ms + network.round_ms
+            if connected := availability.connected(period, healed_ms, due_ms):
                 finding.count("rounds healed")
-                if late := lateness(catalogue, connected, period, next_cut_ms):
+                if late := lateness(catalogue, connected, period, due_ms):
                     finding.violate(f"period {period} healed {healed_ms - cut_ms} ms after its cut: {late}")
                 break
     return finding

@@ -1,5 +1,6 @@
 """Promise 3: an acknowledged upload is listed when promised, and stays listed."""
 
+import math
 from bisect import bisect_right
 from collections import defaultdict
 
@@ -18,7 +19,7 @@ def check(history: History, catalogue: Catalogue) -> Finding:
     # For each relay, its receipt of the highest revision that has fallen due.
     owed: dict[str, Receipt] = {}
     idle_since: dict[str, int] = {}
-    wipes = wipe_times(history)
+    wipes = find_wipes(history)
     for header in catalogue.documents:
         fresh = []
         while waiting and waiting[-1][0] <= header.period:
@@ -31,10 +32,9 @@ def check(history: History, catalogue: Catalogue) -> Finding:
                 del owed[relay]
         cut_ms = history.network.cut_ms(header.period)
         for receipt in fresh:
-            if any(
-                receipt.time_ms <= wipe_ms <= history.network.cut_ms(header.period + 1) for wipe_ms in wipes
-            ):
-                finding.count("not judged, as every holder lost its disk")
+            is_listed = entries.get(receipt.relay, (0, None))[0] >= receipt.revision
+            if not is_listed and was_wiped_out(history, catalogue, receipt, header.period, wipes):
+                finding.count("broken and excused, as no copy need have been left")
                 continue
             finding.count("receipts judged")
             faults = history.faults(receipt.origin, receipt.time_ms, max(cut_ms, receipt.time_ms))
@@ -93,8 +93,20 @@ def due_periods(finding: Finding, history: History) -> list[tuple[int, Receipt]]
     return due
 
 
-def wipe_times(history: History) -> list[int]:
-    """When a quorum, liars included, lost their disks at once. Then no copy of an upload need be left."""
+def was_wiped_out(
+    history: History, catalogue: Catalogue, receipt: Receipt, period: int, wipes: dict[int, set[str]]
+) -> bool:
+    """Whether all its holders may have lost it before anybody else had the document of this period."""
+    nodes = {it for it in (*history.honest_authorities, *history.fallbacks) if history.is_honest(it)}
+    return any(
+        receipt.time_ms <= wipe_ms <= history.network.cut_ms(period + 1)
+        and all((catalogue.first_served_ms(it, period) or math.inf) > wipe_ms for it in nodes - wiped)
+        for wipe_ms, wiped in wipes.items()
+    )
+
+
+def find_wipes(history: History) -> dict[int, set[str]]:
+    """When so many lost their disks at once that they and the liars make a quorum, and who did."""
     network = history.network
     losses = [s for s in history.all(Started) if s.node in network.names and s.disk in ("old", "empty")]
 
@@ -106,7 +118,8 @@ def wipe_times(history: History) -> list[int]:
             or any(f.kind in ("old-disk", "empty-disk") for f in history.faults(loss.node, time_ms, time_ms))
         }
 
-    return [s.time_ms for s in losses if len(without_disk(s.time_ms) | history.liars) >= network.quorum]
+    wipes = {loss.time_ms: without_disk(loss.time_ms) for loss in losses}
+    return {ms: wiped for ms, wiped in wipes.items() if len(wiped | history.liars) >= network.quorum}
 
 
 def describe(receipt: Receipt) -> str:

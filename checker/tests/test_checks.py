@@ -83,7 +83,7 @@ def test_only_the_lack_of_six_connected_authorities_excuses_a_period(
 
 
 @pytest.mark.parametrize(
-    ("before_ms", "journal", "due"), [(6000, "lost", False), (6001, "lost", True), (1, "kept", True)]
+    ("before_ms", "journal", "due"), [(3000, "lost", False), (3001, "lost", True), (1, "kept", True)]
 )
 def test_an_authority_that_must_sit_out_is_down(run: Sample, before_ms: int, journal: str, due: bool) -> None:
     run.unpublish(4)
@@ -133,6 +133,35 @@ def test_a_round_that_heals_in_time_must_finish(run: Sample) -> None:
     run.unpublish(4)
     run.fault(NAMES[:5], "silence", run.cut(4), run.cut(4) + 17_000)
     assert run.failures() == {"recovery"}
+
+
+@pytest.mark.parametrize(("view", "allowed_ms"), [(3, 15_000), (4, 57_000)])
+@pytest.mark.parametrize(("late_ms", "failures"), [(0, set()), (1, {"recovery"})])
+def test_six_that_connect_late_have_a_rounds_length(
+    run: Sample, view: int, allowed_ms: int, late_ms: int, failures: set[str]
+) -> None:
+    run.add(run.cut(4) + 4000, NAMES[0], "decided", period=4, view=view)
+    run.fault(NAMES[:5], "silence", run.cut(4), run.cut(4) + 3000)
+    run.find(event="served", node=NAMES[4], period=4)[0]["time_ms"] = run.cut(4) + 3000 + allowed_ms + late_ms
+    assert run.failures() == failures
+
+
+def test_a_round_must_finish_once_the_lost_have_had_their_wait(run: Sample) -> None:
+    run.unpublish(4)
+    run.remove(event="vote", period=4)
+    run.fault(NAMES[7:], "silence", run.cut(4) - 31_000, run.cut(5))
+    run.fault(NAMES[6:7], "silence", run.cut(4) + 7000, run.cut(5))
+    run.restart(NAMES[:1], run.cut(4) - 10_000, "lost", "empty")
+    assert run.failures() == {"recovery"}
+
+
+def test_a_newcomer_that_has_voted_counts_in_its_first_period(run: Sample) -> None:
+    run.fault(NAMES[1:2], "hand-over", run.cut(2) - 1, run.cut(2), seat=NAMES[0], starts=4, epoch=1)
+    run.restart(NAMES[:1], run.cut(4) - 20_000, "lost", "empty", "take-over")
+    run.fault(NAMES[6:], "silence", run.cut(4) + 500, run.cut(5))
+    assert run.judge()["on-time"].counts["periods due"] == 3
+    run.remove(event="vote", node=NAMES[0], period=4)
+    assert run.judge()["on-time"].counts["periods due"] == 2
 
 
 @pytest.mark.parametrize(("during", "period"), [(4, 3), (5, None), (3, 4)])
@@ -188,6 +217,34 @@ def test_only_six_disks_lost_at_once_excuse_an_upload(run: Sample, disks: int, g
     assert ("uploads" in run.failures()) == owed
 
 
+def test_an_excused_receipt_is_counted_only_if_it_is_broken(run: Sample) -> None:
+    run.receipt(run.cut(4) - 40_000, revision=3, listed_from=4)
+    run.restart(NAMES, run.cut(4) - 30_000, "lost", "empty")
+    excused = "broken and excused, as no copy need have been left"
+    assert run.judge()["uploads"].counts[excused] == 1
+    run.publish(4, run.body(4, revision=3))
+    assert run.judge()["uploads"].counts[excused] == 0
+
+
+def test_a_receipt_that_outlives_lost_disks_is_still_followed(run: Sample) -> None:
+    run.restart(NAMES, run.cut(3) + 100, "lost", "empty")
+    run.publish(4, run.body(4, revision=1))
+    assert "uploads" in run.failures()
+
+
+def test_disks_that_are_lost_after_its_document_excuse_no_receipt(run: Sample) -> None:
+    run.publish(3, run.body(3, revision=1))
+    run.restart(NAMES[:6], run.cut(3) + 20_000, "lost", "empty")
+    assert "uploads" in run.failures()
+
+
+def test_a_file_from_after_the_last_period_is_compared_with_its_sources(run: Sample) -> None:
+    run.refresh(5, RIVAL)
+    assert run.failures() == set()
+    run.serve("cache1", 5, run.body(5), range(9))
+    assert "exact-bytes" in run.failures()
+
+
 def test_a_client_has_its_own_sources_signatures(run: Sample) -> None:
     file = run.serve(NAMES[0], 4, run.body(4), range(8))
     run.refresh(4, file, source=NAMES[0])
@@ -225,11 +282,11 @@ def test_only_liars_are_accused(run: Sample) -> None:
     assert run.judge()["accusations"].verdict == "pass"
 
 
-def test_a_crash_fails_unless_the_disk_is_full(run: Sample) -> None:
+def test_a_crash_fails_even_on_a_full_disk(run: Sample) -> None:
     run.fault(NAMES[:1], "crash", run.cut(3), run.cut(3) + 1, status="signal 6")
     assert run.failures() == {"crashes"}
     run.fault(NAMES[:1], "full-disk", run.cut(2), run.cut(4))
-    assert run.failures() == set()
+    assert run.failures() == {"crashes"}
 
 
 def test_an_invalid_upload_is_refused(run: Sample) -> None:
