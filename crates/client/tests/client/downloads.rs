@@ -236,6 +236,34 @@ fn general_overload_is_met_with_growing_pauses_and_costs_the_authorities_three_l
 }
 
 #[test]
+fn a_general_overload_that_ends_within_nine_seconds_spares_the_authorities() {
+    on_both_releases(|| {
+        for (seconds, seed) in (1..=9).zip(0..) {
+            let mut net = Net::of(&[Busy; 3]);
+            (net.fallbacks, net.authorities) = ((0..3).collect(), Some(Honest));
+            net.change = Some((seconds * SECOND, seed as usize % 3, Honest));
+            let run = net.warm(seed);
+            assert_eq!(run.report.outcome, Outcome::Current, "{seconds} s");
+            assert!(!run.seen_by.contains(&AUTHORITY), "{seconds} s");
+        }
+    });
+}
+
+#[test]
+fn a_longer_overload_costs_authorities_that_have_room_one_request() {
+    on_both_releases(|| {
+        let mut net = Net::of(&[Busy; 3]);
+        (net.fallbacks, net.authorities) = ((0..3).collect(), Some(Honest));
+        let run = net.warm(0);
+        let to_authorities = run.requests.iter().filter(|(_, to, _)| *to == AUTHORITY);
+        assert_eq!(
+            (run.report.outcome, to_authorities.count()),
+            (Outcome::Current, 1)
+        );
+    });
+}
+
+#[test]
 fn long_queues_at_the_caches_send_no_client_to_the_authorities() {
     on_both_releases(|| {
         let mut net = Net::of(&[Queued(20 * SECOND); 12]);
@@ -353,11 +381,16 @@ fn while_every_cache_is_full_a_witness_is_asked_again_far_less_often_than_a_guar
 #[test]
 fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
     on_both_releases(|| {
-        let run = Net::of(&[Endless, Endless, Endless, Honest]).warm(0);
-        assert_eq!(
-            (run.report.outcome, run.report.wire_bytes),
-            (Outcome::Current, DELTA_BYTES as u64)
-        );
+        // The lie is within the size limit of a client that holds either.
+        for held_bytes in [2_400_000, 32 << 20] {
+            let mut net = Net::of(&[Endless, Endless, Endless, Honest]);
+            net.held_bytes = held_bytes;
+            let run = net.warm(0);
+            assert_eq!(
+                (run.report.outcome, run.report.wire_bytes),
+                (Outcome::Current, DELTA_BYTES as u64)
+            );
+        }
     });
 }
 

@@ -248,6 +248,34 @@ fn a_copy_that_waits_behind_a_flood_does_not_hold_back_the_relays_own_upload() {
 }
 
 /// While a peer is silent no share is given back.
+/// Nothing but the queue divides the share, and that is least at the cut.
+#[test]
+fn one_range_with_the_longest_descriptors_delays_another_by_one_batch_at_the_cut() {
+    let mut rig = Rig::with(|body| list(body, 0..300));
+    rig.script([8], |peer| peer.tells = false);
+    rig.wait_until(rig.next_cut() - PING);
+    let mut flood = Vec::new();
+    for host in 0..4 {
+        rig.sender = address(0, host as u8);
+        flood.extend(rig.post(&longest(&rig, 64 * host..64 * host + 63)));
+        rig.wait(millis(150));
+    }
+    // Its allowance doesn't pay for this, so it doesn't go first.
+    let other = longest(&rig, 299..300).remove(0);
+    rig.sender = address(1, 0);
+    rig.forget();
+    let ticket = rig.post([&other])[0];
+    rig.wait(2 * RESEND);
+    assert!(
+        rig.batches()[0]
+            .header
+            .descriptors
+            .contains(&other.digest())
+    );
+    assert!(matches!(rig.replies.get(&ticket), Some(Ok(_))));
+    assert!(flood.iter().any(|it| !rig.replies.contains_key(it)));
+}
+
 #[test]
 fn ranges_that_come_one_after_another_do_not_use_up_an_origins_share() {
     let mut rig = Rig::with(|body| list(body, 0..1300));
