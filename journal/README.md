@@ -508,3 +508,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
 - [A later revocation made the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).
 - [The test of the upgrade from 0.1 failed now and then](the-upgrade-test-failed-now-and-then.md).
+
+### The checks
+
+- [The checks excused more than the promises do](the-checks-excused-too-much.md).
+- [Tests had been weakened, and three mutants survived](weakened-tests-and-surviving-mutants.md).
+- [Two that return just before the cut make the worst round late](two-that-return-make-the-worst-round-late.md).

@@ -101,7 +101,10 @@ impl Gauges {
     /// Takes an honest authority's step in a round, if it is one of six that owe the document.
     pub fn reached(&mut self, facts: &Facts, host: usize, period: Period, name: &'static str) {
         let cut = facts.plan.cut(period);
-        if facts.owing_since(cut).contains(host) {
+        if facts
+            .connected(Hosts::ALL, &(cut..facts.now))
+            .contains(host)
+        {
             self.raise(name, millis(facts.now.saturating_sub(cut)));
         }
     }

@@ -34,17 +34,11 @@ impl Plan {
             .map(|arrives| arrives.then(|| Duration::from_micros(rng.random_range(range.clone()))))
     }
 
-    /// Whether no fault touched a message that matters between two hosts, either way, in this span.
-    pub(crate) fn is_sound(
-        &self,
-        (a, b): (usize, usize),
-        during: &Range<Duration>,
-        matters: fn(&Class) -> bool,
-    ) -> bool {
+    /// Whether no fault touched a message between two hosts, either way, in this span.
+    pub(crate) fn is_sound(&self, (a, b): (usize, usize), during: &Range<Duration>) -> bool {
         !self.link_faults.iter().any(|(span, fault)| {
             span.start < during.end
                 && during.start < span.end
-                && (fault.only.is_empty() || fault.only.iter().any(matters))
                 && (fault.links[a].contains(b) || fault.links[b].contains(a))
         })
     }

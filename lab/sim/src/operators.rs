@@ -97,10 +97,10 @@ impl World<'_> {
             {
                 if plan.has_slow_caches {
                     delay *= 100;
-                    self.facts.hosts[host].troubles.push(now..now + delay);
                 }
                 self.give(host, delay, Input::Document(cached));
             }
+            self.facts.hosts[host].fallbacks_answer = now + delay;
             self.give(host, delay, Input::FallbacksChecked);
         }
         self.step(host)
@@ -180,6 +180,7 @@ impl World<'_> {
                     },
                 );
             }
+            Fault::Snapshot { host } => self.facts.hosts[host].storage.take_snapshot(),
             Fault::MergeOrder {
                 version,
                 installers,

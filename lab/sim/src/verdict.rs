@@ -15,7 +15,8 @@ pub enum Check {
     SignsInTurn,
     /// An honest authority doesn't vote well before the true cut.
     VotesInTime,
-    /// An honest authority doesn't begin a new history while a cache has the old one.
+    /// An honest authority is lost only with cause and not for long, and doesn't begin a new history while a
+    /// cache has the old one.
     CatchesUp,
     /// Whatever an honest vote or proposal names, every honest authority on that parent accepts.
     VotesAreAccepted,
@@ -36,7 +37,7 @@ pub enum Check {
     ReceiptHonoured,
     /// Six connected honest authorities all serve the document by the deadline.
     OnTime,
-    /// If six connect only later in the round, the document still follows.
+    /// If six connect only later in the round, the document follows within a round's length.
     Recovers,
     /// An origin among six connected honest authorities gives a receipt.
     UploadSucceeds,

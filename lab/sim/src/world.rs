@@ -38,9 +38,8 @@ const EFFORT_OF_A_HAPPENING: Duration = Duration::from_micros(1);
 /// inputs would take most of a search's time.
 const GATHERING: Duration = Duration::from_millis(3);
 
-/// A script's document is due this soon after the cut, if the deadline is later. It is six views of
-/// the longest kind, and a stalled round is slow to play.
-const LONGEST_ROUND: Duration = Duration::from_secs(120);
+/// How often the checks look at a round that is open.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Plan {
     /// Plays the plan. With `trace`, prints every fault, message and event.
@@ -145,6 +144,7 @@ pub(crate) enum Happening {
     Upload(Upload),
     Post(Post),
     Deadline(Period),
+    Watch(Period),
     RoundEnds(Period),
 }
 
@@ -214,10 +214,11 @@ impl<'a> World<'a> {
         if plan.script.is_some() {
             self.schedule_posts();
         }
+        self.schedule(plan.cut(Period(1)), Happening::Watch(Period(1)));
         let round_ends = |period: Period| plan.cut(period.next()) - plan.schedule().skew();
         for period in (1..=plan.periods).map(Period) {
-            let deadline = crate::time_of(plan.schedule().deadline(period));
-            let due = deadline.min(plan.cut(period) + LONGEST_ROUND);
+            let due = plan.cut(period) + plan.round_length();
+
             self.schedule(due, Happening::Deadline(period));
             self.schedule(round_ends(period), Happening::RoundEnds(period));
         }
@@ -248,7 +249,13 @@ impl<'a> World<'a> {
         let is_owing = |host: &usize| self.facts.is_honest(*host) && !plan.down.contains(*host);
         plan.script.is_some()
             && self.uploads.are_over()
-            && ((0..SEATS).filter(is_owing)).all(|host| hosts[host].serves().0 >= plan.periods)
+            && ((0..SEATS).map(|seat| self.holder(seat)).filter(is_owing))
+                .all(|host| hosts[host].serves().0 >= plan.periods)
+    }
+
+    /// Who holds a seat now, as a relay that follows the list knows.
+    pub fn holder(&self, seat: usize) -> usize {
+        self.facts.committees[self.checks.documents.epoch()][seat]
     }
 
     fn is_running(&self, host: usize, started: Duration) -> bool {
@@ -323,8 +330,7 @@ impl<'a> World<'a> {
                 repeats,
                 ..
             }) => {
-                // A relay that follows the list knows who holds the seat now.
-                let origin = self.facts.committees[self.checks.documents.epoch()][origin];
+                let origin = self.holder(origin);
                 let descriptor =
                     self.facts
                         .relays
@@ -340,6 +346,17 @@ impl<'a> World<'a> {
                 Ok(())
             }
             Happening::Deadline(period) => self.checks.at_deadline(&self.facts, period),
+            Happening::Watch(period) => {
+                let plan = self.facts.plan;
+                let next = now + WATCH_INTERVAL;
+                // The fastest clocks may then have opened the next round.
+                let is_over = next + plan.schedule().skew() > plan.cut(period.next());
+                self.schedule(
+                    next,
+                    Happening::Watch(if is_over { period.next() } else { period }),
+                );
+                self.checks.in_round(&self.facts, period)
+            }
             Happening::RoundEnds(period) => {
                 self.reinstall_handovers();
                 self.checks.at_end_of_round(&self.facts, period)

@@ -1,8 +1,11 @@
 //! A fixed set of seeds. Each test also checks that its runs did what they are there for.
 
+use std::time::Duration;
+
 use clap::ValueEnum as _;
+use lanternway_format::Period;
 use lanternway_liars::Lie;
-use lanternway_sim::{Counter, Counts, Family};
+use lanternway_sim::*;
 
 fn run(family: Family, seeds: impl IntoIterator<Item = u64>) -> Counts {
     let mut counts = Counts::default();
@@ -67,6 +70,54 @@ fn a_hand_over_that_is_years_off_gives_way_to_its_replacement() {
     let counts = run(Family::Replacements, [0]);
     assert_eq!(counts.get(Counter::HandoversReplaced), 1);
     assert_eq!(counts.get(Counter::HandoversCompleted), 1);
+}
+
+/// In release 0.3 each of these lost a period.
+#[test]
+fn hand_overs_that_some_members_are_cut_off_from_lose_no_period() {
+    let counts = run(Family::Handovers, [7008, 7133, 7158, 910_308]);
+    assert!(counts.get(Counter::HandoversCompleted) >= 4);
+}
+
+#[test]
+fn a_receipt_that_no_disk_outlives_is_excused_and_counted_as_broken() {
+    let mut plan = Family::Calm.plan(0);
+    let at = time_of(schedule().cut(Period(3))) - Duration::from_secs(10);
+    plan.has_caches = true;
+    plan.uploads = [60, 5]
+        .map(|before| Upload {
+            at: at - Duration::from_secs(before),
+            relay: before as u32 % 9,
+            origin: 0,
+            repeats: false,
+        })
+        .into();
+    for host in 0..9 {
+        let restart = Restart {
+            reboots: true,
+            disk: Disk::Empty,
+        };
+        let (trigger, downtime) = (Trigger::AtOnce, Duration::from_secs(1));
+        plan.faults.push((
+            at..at,
+            Fault::Crash {
+                host,
+                trigger,
+                downtime,
+                restart,
+            },
+        ));
+    }
+    // The earlier upload is listed, and the caches have that list.
+    let counts = plan.run(false).unwrap().counts;
+    let counters = [
+        Counter::Receipts,
+        Counter::ReceiptsExcused,
+        Counter::ExcusedReceiptsBroken,
+    ];
+    assert_eq!(counters.map(|it| counts.get(it)), [2, 1, 1]);
+    plan.is_literal = true;
+    assert_eq!(plan.run(false).unwrap_err().check, Check::ReceiptHonoured);
 }
 
 #[test]

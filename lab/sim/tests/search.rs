@@ -29,7 +29,7 @@ fn refusals(outcome: &Outcome) -> Vec<&String> {
 #[test]
 fn no_script_that_once_failed_a_check_still_does() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scripts")).unwrap();
-    // Those in the folder `long` take too long, and those in `open` still fail.
+    // Those in the folder `long` take too long.
     let texts: Vec<_> = (files.map(|file| file.unwrap().path()))
         .filter(|path| path.is_file())
         .map(|path| std::fs::read_to_string(path).unwrap())

@@ -2,12 +2,12 @@
 
 use std::{ops::Range, time::Duration};
 
-use lanternway_format::{Handover, Trust};
+use lanternway_format::{Handover, Period, Trust};
 
 use crate::{
     Hosts, Plan,
     host::Host,
-    plan::{QUORUM, SEATS},
+    plan::{HOSTS, QUORUM, SEATS},
     relays::Relays,
 };
 
@@ -67,25 +67,32 @@ impl Facts<'_> {
         honest.count() + self.plan.liars.count() >= QUORUM
     }
 
-    /// Those that owe a document whose cut was then.
-    pub fn owing_since(&self, time: Duration) -> Hosts {
-        self.connected(
-            Hosts::ALL,
-            &(time.saturating_sub(self.plan.settle())..self.now),
-        )
+    /// Whether a host may have voted in a round, for all that it can know: it started without its journal
+    /// when some honest clock could open that round.
+    pub(super) fn may_have_forgotten(&self, host: usize, period: Period) -> bool {
+        let (plan, booted) = (self.plan, self.hosts[host].booted);
+        let honest = Hosts::ALL.filter(|it| self.is_honest(it)).iter();
+        let fastest = honest.map(|it| plan.skews[it]).max().unwrap_or(0).max(0);
+        // It goes by the fastest clock at worst, which it reads to within a trip.
+        let error = Duration::from_millis(fastest as u64) + plan.latency;
+        booted + error + plan.schedule().skew() + plan.grace() >= plan.cut(period)
     }
 
     /// The candidates that, throughout a span, were among six honest ones, all well and connected.
-    pub(super) fn connected(&self, candidates: Hosts, during: &Range<Duration>) -> Hosts {
-        let well =
-            candidates.filter(|host| self.is_honest(host) && self.hosts[host].is_well(during));
-        let reach: Vec<Hosts> = (0..self.hosts.len())
-            .map(|a| well.filter(|b| a == b || self.plan.is_sound((a, b), during, |_| true)))
-            .collect();
-        let is_clique = |six: &Hosts| six.iter().all(|a| six.iter().all(|b| reach[a].contains(b)));
-        well.subsets(QUORUM)
+    pub fn connected(&self, candidates: Hosts, during: &Range<Duration>) -> Hosts {
+        let reach = self.reach(during);
+        let is_clique = |six: &Hosts| six.iter().all(|a| reach[a].includes(*six));
+        (candidates.subsets(QUORUM))
             .filter(is_clique)
             .flat_map(Hosts::iter)
             .collect()
+    }
+
+    /// For each honest host that was well throughout a span, those like it that it could reach, itself included.
+    pub(super) fn reach(&self, during: &Range<Duration>) -> [Hosts; HOSTS] {
+        let well = Hosts::ALL.filter(|it| self.is_honest(it) && self.hosts[it].is_well(during));
+        std::array::from_fn(|a| {
+            well.filter(|b| well.contains(a) && (a == b || self.plan.is_sound((a, b), during)))
+        })
     }
 }

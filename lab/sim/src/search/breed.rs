@@ -207,6 +207,8 @@ impl Dice {
             Move::Stall(_) => Move::Stall(self.links()),
             Move::Lie { .. } => self.lie(),
             Move::Restart { .. } => self.restart(),
+            Move::CutOff { .. } => self.cut_off(),
+            Move::HandOver { .. } => self.hand_over(),
         };
         self.cross(old, &new)
     }

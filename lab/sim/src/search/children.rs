@@ -97,7 +97,11 @@ impl Move {
                 Self::Upload,
             ),
             Self::HangUp(links) => each(links, &[|it| *it = Default::default()], Self::HangUp),
-            Self::Stall(_) | Self::Lie { .. } | Self::Restart { .. } => Vec::new(),
+            Self::Stall(_)
+            | Self::Lie { .. }
+            | Self::Restart { .. }
+            | Self::CutOff { .. }
+            | Self::HandOver { .. } => Vec::new(),
         }
     }
 }

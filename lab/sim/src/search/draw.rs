@@ -27,7 +27,7 @@ pub(super) const RENEWALS: [Renewal; 4] = [
 ];
 
 /// The kinds of move, each with how often it is drawn. The liars' own come first.
-const MOVES: [(Draw, u32); 6] = [
+const MOVES: [(Draw, u32); 8] = [
     (
         |dice| {
             let kind = dice.kind();
@@ -40,6 +40,8 @@ const MOVES: [(Draw, u32); 6] = [
     (|dice| Move::Upload(dice.uploader()), 6),
     (Dice::lie, 3),
     (Dice::restart, 2),
+    (Dice::cut_off, 2),
+    (Dice::hand_over, 1),
 ];
 type Draw = fn(&mut Dice) -> Move;
 
@@ -65,7 +67,7 @@ pub enum Cast {
     Liars,
     /// Strangers' uploads.
     Uploaders,
-    /// Both, with the written lies and restarts.
+    /// Both, with the written lies, restarts, partitions and hand-overs.
     Everybody,
 }
 
@@ -295,7 +297,7 @@ impl Dice {
             ]),
             more_dates: self.maybe(4, 1, 64),
             is_split: self.rng.random(),
-            ranges: self.maybe(2, 1, 64),
+            ranges: self.maybe(2, 1, 256),
             standing: self.pick(&[
                 Standing::Active,
                 Standing::Active,
@@ -338,6 +340,31 @@ impl Dice {
             },
             seat: self.rng.random_range(0..SEATS),
             is_wiped: self.rng.random(),
+            // No rule notices every snapshot, so a search would find only that.
+            snapshot_ms: None,
+        }
+    }
+
+    /// A partition that heals.
+    pub fn cut_off(&mut self) -> Move {
+        let (until_ms, length_ms) = (self.moment(), self.size(200, self.period_s as u32 * 1000));
+        let count = self.rng.random_range(1..=3);
+        Move::CutOff {
+            span: Span {
+                from_ms: Some(until_ms - i64::from(length_ms)),
+                until_ms: Some(until_ms),
+            },
+            seats: (0..SEATS).choose_multiple(&mut self.rng, count),
+        }
+    }
+
+    /// It takes two rounds to name one and make that final, so an earlier one is overdue.
+    pub fn hand_over(&mut self) -> Move {
+        Move::HandOver {
+            span: Span::default(),
+            seat: self.rng.random_range(0..SEATS),
+            round: self.rng.random_range(1..=3),
+            is_move: self.rng.random_ratio(1, 4),
         }
     }
 

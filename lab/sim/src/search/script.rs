@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Uploader;
 use crate::{
-    Disk, Fault, Hosts, Plan, Restart, Trigger,
+    Disk, Fault, Hosts, LinkFault, Plan, Replaces, Restart, Trigger,
     plan::{DIAL_INTERVAL, SEATS},
 };
 
@@ -21,8 +21,11 @@ pub(crate) const PREBUILT: Period = Period(1);
 /// By then every authority has started and caught up.
 const FIRST_MOVE: Duration = Duration::from_secs(5);
 
+/// Nearly the skew of the shortest period.
+const SLOW_CLOCK_MS: i64 = -1900;
+
 /// A network, and what liars and uploaders do to it. Six honest authorities stay connected, so every
-/// document and every honest relay's receipt is owed, unless a restart leaves fewer just then.
+/// document and every honest relay's receipt is owed, unless a restart or a partition leaves fewer just then.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Script {
@@ -42,6 +45,10 @@ pub struct Script {
     pub down: Vec<usize>,
     /// How far the liars set their clocks ahead, so that they speak first.
     pub liars_ahead_ms: i64,
+    /// The honest seats whose clocks are nearly a skew behind the others'.
+    pub slow_clocks: Vec<usize>,
+    /// Whether its honest relays upload nothing.
+    pub is_quiet: bool,
     /// Limits on the run's readings, by name, for a fault that no check is strict enough to show.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub at_most: BTreeMap<String, u64>,
@@ -68,7 +75,21 @@ pub enum Move {
     Restart {
         span: Span,
         seat: usize,
+        #[serde(default)]
         is_wiped: bool,
+        /// If it isn't wiped, its whole disk comes back as it was at this time.
+        snapshot_ms: Option<i64>,
+    },
+    /// These seats reach only each other.
+    CutOff { span: Span, seats: Vec<usize> },
+    /// As the span begins, the honest operators install a hand-over of an honest seat, from this round on. It goes
+    /// to a newcomer, unless it `is_move`. Only a script's first counts.
+    HandOver {
+        span: Span,
+        seat: usize,
+        round: u64,
+        #[serde(default)]
+        is_move: bool,
     },
 }
 
@@ -95,6 +116,8 @@ impl Default for Script {
             liars: Vec::new(),
             down: Vec::new(),
             liars_ahead_ms: 0,
+            slow_clocks: Vec::new(),
+            is_quiet: false,
             at_most: BTreeMap::new(),
             moves: Vec::new(),
         }
@@ -114,9 +137,11 @@ impl Script {
             liars,
             down: honest.take(3 - liars.count()).collect(),
             latency: Duration::from_millis(self.latency_ms.clamp(1, 140)),
-            skews: std::array::from_fn(|host| {
-                self.liars_ahead_ms * i64::from(liars.contains(host))
+            skews: std::array::from_fn(|host| match liars.contains(host) {
+                true => self.liars_ahead_ms,
+                false => SLOW_CLOCK_MS * i64::from(self.slow_clocks.contains(&host)),
             }),
+
             has_caches: true,
             script: Some(self.clone()),
             ..Plan::default()
@@ -140,18 +165,54 @@ impl Script {
                     span,
                     seat,
                     is_wiped,
+                    snapshot_ms,
                 } => {
-                    let disk = if *is_wiped { Disk::Empty } else { Disk::Kept };
+                    let host = seat % SEATS;
+                    let disk = match (is_wiped, snapshot_ms) {
+                        (true, _) => Disk::Empty,
+                        (false, Some(_)) => Disk::Snapshot,
+                        (false, None) => Disk::Kept,
+                    };
+                    if disk == Disk::Snapshot {
+                        let then = plan.times(Span {
+                            from_ms: *snapshot_ms,
+                            until_ms: None,
+                        });
+                        plan.faults.push((then, Fault::Snapshot { host }));
+                    }
                     let fault = Fault::Crash {
-                        host: seat % SEATS,
+                        host,
                         trigger: Trigger::AtOnce,
                         downtime: Duration::from_secs(1),
                         restart: Restart {
-                            reboots: *is_wiped,
+                            reboots: disk != Disk::Kept,
                             disk,
                         },
                     };
                     plan.faults.push((plan.times(*span), fault));
+                }
+                Move::CutOff { span, seats } => {
+                    let fault = LinkFault::around(seats.iter().map(|seat| seat % SEATS).collect());
+                    plan.link_faults.push((plan.times(*span), fault));
+                }
+                Move::HandOver {
+                    span,
+                    seat,
+                    round,
+                    is_move,
+                } => {
+                    let seat = seat % SEATS;
+                    let is_handover = |(_, it): &(_, Fault)| matches!(it, Fault::Handover { .. });
+                    if !liars.contains(seat) && !plan.faults.iter().any(is_handover) {
+                        let fault = Fault::Handover {
+                            seat,
+                            successor: if *is_move { seat } else { SEATS },
+                            from: Period(PREBUILT.0 + round.max(&1)),
+                            installers: unspared(&[]).filter(|host| !liars.contains(host)),
+                            replaces: Replaces::Nothing,
+                        };
+                        plan.faults.push((plan.times(*span), fault));
+                    }
                 }
                 Move::Send(_) | Move::Upload(_) => {}
             }

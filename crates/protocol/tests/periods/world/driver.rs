@@ -141,8 +141,17 @@ impl World {
             Action::Event(Event::Signed { period, digest, .. }) if HONEST.has(host) => {
                 self.record.signed(host, period, digest);
             }
+            Action::Event(Event::View { period, view, .. }) => {
+                let highest = self.views.entry(period).or_default();
+                *highest = view.0.max(*highest);
+            }
             Action::Event(Event::Awaits { needed, .. }) => own.awaited = Some(needed),
-            Action::Event(Event::CaughtUp) => own.awaited = None,
+            Action::Event(Event::CaughtUp) => {
+                let was_lost = own.awaited.take().is_some();
+                if was_lost && HONEST.has(host) {
+                    self.recovered = self.time;
+                }
+            }
             Action::Event(Event::Equivocation(proof)) => self.record.proofs.push(proof),
             Action::Event(
                 event @ (Event::Waiting { .. } | Event::Refused { .. } | Event::Handover { .. }),
