@@ -169,11 +169,14 @@ fn apply(
     let stays_away = version >= Version::V4
         && [before.profile.standing, profile.standing] == [Standing::Leaving; 2];
     let long_idle = rules.height().before(LONG_IDLE_DOCUMENTS);
+    let idle_since = (before.idle_since.filter(|_| stays_away)).map(|it| it.max(long_idle));
+    // What still counts as idle comes off its age when the spell ends.
+    let still_idle = idle_since.map_or(0, |since| rules.height().since(since));
     Entry {
         flags,
-        idle_since: (before.idle_since.filter(|_| stays_away)).map(|it| it.max(long_idle)),
+        idle_since,
         weight: if is_untested { 0 } else { before.weight },
-        listed_since: rules.aging_since(before),
+        listed_since: (rules.aging_since(before).before(still_idle)).max(before.listed_since),
         allowance,
         second_confirmed: fresh.second_confirmed || keeps_second && before.second_confirmed,
         ..fresh
