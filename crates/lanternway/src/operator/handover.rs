@@ -117,6 +117,18 @@ pub enum Start {
 }
 
 impl Start {
+    /// A withdrawal is "years away", and a year that is read as a period would hand the seat over soon, or at once.
+    fn check_is_no_year(self, newest: Period, is_replacement: bool) -> anyhow::Result<()> {
+        let year: u64 = system_time().to_string()[..4].parse()?;
+        if let Self::Period(period) = self {
+            ensure!(
+                !((year..year + 100).contains(&period.0) && (is_replacement || period <= newest)),
+                "`--from {period}` may be a year or a period; give a date, such as {period}-01-01T00:00:00Z for that year"
+            );
+        }
+        Ok(())
+    }
+
     fn parse(text: &str) -> anyhow::Result<Self> {
         match text.parse() {
             Ok(number) => Ok(Self::Period(Period(number))),
@@ -137,6 +149,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         } => {
             let (trust, document) = committee.load_with_document()?;
             check_not_too_late(&document, None)?;
+            from.check_is_no_year(document.period(), replaces.is_some())?;
             let handover = RankedHandover {
                 handover: draft(&trust, &replace, &with, from)?,
                 rank: next_rank(&trust, replaces.as_deref())?,

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::keyring::Keyring;
@@ -223,6 +223,18 @@ fn check_usable(
         merges.versions()
     );
     let plan = plan_after(Some(&document.body().with_entries(Vec::new())));
+    // The merge takes up by itself any version that it has never had, once all offer it.
+    let unused = merges
+        .versions()
+        .into_iter()
+        .max()
+        .filter(|it| *it > plan.highest);
+    if let Some(unused) = unused.filter(|it| order.version < *it && order.version == plan.next) {
+        bail!(
+            "the network has merge version {} already, and this order wouldn't keep it there: it moves to {unused} once all authorities offer that. Order it back after that move",
+            order.version
+        );
+    }
     match plan.allows(order, trust.committee()) {
         Err(OrderError::TooFewApprovals { .. }) if !is_final => {}
         allowed => allowed?,

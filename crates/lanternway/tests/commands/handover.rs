@@ -113,6 +113,9 @@ fn a_newcomer_at_an_old_url_is_told_to_keep_the_old_sealing_key() {
     assert!(!is_told("j", "draft"), "its URL is new");
 
     succeed(dir, &init("k").replace("k.example.org", "c.example.org"));
+    let in_a_year =
+        format!("handover draft {CURRENT} --replace c --with k.toml --from 2099 --out year");
+    fail(dir, &in_a_year, 1, "may be a year or a period");
     succeed(
         dir,
         &format!(

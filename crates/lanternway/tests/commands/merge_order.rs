@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use lanternway_files::merge_order;
-use lanternway_format::{Seat, testing};
+use lanternway_format::{MergePlan, Period, Seat, testing};
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found};
@@ -14,7 +14,15 @@ use crate::support::{fail, succeed};
 fn founded() -> TempDir {
     let folder = tempdir().unwrap();
     found(folder.path());
-    write_document(folder.path(), |_| {});
+    write_document(folder.path(), |body| {
+        body.merge_version = 3;
+        body.merge_plan = Some(MergePlan {
+            next: 4,
+            highest: 4,
+            ordered_from: Period(0),
+            before: Some(3),
+        });
+    });
     folder
 }
 
@@ -109,4 +117,12 @@ fn a_later_order_with_a_leavers_approval_is_not_replaced_either() {
     succeed(dir, &approved(dir, "later"));
     add_a_leavers_approval(dir, &merge_order::installed_path(&dir.join("a/keys")), 8);
     fail(dir, &approved(dir, "earlier"), 1, "holds a later order");
+}
+
+#[test]
+fn an_order_that_would_not_keep_the_network_at_its_version_is_refused() {
+    let folder = founded();
+    write_document(folder.path(), |body| body.merge_version = 3);
+    let draft = format!("merge-order draft {CURRENT} --merge 3 --out early");
+    fail(folder.path(), &draft, 1, "wouldn't keep it there");
 }
