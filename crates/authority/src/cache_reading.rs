@@ -14,6 +14,9 @@ pub struct CacheReading {
     pub nickname: Option<String>,
     /// How many periods it was behind the reporter, or nothing if it didn't say.
     pub periods_behind: Option<u64>,
+    /// Whether its newest list was of a round that is yet to open, and later than the reporter's.
+    #[serde(default)]
+    pub is_in_the_future: bool,
     /// What its newest list was worth to clients.
     pub list: Option<Freshness>,
 }
@@ -31,8 +34,11 @@ pub enum Freshness {
 }
 
 impl Freshness {
-    pub(crate) fn of(schedule: &Schedule, period: Period, now: Timestamp) -> Self {
-        if period == Period(0) || now > schedule.usable_until(period) {
+    fn of(schedule: &Schedule, period: Period, now: Timestamp) -> Self {
+        if period == Period(0)
+            || is_in_the_future(schedule, period, now)
+            || now > schedule.usable_until(period)
+        {
             Self::Expired
         } else if now >= schedule.valid_until(period) {
             Self::Stale
@@ -42,10 +48,32 @@ impl Freshness {
     }
 }
 
+/// A round's slack allows for the two clocks.
+fn is_in_the_future(schedule: &Schedule, period: Period, now: Timestamp) -> bool {
+    period > schedule.round_at(now).next()
+}
+
 impl CacheReading {
+    /// `own` is the reporter's newest period, and `newest` the cache's.
+    pub(crate) fn new(
+        (address, nickname): (String, Option<String>),
+        (own, newest): (Period, Option<Period>),
+        schedule: &Schedule,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            address,
+            nickname,
+            periods_behind: newest.map(|it| own.0.saturating_sub(it.0)),
+            is_in_the_future: newest
+                .is_some_and(|it| it > own && is_in_the_future(schedule, it, now)),
+            list: newest.map(|it| Freshness::of(schedule, it, now)),
+        }
+    }
+
     /// Whether it had all that the reporter had. During an outage that isn't a current list.
     pub fn keeps_up(&self) -> bool {
-        self.periods_behind == Some(0)
+        self.periods_behind == Some(0) && !self.is_in_the_future
     }
 }
 
@@ -53,6 +81,9 @@ impl fmt::Display for CacheReading {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.periods_behind {
             None => f.pad("no answer"),
+            _ if self.is_in_the_future => {
+                f.pad("holds a list of the future, and needs the network file that voids it")
+            }
             Some(0) => f.pad("keeps up"),
             Some(1) => f.pad("1 period behind"),
             Some(periods) => f.pad(&format!("{periods} periods behind")),

@@ -114,13 +114,34 @@ impl Config {
             ("bandwidth_file", config.bandwidth_file.as_mut()),
         ];
         config::resolve_paths(path, paths)?;
+        config.respell_releases();
         config
             .check()
             .map_err(|cause| FileError::new(path, cause))?;
         Ok(config)
     }
 
+    /// People write a release as its tag is written, and readers of the document expect the bare numbers.
+    fn respell_releases(&mut self) {
+        let bare = |word: &Word| word.as_str().strip_prefix(['v', 'V'])?.parse::<Word>().ok();
+        if let Some(required) = &mut self.required_version
+            && let Some(version) = bare(&required.version)
+        {
+            required.version = version;
+        }
+        if let Some(versions) = &mut self.recommended_versions {
+            let respelled = |word: &Word| bare(word).filter(is_release).unwrap_or(word.clone());
+            *versions = versions.iter().map(respelled).collect();
+        }
+    }
+
     fn check(&self) -> Result<(), String> {
+        if (self.required_version.as_ref()).is_some_and(|it| !it.is_comparable()) {
+            return Err(
+                "the `version` of `required_version` must begin with a number, as in \"0.4.0\""
+                    .into(),
+            );
+        }
         if real_path(&self.keys).starts_with(real_path(&self.data_dir)) {
             return Err(
                 "`keys` must be outside `data_dir`, so that it outlives a lost or restored disk"

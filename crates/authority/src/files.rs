@@ -4,11 +4,12 @@
 
 mod history;
 mod keys;
+mod network;
 mod scanner;
 mod version;
+pub mod voids;
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -21,8 +22,13 @@ use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::{history::HistoryFile, keys::KeyFolder, scanner::Scanner, version::LastRead};
-use crate::{Config, inbox::Source, judge::Policy, link::Links, state::State};
+use self::{
+    history::HistoryFile, keys::KeyFolder, network::NetworkFile, scanner::Scanner,
+    version::LastRead,
+};
+use crate::{
+    Config, inbox::Source, judge::Policy, link::Links, record::CONFIGURATION, state::State,
+};
 
 pub struct Files {
     state: Arc<State>,
@@ -30,6 +36,7 @@ pub struct Files {
     config_file: PathBuf,
     started_with: Config,
     config_read: LastRead,
+    network: NetworkFile,
     scanner: Scanner,
     keys: KeyFolder,
     history: HistoryFile,
@@ -50,6 +57,7 @@ impl Files {
             links,
             config_file: config_file.into(),
             keys: KeyFolder::new(started_with.keys.clone()),
+            network: NetworkFile::new(&started_with),
             history: HistoryFile::new(&started_with.data_dir),
             started_with,
             config_read: LastRead::default(),
@@ -57,8 +65,6 @@ impl Files {
 
             order_given: None,
         };
-        // An order that an earlier run left was not meant for this one.
-        let _ = fs::remove_file(go_on::path(&files.started_with.keys));
         files.poll();
         files
     }
@@ -87,8 +93,9 @@ impl Files {
         self.state.record().note("peer addresses", names);
         let sanctions = self.check_sanctions(&self.state.policy.borrow().config);
         self.state.record().note("sanctions", sanctions);
+        self.network.poll(&self.state);
         self.keys.poll(&self.state);
-        if fs::remove_file(go_on::path(&self.started_with.keys)).is_ok() {
+        if go_on::take(&self.started_with.keys) {
             warn!("its operator has told it to go on without any peers that it waits for");
             (self.state.inbox).push(Source::Local, vec![Input::GoOnWithoutPeers], None);
         }
@@ -100,7 +107,7 @@ impl Files {
         let Some(loaded) = self.config_read.if_changed(&self.config_file, Config::load) else {
             return false;
         };
-        let Some(config) = self.state.record().note("configuration", loaded) else {
+        let Some(config) = self.state.record().note(CONFIGURATION, loaded) else {
             return false;
         };
         if config != policy.config {

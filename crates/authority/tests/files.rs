@@ -208,3 +208,27 @@ fn an_ipv4_address_is_rejected_in_its_ipv6_spelling_too() {
         assert_eq!(config.unwrap().reject.name(&profile), is_named, "{pattern}");
     }
 }
+
+#[test]
+fn a_bandwidth_file_that_has_every_relay_twice_is_refused() {
+    let run = format!("bw=1 master_key_ed25519={A}\nbw=1 master_key_ed25519={B} vote=0\n");
+    let parsed = BandwidthFile::parse(&format!("1\n=====\n{run}{run}"));
+    assert_eq!(parsed, Err(BandwidthError::Repeated(5)));
+}
+
+#[test]
+fn a_release_that_is_written_like_its_tag_reads_like_the_bare_number() {
+    let with = |version: &str| {
+        let from = "from = '2030-01-01T00:00:00Z'";
+        let lines = format!(
+            "recommended_versions = ['{version}']\nrequired_version = {{ version = '{version}', {from} }}\n"
+        );
+        load(&format!("{REQUIRED}{lines}"), Config::load)
+    };
+    assert_eq!(with("v9.0.0").unwrap(), with("9.0.0").unwrap());
+    assert!(
+        with("latest")
+            .unwrap_err()
+            .contains("must begin with a number")
+    );
+}

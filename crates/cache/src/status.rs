@@ -133,7 +133,16 @@ impl Status {
         }
         let (schedule, now) = (self.archive.schedule(), self.archive.now());
         let current = schedule.period_at(now);
-        let Some(period) = self.archive.in_use(current) else {
+        let newest = self.archive.periods().last().copied().unwrap_or_default();
+        let in_use = self.archive.in_use(current);
+        if newest > schedule.round_at(now).next() {
+            let text = format!(
+                "it holds period {newest}, which is in the future, and takes no earlier list; check its clock, or give it the network file that voids that period"
+            );
+            let is_usable = in_use.is_some_and(|it| schedule.check_usable(it, now).is_ok());
+            return (is_usable, Finding::bad(text));
+        }
+        let Some(period) = in_use else {
             return (true, Finding::good("no document is in use yet"));
         };
         let serving = format!("serving period {period}");

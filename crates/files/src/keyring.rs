@@ -28,7 +28,7 @@ const MAX_RETIRED_SEALING_KEYS: usize = 3;
 const RETIRED_SEALING_PREFIX: &str = "sealing-retired-";
 
 /// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml`, `sealing.key`
-/// and `sealing-retired-N.key` files. Others are ignored.
+/// and `sealing-retired-N.key` files. Others are ignored, unless they are [named like these](Self::check_names).
 #[derive(Clone, Debug)]
 pub struct Keyring {
     dir: PathBuf,
@@ -59,9 +59,10 @@ impl Keyring {
         Ok(paths.iter().map(|path| read_signer(path)).collect())
     }
 
-    /// Every revocation, of whichever authority, or why it can't be read.
+    /// Every revocation, of whichever authority, or why it can't be read. Operators send these to each
+    /// other, and browsers rename them. Each proves itself, so any name with that word in it will do.
     pub fn revocations(&self) -> Result<Vec<Result<CertificateFile, FileError>>, FileError> {
-        let paths = self.numbered("revocation-", ".toml")?;
+        let paths = self.named("revocation")?;
         Ok(paths
             .iter()
             .map(|path| CertificateFile::read(path))
@@ -165,11 +166,33 @@ impl Keyring {
         config::write_atomically(&self.handover_path(handover), text.as_bytes())
     }
 
+    /// Finds a key that was copied here under a name that isn't read. It may be one that was put aside on
+    /// purpose, so it is neither used nor passed over in silence.
+    pub fn check_names(&self) -> Result<(), FileError> {
+        for prefix in ["signing-", RETIRED_SEALING_PREFIX] {
+            let mut paths = self.named(prefix.trim_end_matches('-'))?.into_iter();
+            if let Some(path) = paths.find(|path| number(path, prefix, ".key").is_none()) {
+                let cause = format!("is not read; name it {prefix}NUMBER.key, or move it away");
+                return Err(FileError::new(&path, cause));
+            }
+        }
+        Ok(())
+    }
+
     fn handover_path(&self, handover: &Handover) -> PathBuf {
         self.dir.join(format!("handover-{}.toml", handover.epoch))
     }
 
     fn numbered(&self, prefix: &str, suffix: &str) -> Result<Vec<PathBuf>, FileError> {
+        let number = |path: &PathBuf| number(path, prefix, suffix);
+        let mut paths = self.named(prefix)?;
+        paths.retain(|path| number(path).is_some());
+        paths.sort_by_key(number);
+        Ok(paths)
+    }
+
+    /// The files with this word in their names, in any case. Hidden ones are drafts, or an editor's.
+    fn named(&self, word: &str) -> Result<Vec<PathBuf>, FileError> {
         if !self
             .dir
             .try_exists()
@@ -177,12 +200,14 @@ impl Keyring {
         {
             return Ok(Vec::new());
         }
-        let number = |path: &Path| number(path, prefix, suffix);
         let mut paths: Vec<PathBuf> = fs::read_dir(&self.dir)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
             .map_err(|error| FileError::new(&self.dir, error))?;
-        paths.retain(|path| number(path).is_some());
-        paths.sort_by_key(|path| number(path));
+        paths.retain(|path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            !name.starts_with('.') && name.to_lowercase().contains(word)
+        });
+        paths.sort();
         Ok(paths)
     }
 }

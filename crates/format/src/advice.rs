@@ -20,6 +20,13 @@ pub struct RequiredVersion {
     pub from: Timestamp,
 }
 
+impl RequiredVersion {
+    /// Whether it begins with a number. Every release meets one that doesn't.
+    pub fn is_comparable(&self) -> bool {
+        (leading_parts(self.version.as_str()).next()).is_some_and(|it| it.parse::<u64>().is_ok())
+    }
+}
+
 /// Whether to upgrade. Its text is fit to show to a user.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Advice {

@@ -86,7 +86,7 @@ impl Metrics {
             newest_period: gauge("archive_newest_period", "The latest period held."),
             periods_behind: gauge(
                 "archive_periods_behind",
-                "How far that is behind the clock.",
+                "How far the list in use is behind the clock.",
             ),
             registry,
         }

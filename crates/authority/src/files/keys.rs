@@ -13,7 +13,7 @@ use lanternway_format::{KeyCertificate, KeyRecord, Period, PublicKey, Signer, Ti
 use lanternway_protocol::Input;
 use tracing::info;
 
-use crate::{inbox::Source, state::State};
+use crate::{inbox::Source, record::KEYS, state::State};
 
 pub struct KeyFolder {
     path: PathBuf,
@@ -41,7 +41,9 @@ impl KeyFolder {
     pub fn poll(&mut self, state: &State) {
         let trust = state.record().trust.clone();
         let signers = self.poll_signers(state, &trust);
-        state.record().note("keys", signers);
+        state.record().note(KEYS, signers);
+        let names = Keyring::new(&self.path).check_names();
+        state.record().note("key folder", names);
         let revocations = self.poll_revocations(state, &trust);
         state.record().note("revocation", revocations);
         let handovers = self.poll_handovers(state);

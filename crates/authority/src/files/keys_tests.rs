@@ -177,3 +177,37 @@ fn a_damaged_handover_is_reported_and_holds_up_no_other() {
     let given = operator.given();
     assert!(matches!(&given[..], [Input::Handover(ranked)] if ranked.handover == handover));
 }
+
+#[test]
+fn a_revocation_is_taken_up_under_the_names_that_people_give_it() {
+    for name in [
+        "revocation-7 (1).toml",
+        "revocation-7.toml.txt",
+        "Revocation-7.toml",
+        "alpha-revocation.toml",
+    ] {
+        let mut operator = Operator::new();
+        let revocation = CertificateFile::of(&testing::signer(&operator.net.identities[4], 7, 7));
+        revocation.write(&operator.dir.path().join(name)).unwrap();
+        std::fs::write(operator.dir.path().join(format!(".{name}.swp")), "").unwrap();
+        let trust = operator.net.trust();
+        (operator.folder.poll_revocations(&operator.state, &trust)).unwrap();
+        assert!(
+            matches!(operator.given()[..], [Input::Revocation { .. }]),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn a_key_under_a_name_that_is_not_read_is_reported() {
+    for name in ["signing-7 (1).key", "Signing-7.key", "sealing-retired.key"] {
+        let mut operator = Operator::new();
+        operator.add_key_made_at(operator.state.clock.now(), false);
+        operator.folder.poll(&operator.state);
+        assert!(operator.state.record().problems.is_empty());
+        std::fs::write(operator.dir.path().join(name), "").unwrap();
+        operator.folder.poll(&operator.state);
+        assert!(operator.state.record().problems["key folder"].contains(name));
+    }
+}

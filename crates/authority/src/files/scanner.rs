@@ -1,6 +1,11 @@
 //! Follows the file that a bandwidth scanner writes.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use lanternway_files::config::FileError;
 use lanternway_format::Timestamp;
@@ -12,11 +17,19 @@ use crate::judge::BandwidthFile;
 const UNMEASURED: &str =
     "this authority votes as one without a scanner, and takes relays at their own word";
 
+/// How long a read may hold up the other files, or the start. The file is often on another machine.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What was read, unless the file is as it was.
+type Read = Option<Result<BandwidthFile, FileError>>;
+
 /// The last good measurements. They outlast a file that is missing, unreadable or refused, so that
 /// replacing it in two steps moves no weight.
 #[derive(Default)]
 pub struct Scanner {
     last_read: LastRead,
+    /// A read that has outlasted [`PATIENCE`].
+    reading: Option<(PathBuf, mpsc::Receiver<(LastRead, Read)>)>,
     refusal: Option<String>,
     /// The last content that could be read.
     file: Option<Arc<BandwidthFile>>,
@@ -29,7 +42,7 @@ impl Scanner {
             *self = Self::default();
             return Ok(());
         };
-        if let Some(loaded) = self.last_read.if_changed(path, BandwidthFile::load) {
+        if let Some(loaded) = self.read(path) {
             self.refusal = loaded
                 .map(|file| self.take_up(path, file))
                 .err()
@@ -62,6 +75,35 @@ impl Scanner {
         self.file.clone().filter(|file| !file.is_empty())
     }
 
+    fn read(&mut self, path: &Path) -> Read {
+        let (result, wait) = match self.reading.take().filter(|(read, _)| read == path) {
+            Some((_, result)) => (result, Duration::ZERO),
+            None => {
+                let (mut last_read, path) = (std::mem::take(&mut self.last_read), path.to_owned());
+                let (sender, result) = mpsc::channel();
+                // If there is no thread to be had, the sender is dropped, and the next poll tries again.
+                let _ = thread::Builder::new()
+                    .name("scanner".into())
+                    .spawn(move || {
+                        let read = last_read.if_changed(&path, BandwidthFile::load);
+                        let _ = sender.send((last_read, read));
+                    });
+                (result, PATIENCE)
+            }
+        };
+        match result.recv_timeout(wait) {
+            Ok((last_read, read)) => {
+                self.last_read = last_read;
+                read
+            }
+            Err(error) => {
+                let is_running = error == mpsc::RecvTimeoutError::Timeout;
+                self.reading = is_running.then(|| (path.into(), result));
+                Some(Err(FileError::new(path, "a read of it has not ended")))
+            }
+        }
+    }
+
     fn take_up(&mut self, path: &Path, file: BandwidthFile) {
         let path = path.display();
         if let Some((first, count)) = file.skipped() {
@@ -91,6 +133,21 @@ mod tests {
         let mut scanner = Scanner::default();
         scanner.poll(Some(path), NOW).unwrap();
         scanner
+    }
+
+    #[test]
+    fn a_read_that_blocks_is_a_fault_until_it_ends() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, pipe) = (dir.path().join("bandwidth"), dir.path().join("pipe"));
+        let mut scanner = measured(&path);
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+        let stuck = scanner.poll(Some(&pipe), NOW).unwrap_err();
+        assert!(stuck.cause.contains("has not ended"), "{stuck}");
+        assert!(scanner.measurements().is_some());
+        fs::write(&pipe, fs::read(&path).unwrap()).unwrap();
+        while scanner.poll(Some(&pipe), NOW).is_err() {
+            thread::yield_now();
+        }
     }
 
     #[test]

@@ -49,7 +49,7 @@ impl BandwidthFile {
     }
 
     /// Reads a file's text. Unknown keys are ignored, as the format requires, and bad lines are
-    /// [skipped](Self::skipped), unless there are no others.
+    /// [skipped](Self::skipped), unless no measurement is left.
     pub fn parse(text: &str) -> Result<Self, BandwidthError> {
         let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
         let mut lines = lines.filter(|(_, line)| !is_blank_or_annotation(line));
@@ -62,7 +62,7 @@ impl BandwidthFile {
         }
 
         let (mut relays, mut repeated) = (HashMap::new(), HashSet::new());
-        let (mut skipped, mut any_good) = (None, false);
+        let mut skipped = None;
         // The terminator is optional, so the header also ends at the first relay.
         let mut in_header = true;
         for (number, line) in lines {
@@ -83,14 +83,13 @@ impl BandwidthFile {
                     None => Ok(()),
                 }
             });
-            match outcome {
-                Ok(()) => any_good = true,
-                Err(error) => skipped.get_or_insert((error, 0)).1 += 1,
+            if let Err(error) = outcome {
+                skipped.get_or_insert((error, 0)).1 += 1;
             }
         }
         relays.retain(|key, _| !repeated.contains(key));
         match skipped {
-            Some((error, _)) if !any_good => Err(error),
+            Some((error, _)) if relays.is_empty() => Err(error),
             _ => Ok(Self {
                 measured_at: Timestamp::from_secs(seconds),
                 kilobytes_per_second: relays.into_iter().collect(),

@@ -10,7 +10,7 @@ use super::{
     participation::last_owed,
 };
 use crate::{
-    record::{MAX_PERIODS, Record, SLOW_WRITE, STORAGE},
+    record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE},
     state::State,
 };
 
@@ -241,6 +241,10 @@ impl Alerts {
         for part in record.problems.keys().filter(|part| **part != STORAGE) {
             let (level, trouble) = match *part {
                 "revocation" => (Level::Critical, "a revocation has not taken effect".into()),
+                CHANGED_NETWORK => (
+                    Level::Warning,
+                    "it runs by an older network file than the one on its disk, until it is restarted".into(),
+                ),
                 "bandwidth file" if !has_measurements => (
                     Level::Warning,
                     "it has no usable bandwidth file, so it takes relays at their own word".into(),

@@ -9,10 +9,7 @@ use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    cache_reading::{CacheReading, Freshness},
-    state::State,
-};
+use crate::{cache_reading::CacheReading, state::State};
 
 /// Of more than this many, a different sample is asked each period.
 const MAX_ASKED: usize = 48;
@@ -33,12 +30,7 @@ pub(crate) async fn watch(state: Arc<State>) {
         let now = state.clock.now();
         let asked = sample.into_iter().map(async |(address, nickname)| {
             let newest = newest_at(&address).await;
-            CacheReading {
-                periods_behind: newest.map(|at| list.period.0.saturating_sub(at.0)),
-                list: newest.map(|period| Freshness::of(&schedule, period, now)),
-                address,
-                nickname,
-            }
+            CacheReading::new((address, nickname), (list.period, newest), &schedule, now)
         });
         let mut readings = join_all(asked).await;
         readings.sort_by(|a, b| (a.keeps_up(), &a.address).cmp(&(b.keeps_up(), &b.address)));

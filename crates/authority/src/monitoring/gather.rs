@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Digest, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
+    Body, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
 };
-use lanternway_protocol::{Equivocation, Step, Timing, Waiting};
+use lanternway_protocol::{Step, Timing, Waiting};
 
 use super::{
     Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span, Status,
-    alerts, rounds,
+    alerts, participation, rounds,
 };
 use crate::{
     record::{MAX_PERIODS, Record},
@@ -110,6 +110,7 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         network: state.network.id(),
         port: state.port_findings(),
         network_name: state.network.file().name.clone(),
+        void: Some(state.network.file().void.clone()),
         identity: record.identity,
         now,
         period: schedule.period_at(now),
@@ -120,6 +121,7 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         outlook,
         sitting_out: SittingOut::of(&record, now),
         reboot: Reboot::of(&record, newest, now),
+        unfit_file: participation::unfit_file(&record).map(String::from),
         used_through: newest.max(record.entered_before_start),
         alerts: Vec::new(),
         authorities,
@@ -130,7 +132,7 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         caches: record.caches.clone(),
         caches_asked_at: record.caches_asked_at,
         proofs: proofs
-            .filter_map(|proof| describe(&record.trust, proof))
+            .filter_map(|proof| Proof::of(&record.trust, proof))
             .collect(),
         refusals: refusals.collect(),
     };
@@ -221,19 +223,6 @@ fn sample(record: &Record, round: &Round) -> Sample {
             .filter(|_| round.outcome != Outcome::Unseen)
             .and_then(|published| Some(Span::between(published.at?, deadline).0)),
     }
-}
-
-fn describe(trust: &Trust, proof: &Equivocation) -> Option<Proof> {
-    let claim = proof.first.claim;
-    let accused = trust
-        .committee_at(claim.epoch)?
-        .member(proof.first.seat())?;
-    Some(Proof {
-        id: Digest::of_value(proof),
-        accused: accused.name.clone(),
-        period: claim.period,
-        purpose: claim.purpose(),
-    })
 }
 
 fn name_of(trust: &Trust, identity: &PublicKey) -> Option<Word> {

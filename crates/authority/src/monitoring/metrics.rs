@@ -63,7 +63,11 @@ impl Families {
         gauge(
             "safe_to_reboot",
             "Whether a prompt reboot would cost it no round, and the network can spare it.",
-            flag(matches!(status.reboot, Reboot::SafeIfBackBy(_)) && status.outlook.spare() > 0),
+            flag(
+                matches!(status.reboot, Reboot::SafeIfBackBy(_))
+                    && status.outlook.spare() > 0
+                    && status.unfit_file.is_none(),
+            ),
         );
         gauge(
             "spare_authorities",
@@ -73,7 +77,7 @@ impl Families {
         gauge(
             "list_expiry_timestamp_seconds",
             "When clients will refuse the document in use.",
-            (status.outlook.in_use.0 > 0).then(|| status.outlook.usable_until.as_secs() as f64),
+            list_expiry(status),
         );
         gauge(
             "merge_version",
@@ -146,7 +150,7 @@ impl Families {
             status
                 .proofs
                 .iter()
-                .filter(|proof| proof.accused == peer.name)
+                .filter(|proof| proof.is_against(peer))
                 .count()
         };
         gauge("peer_connected", "Whether the link to it is up.", &|peer| {
@@ -220,6 +224,14 @@ impl Families {
         let registered =
             family.and_then(|family| self.0.register(Box::new(family.clone())).map(|()| family));
         registered.expect("a valid, new name")
+    }
+}
+
+/// Nothing until a first list is due. One that holds only lists of the future has none for clients.
+fn list_expiry(status: &Status) -> Option<f64> {
+    match status.outlook.in_use.0 {
+        0 => (status.newest > status.period.next()).then_some(0.0),
+        _ => Some(status.outlook.usable_until.as_secs() as f64),
     }
 }
 

@@ -191,7 +191,8 @@ impl Monitor {
         };
         let reboot = Reboot::of(&self.state.record(), newest, now);
         let glance = self.glance.borrow().clone();
-        let reboot = reboot.advice(glance.can_be_spared);
+        let unfit_file = participation::unfit_file(&self.state.record());
+        let reboot = reboot.advice(glance.can_be_spared, unfit_file);
         let mut findings = self.state.port_findings();
         findings.extend(glance.peer_port.map(Finding::bad));
         let port: String = findings.iter().map(|line| format!("\n{line}")).collect();

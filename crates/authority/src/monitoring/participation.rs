@@ -5,7 +5,7 @@ use std::fmt;
 use lanternway_format::{Network, Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::record::Record;
+use crate::record::{CONFIGURATION, KEYS, NETWORK_FILE, Record};
 
 /// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
 const SKEWS_BEFORE_CUT: u32 = 3;
@@ -41,7 +41,12 @@ impl SittingOut {
 
 impl Reboot {
     /// A reboot that overruns costs a round, which the network must be able to bear.
-    pub(crate) fn advice(self, can_be_spared: bool) -> String {
+    pub(crate) fn advice(self, can_be_spared: bool, unfit_file: Option<&str>) -> String {
+        if let Some(file) = unfit_file {
+            return format!(
+                "not safe to reboot, since trouble with its {file} may keep it from starting"
+            );
+        }
         match self {
             Self::SafeIfBackBy(_) if !can_be_spared => {
                 "not safe to reboot while it knows of no authority to spare".into()
@@ -64,6 +69,12 @@ impl Reboot {
             Self::SafeIfBackBy(Timestamp::from_secs(back_by.as_secs()))
         }
     }
+}
+
+/// Which of the files that a start needs has a problem. A running authority goes on by what it last read.
+pub(super) fn unfit_file(record: &Record) -> Option<&'static str> {
+    let mut needed = [CONFIGURATION, NETWORK_FILE, KEYS].into_iter();
+    needed.find(|file| record.problems.contains_key(file))
 }
 
 /// The latest period up to this one that isn't void.

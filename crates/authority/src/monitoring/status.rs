@@ -6,8 +6,10 @@ use std::{
     fmt,
 };
 
-use lanternway_format::{Digest, Handover, Period, PublicKey, Purpose, Timestamp, Word};
-use lanternway_protocol::{Step, Waiting};
+use lanternway_format::{
+    Digest, Handover, Period, PublicKey, Purpose, Timestamp, Trust, VoidPeriods, Word,
+};
+use lanternway_protocol::{Equivocation, Step, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::{Outlook, Reboot, SittingOut, Span};
@@ -22,6 +24,9 @@ pub struct Status {
     pub network: Digest,
     /// The network's name.
     pub network_name: Word,
+    /// The void periods of the network file that it runs by. Release 0.3 doesn't say.
+    #[serde(default)]
+    pub void: Option<Vec<VoidPeriods>>,
     /// Whose account this is.
     pub identity: PublicKey,
     /// Its clock.
@@ -40,6 +45,9 @@ pub struct Status {
     pub sitting_out: Option<SittingOut>,
     /// What a reboot would cost this authority now.
     pub reboot: Reboot,
+    /// A file that a start needs, and that has a problem now.
+    #[serde(default)]
+    pub unfit_file: Option<String>,
     /// The latest period that it holds a document for, or may have voted in before its start.
     pub used_through: Period,
     /// Why `/health` fails, if it does.
@@ -80,21 +88,29 @@ impl Status {
 
     /// Whether to reboot the authority now, given what the network has to spare.
     pub fn reboot_advice(&self) -> String {
-        self.reboot.advice(self.outlook.spare() > 0)
+        (self.reboot).advice(self.outlook.spare() > 0, self.unfit_file.as_deref())
     }
 
     /// An alert for each authority that its proofs convict.
     pub fn accusations(&self) -> Vec<Alert> {
-        let accused: BTreeSet<_> = self.proofs.iter().map(|proof| &proof.accused).collect();
-        let alert = |name: &Word| Alert {
-            level: match self.authorities.iter().any(|peer| peer.name == *name) {
-                true => Level::Critical,
-                false => Level::Notice,
+        let is_seated = |proof: &Proof| self.authorities.iter().any(|peer| proof.is_against(peer));
+        let accused = self.proofs.iter().map(|it| (&it.accused, is_seated(it)));
+        let alert = |(name, is_seated): (&Word, bool)| Alert {
+            level: if is_seated {
+                Level::Critical
+            } else {
+                Level::Notice
             },
             own: false,
-            text: format!("{name} signed two conflicting messages"),
+            text: match is_seated {
+                true => format!("{name} signed two conflicting messages"),
+                false => format!("a former member named {name} signed two conflicting messages"),
+            },
         };
-        accused.into_iter().map(alert).collect()
+        BTreeSet::from_iter(accused)
+            .into_iter()
+            .map(alert)
+            .collect()
     }
 
     /// How many of the caches that were asked gave clients a current list, what others gave, and when.
@@ -271,10 +287,35 @@ pub struct Proof {
     pub id: Digest,
     /// Who signed both messages.
     pub accused: Word,
+    /// Its identity key, since a successor may keep the name. Release 0.3 doesn't say.
+    #[serde(default)]
+    pub identity: Option<PublicKey>,
     /// In which round.
     pub period: Period,
     /// What the messages are.
     pub purpose: Purpose,
+}
+
+impl Proof {
+    /// Describes a proof against a member of a committee that `trust` knows. It checks no signature.
+    pub fn of(trust: &Trust, proof: &Equivocation) -> Option<Self> {
+        let claim = proof.first.claim;
+        let accused = trust
+            .committee_at(claim.epoch)?
+            .member(proof.first.seat())?;
+        Some(Self {
+            id: Digest::of_value(proof),
+            accused: accused.name.clone(),
+            identity: Some(accused.identity),
+            period: claim.period,
+            purpose: claim.purpose(),
+        })
+    }
+
+    /// Whether it convicts this member.
+    pub fn is_against(&self, peer: &Peer) -> bool {
+        (self.identity).map_or(self.accused == peer.name, |it| it == peer.identity)
+    }
 }
 
 /// A message that was refused.

@@ -242,6 +242,7 @@ fn all_is_not_well_while_caches_have_no_current_list() {
         address: "192.0.2.1:80".into(),
         nickname: None,
         periods_behind: Some(0),
+        is_in_the_future: false,
         list: Some(Freshness::Stale),
     }];
     scene.assert_alert(
@@ -321,6 +322,7 @@ fn what_others_say_stays_text() {
         address: hostile(),
         nickname: Some(hostile()),
         periods_behind: None,
+        is_in_the_future: false,
         list: None,
     }];
     status.refusals = vec![Refusal {

@@ -50,3 +50,34 @@ async fn a_damaged_sealing_key_raises_an_alert_and_documents_name_one_that_works
         "{alerts:?}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_does_not_start_on_a_network_file_that_lacks_an_earlier_voiding() {
+    let mut network = Network::start(0..0);
+    let config = network.node(0).config_file();
+    let path = lanternway_authority::Config::load(&config).unwrap().network;
+    let founding = fs::read_to_string(&path).unwrap();
+    let void = |runs: &[(u64, u64)]| {
+        let table =
+            |(first, last): &(u64, u64)| format!("\n[[void]]\nfirst = {first}\nlast = {last}\n");
+        fs::write(
+            &path,
+            founding.clone() + &String::from_iter(runs.iter().map(table)),
+        )
+        .unwrap();
+    };
+    for runs in [&[(900, 902)][..], &[(899, 900), (901, 903)]] {
+        void(runs);
+        network.start_seat(0);
+        assert_eq!(status(&network, 0).await.void.unwrap().len(), runs.len());
+        network.stop_seat(0).await;
+    }
+    void(&[(899, 902), (950, 950)]);
+    let stop = CancellationToken::new();
+    let refusal = lanternway_authority::run(&config, lanternway_authority::honest, stop).await;
+    let cause = refusal.unwrap_err().to_string();
+    assert!(
+        cause.contains("lacks the void periods 901 to 903"),
+        "{cause}"
+    );
+}

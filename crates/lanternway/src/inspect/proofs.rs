@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{
     accounts::Accounts,
     source::{self, Servers},
-    table::{joined, printable},
+    table::{joined, or_dash, printable},
 };
 use crate::output::Output;
 
@@ -36,6 +36,21 @@ pub struct Options {
 pub struct Conviction {
     pub proof: Proof,
     subjects: [Digest; 2],
+}
+
+impl Conviction {
+    /// Two authorities may have seen the same two messages in either order.
+    fn is_like(&self, other: &Self) -> bool {
+        let lie = |it: &Self| {
+            (
+                it.proof.identity,
+                it.proof.period,
+                it.proof.purpose,
+                it.subjects,
+            )
+        };
+        lie(self) == lie(other)
+    }
 }
 
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
@@ -61,6 +76,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             Proof {
                 id,
                 accused,
+                identity,
                 period,
                 ..
             },
@@ -68,10 +84,11 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         ) = (proof, subjects);
         let purpose = proof.purpose.label();
         objects.push(json!({
-            "id": id, "accused": accused, "period": period, "purpose": purpose, "subjects": subjects,
+            "id": id, "accused": accused, "identity": identity, "period": period, "purpose": purpose, "subjects": subjects,
         }));
+        let identity = or_dash(*identity);
         lines.push(format!(
-            "{accused} signed two different {purpose} messages for period {period}:\n  {first}\n  {second}"
+            "{accused} signed two different {purpose} messages for period {period}:\n  {first}\n  {second}\nIts identity key is {identity}"
         ));
     }
     lines.extend(faults.clone());
@@ -98,6 +115,7 @@ pub async fn collect(
             }
             let bytes = source::small(server, &format!("{PROOF_PREFIX}{}", listed.id)).await;
             match bytes.and_then(|bytes| convict(&binary::open(&bytes)?, &account.trust)) {
+                Ok(conviction) if convictions.iter().any(|it| it.is_like(&conviction)) => {}
                 Ok(conviction) => convictions.push(conviction),
                 Err(error) => {
                     faults.push(printable(format_args!(
@@ -125,15 +143,11 @@ async fn of_file(file: &Path, servers: &Servers) -> anyhow::Result<Conviction> {
 }
 
 fn convict(proof: &Equivocation, trust: &Trust) -> anyhow::Result<Conviction> {
-    let (seat, claim) = (proof.verify(trust)?, proof.first.claim);
-    let committee = trust.committee_at(claim.epoch).expect("it was verified");
+    proof.verify(trust)?;
+    let mut subjects = [proof.first, proof.second].map(|it| it.claim.subject);
+    subjects.sort();
     Ok(Conviction {
-        proof: Proof {
-            id: Digest::of_value(proof),
-            accused: committee.members()[seat.index()].name.clone(),
-            period: claim.period,
-            purpose: claim.purpose(),
-        },
-        subjects: [claim.subject, proof.second.claim.subject],
+        proof: Proof::of(trust, proof).expect("it was verified"),
+        subjects,
     })
 }

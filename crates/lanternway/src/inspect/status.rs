@@ -1,12 +1,15 @@
 //! `status`: one authority's account of the rounds, and every authority's word on itself.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use clap::Args;
 use lanternway_authority::monitoring::{
     Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status,
 };
-use lanternway_format::{Period, PublicKey, Span, Word};
+use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
@@ -49,12 +52,17 @@ struct Answer<'a> {
     reboot: Option<Reboot>,
     reboot_advice: Option<String>,
     used_through: Option<Period>,
+    /// Whether it runs by other void periods than this command's network file has.
+    has_other_void_periods: bool,
     alerts: Vec<&'a Alert>,
 }
 
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let accounts = Accounts::gather(&options.servers).await?;
     let (source, agreed) = accounts.most_agreed();
+    let void =
+        |periods: &[VoidPeriods]| BTreeSet::from_iter(periods.iter().map(|it| (it.first, it.last)));
+    let own_void = void(&agreed.trust.network().file().void);
     let answers = accounts.0.iter().map(|(server, answer)| {
         let status = answer.as_ref().ok().map(|account| &account.status);
         let alerts = status.iter().flat_map(|status| &status.alerts);
@@ -68,6 +76,8 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             reboot: status.map(|status| status.reboot),
             reboot_advice: status.map(Status::reboot_advice),
             used_through: status.map(|status| status.used_through),
+            has_other_void_periods: (status.and_then(|status| status.void.as_deref()))
+                .is_some_and(|theirs| void(theirs) != own_void),
             alerts: alerts.filter(|alert| alert.own).collect(),
         }
     });
@@ -86,7 +96,10 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
 
 /// A proof speaks for itself, so one holder is enough.
 async fn with_all_proofs(mut status: Status, accounts: &Accounts) -> Status {
-    let is_news = |proof: &Proof| status.proofs.iter().all(|it| it.accused != proof.accused);
+    let is_news = |proof: &Proof| {
+        let is_same = |it: &Proof| (&it.accused, it.identity) == (&proof.accused, proof.identity);
+        !status.proofs.iter().any(is_same)
+    };
     let (convictions, _) = proofs::collect(accounts, is_news).await;
     status
         .proofs
@@ -205,7 +218,11 @@ impl Report<'_> {
                 .alerts
                 .iter()
                 .map(|alert| (alert.level, format!("said: {}", alert.text)));
-            for news in own.chain(failure) {
+            let other_file = answer.has_other_void_periods.then(|| {
+                let text = "started with other void periods than this network file has; a hand-over can stop publication until all, newcomers too, have restarted with one file";
+                (Level::Critical, text.into())
+            });
+            for news in own.chain(failure).chain(other_file) {
                 alike.entry(news).or_default().push(who.clone());
             }
         }

@@ -44,7 +44,7 @@ pub fn run(options: Options, output: &Output) -> anyhow::Result<()> {
         "going on may lose {WHAT_MAY_BE_LOST}. If those peers can't be brought back, add --accept-loss"
     );
     let path = go_on::path(&options.keys);
-    fs::write(&path, "").map_err(|error| FileError::new(&path, error))?;
+    let _order = go_on::give(&options.keys).map_err(|error| FileError::new(&path, error))?;
     let given = Instant::now();
     while path.exists() && given.elapsed() < PATIENCE {
         thread::sleep(Duration::from_millis(50));

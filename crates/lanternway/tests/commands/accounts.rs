@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternway_authority::monitoring::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Digest, Epoch, Handover, Period, Seat, binary};
+use lanternway_format::{Digest, Epoch, Handover, Period, Seat, VoidPeriods, binary};
 use lanternway_net::{system_time, wire};
 use lanternway_protocol::{Claim, Equivocation, Topic};
 use tempfile::TempDir;
@@ -86,6 +86,7 @@ impl Nine {
             format: Status::FORMAT,
             network: self.net.network.id(),
             network_name: self.net.network.file().name.clone(),
+            void: Some(Vec::new()),
             identity: authorities[server.min(8)].identity,
             now: schedule.valid_after(period),
             period,
@@ -101,6 +102,7 @@ impl Nine {
             },
             sitting_out: None,
             reboot: Reboot::Costs(period),
+            unfit_file: None,
             used_through: period,
             unhealthy: None,
             alerts: Vec::new(),
@@ -178,6 +180,7 @@ fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_ha
     let listed = |accused: &str| Proof {
         id: Digest::of_value(&proof),
         accused: accused.parse().unwrap(),
+        identity: None,
         period: Period(4),
         purpose: proof.first.claim.purpose(),
     };
@@ -239,4 +242,62 @@ fn a_fallback_tells_whom_to_ask_once_the_founders_have_gone() {
     nine.write_network(|_| GONE, std::slice::from_ref(&nine.servers[0].url));
     assert!(nine.status().contains("as authority9 sees it"));
     succeed(nine.folder.path(), PROOFS);
+}
+
+#[test]
+fn authorities_that_run_by_other_void_periods_are_named() {
+    let nine = Nine::new();
+    (0..8).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
+    nine.tell(8, &[], 0, |it| it.void = None);
+    assert!(nine.status().contains(WELL), "{}", nine.status());
+    let (first, last) = (Period(900), Period(901));
+    nine.tell(3, &[], 0, |it| {
+        it.void = Some(vec![VoidPeriods { first, last }])
+    });
+    let text = nine.status();
+    assert!(
+        text.contains("critical: authority3 started with other void periods"),
+        "{text}"
+    );
+}
+
+#[test]
+fn a_successor_that_keeps_a_liars_name_is_not_accused() {
+    let nine = Nine::new();
+    let [first, second] = [&b"one"[..], b"another"].map(|subject| {
+        let claim = Claim {
+            topic: Topic::Vote { parent: Period(3) },
+            epoch: Epoch(0),
+            period: Period(4),
+            subject: Digest::of(subject),
+        };
+        claim.sign(&nine.net.network, &nine.net.signers[8], Seat(8))
+    });
+    let swapped = Equivocation {
+        first: second,
+        second: first,
+    };
+    let proofs = [Equivocation { first, second }, swapped];
+    let handover = [nine.handover(1, 9, &nine.servers[8].url)];
+    for seat in 0..9 {
+        let proof = &proofs[seat % 2];
+        let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(proof));
+        nine.servers[seat].serve(&path, binary::seal(proof));
+        nine.tell(seat, &handover, 1, |it| {
+            it.authorities[8].name = "authority8".parse().unwrap();
+            it.proofs.extend(Proof::of(&nine.net.trust(), proof));
+        });
+    }
+    let text = nine.status();
+    assert!(
+        text.contains("notice: a former member named authority8 signed"),
+        "{text}"
+    );
+    assert!(!text.contains("critical"), "{text}");
+    let audit = succeed(nine.folder.path(), PROOFS);
+    assert_eq!(audit["proofs"].as_array().unwrap().len(), 1);
+    assert_eq!(
+        audit["proofs"][0]["identity"],
+        nine.net.signers[8].identity.to_string()
+    );
 }

@@ -8,7 +8,7 @@ use lanternway_protocol::{Step, Waiting};
 use super::*;
 use crate::{
     monitoring::{Level, Outcome, Reboot},
-    record::STORAGE,
+    record::{CHANGED_NETWORK, CONFIGURATION, KEYS, NETWORK_FILE, STORAGE},
 };
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -303,4 +303,50 @@ fn no_shortfall_is_quoted_for_a_flag_on_which_it_abstains() {
 fn a_search_cannot_turn_the_pages_text_round() {
     let uri = "/?q=%E2%81%A9a%E2%80%AEb".parse().unwrap();
     assert_eq!(page::query(&uri), "ab");
+}
+
+#[test]
+fn a_cache_that_holds_a_list_of_the_future_does_not_keep_up() {
+    let scene = Scene::new();
+    let hold = |newest| {
+        let (cache, periods) = (
+            ("192.0.2.1:80".into(), None),
+            (PERIOD, Some(Period(newest))),
+        );
+        let reading = CacheReading::new(cache, periods, scene.net.network.schedule(), scene.now);
+        scene.state.record().caches = vec![reading];
+    };
+    hold(PERIOD.0 + 1);
+    scene.assert_well();
+    hold(PERIOD.0 + 100);
+    scene.assert_alert("warning", "1 of 1 caches lag");
+    assert!(scene.status().cache_summary().starts_with("0 of 1"));
+    assert!(
+        scene
+            .page()
+            .contains("needs the network file that voids it")
+    );
+}
+
+#[test]
+fn a_reboot_is_not_safe_while_a_file_that_the_start_needs_is_unfit() {
+    for file in [CONFIGURATION, NETWORK_FILE, KEYS] {
+        let scene = Scene::new();
+        scene.state.record().note(file, Err::<(), _>("it is empty"));
+        let advice = scene.status().reboot_advice();
+        assert!(
+            advice.starts_with("not safe") && advice.contains(file),
+            "{advice}"
+        );
+    }
+    let scene = Scene::new();
+    scene
+        .state
+        .record()
+        .note(CHANGED_NETWORK, Err::<(), _>("it has changed"));
+    scene.assert_alert(
+        "warning",
+        "This authority: it runs by an older network file",
+    );
+    assert!(scene.status().reboot_advice().starts_with("safe"));
 }

@@ -1,0 +1,57 @@
+//! Remembers the void periods that the authority has run with.
+//!
+//! Each may have a document already, and the authority has forgotten that it signed one. So a network file
+//! that lacks one, such as an older copy, would have it sign that period again.
+
+use std::path::{Path, PathBuf};
+
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{Network, Period, VoidPeriods};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Voids {
+    void: Vec<VoidPeriods>,
+}
+
+/// Refuses a network file that lacks one of them.
+pub fn check(keys: &Path, network: &Network, network_file: &Path) -> Result<(), FileError> {
+    let mut voids = read(keys).void.into_iter();
+    let Some(VoidPeriods { first, last }) = voids.find(|it| !is_void(network, it.first, it.last))
+    else {
+        return Ok(());
+    };
+    let cause = format!(
+        "it lacks the void periods {first} to {last}, which this authority has run with, so a period could get two documents. Add them with `lanternway network void`. Only if none of them was ever signed, delete {} instead",
+        path(keys).display()
+    );
+    Err(FileError::new(network_file, cause))
+}
+
+/// Stores those of the network file that it runs by, which has passed the [`check`].
+pub fn remember(keys: &Path, network: &Network) -> Result<(), FileError> {
+    let void = network.file().void.clone();
+    let voids = Voids { void };
+    if voids == read(keys) {
+        return Ok(());
+    }
+    let text = toml::to_string(&voids).expect("periods are numbers");
+    config::write_atomically(&path(keys), text.as_bytes())
+}
+
+/// A damaged record must not stop the start, since the network file is most likely right.
+fn read(keys: &Path) -> Voids {
+    let stored = Some(path(keys)).filter(|path| path.exists());
+    let read = |path: PathBuf| (config::read_toml(&path).inspect_err(|it| warn!("{it}"))).ok();
+    stored.and_then(read).unwrap_or_default()
+}
+
+fn is_void(network: &Network, first: Period, last: Period) -> bool {
+    (network.void_around(first))
+        .is_some_and(|void| void.last >= last || is_void(network, void.last.next(), last))
+}
+
+fn path(keys: &Path) -> PathBuf {
+    keys.join("void-periods.toml")
+}
