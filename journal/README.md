@@ -328,6 +328,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A test download was expanded to the format's limit](a-test-download-expanded-without-limit.md).
 - [An earlier merge order erased a later one, and one could last for centuries](an-earlier-merge-order-erased-a-later.md).
 - [A revoked key counted again when its authority got a seat back](a-revoked-key-came-back-with-its-seat.md).
+- [A bandwidth file with every relay twice withdrew the measurements](repeated-lines-withdrew-the-measurements.md).
+- [A second farewell took an idle spell off a relay's age twice](a-second-farewell-cost-age-twice.md).
 
 ### Clients
 
@@ -508,9 +510,22 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
 - [A later revocation made the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).
 - [The test of the upgrade from 0.1 failed now and then](the-upgrade-test-failed-now-and-then.md).
+- [A second voiding dropped the first, and a period was signed twice](a-dropped-voiding-signed-a-period-twice.md).
+- [Authorities on an older network file looked healthy, and a hand-over then stopped publication](an-old-network-file-looked-healthy.md).
+- [A revocation under a slightly different name was ignored](a-renamed-revocation-was-ignored.md).
+- [An order for the merge version in use held nothing](an-early-merge-order-held-nothing.md).
+- [A successor that kept a name was accused of its predecessor's lie](a-successor-was-accused-by-name.md).
+- [A cache that held a future document counted as current](a-cache-in-the-future-counted-as-current.md).
+- [A required version that began with a v required nothing](a-version-with-a-v-required-nothing.md).
+- [It was "safe to reboot" though it couldn't start again](safe-to-reboot-without-its-files.md).
+- [`go-on` right after a start was reported as taken, and thrown away](go-on-was-lost-at-a-start.md).
+- [A withdrawal with `--from 2035` started the hand-over](a-year-was-read-as-a-period.md).
+- [A bandwidth file whose read blocked stopped every other reload](a-blocked-bandwidth-file-stopped-every-reload.md).
 
 ### The checks
 
 - [The checks excused more than the promises do](the-checks-excused-too-much.md).
 - [Tests had been weakened, and three mutants survived](weakened-tests-and-surviving-mutants.md).
 - [Two that return just before the cut make the worst round late](two-that-return-make-the-worst-round-late.md).
+- [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
+- [The model lacked vouches](the-model-lacked-vouches.md).

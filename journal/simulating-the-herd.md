@@ -138,4 +138,4 @@ device. The two ways of carrying stay, but each had its own arithmetic for a cap
 
 Since c3c4eb9 an authority in the lab knows its share of the uplink, which in `largest` is 139 kB/s. The lab fetches each document's text through that port, and keeps no body if it doesn't arrive in time.
 `largest` then fails promise 4, as "no node was seen to serve" what 14 late clients got. The raw records show that all 40 caches served exactly that file, and that all nine authorities signed its digest.
-The report had dropped those records for want of a body. `late-list` and `range-flood-round` have lost their verdicts to a missing body too, probably for the same reason. The lab should take a body from any node. That is not built.
+The report had dropped those records for want of a body. `late-list` and `range-flood-round` have lost their verdicts to a missing body too, probably for the same reason. The lab should take a body from any node. That was [mended later](the-lab-could-not-judge-a-saturated-port.md).
