@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use lanternway_format::PublicKey;
+use lanternway_format::{Digest, PublicKey};
 
 use crate::{
     Message,
@@ -38,6 +38,8 @@ pub(crate) struct Fetcher {
     next_body: BTreeMap<PublicKey, Duration>,
     last_answers: BTreeMap<PublicKey, Answer>,
     slowest: BTreeMap<PublicKey, Slowest>,
+    /// Our newest document when we last said what we want.
+    base: Option<Digest>,
     /// When we asked to run again.
     next_tick: Duration,
     /// When we last ran after a pause of our own, which says nothing of any peer.
@@ -208,7 +210,7 @@ impl Fetcher {
     /// Sends this tick's requests, and forgets what is no longer wanted.
     pub fn flush(&mut self, cx: &Context, effects: &mut Effects) {
         self.wants.retain(|_, want| mem::take(&mut want.live));
-        let base = cx.newest().map(|document| document.digest());
+        self.base = cx.newest().map(|document| document.digest());
         for (peer, mut items) in mem::take(&mut self.requests) {
             // Uploads that are asked for apart come in a certificate each. A liar that names them first
             // could give each a turn of its own, so a peer is asked for all of its at its first turn.
@@ -231,7 +233,7 @@ impl Fetcher {
                     peer,
                     Message::Fetch {
                         items: items.to_vec(),
-                        base,
+                        base: self.base,
                     },
                 );
             }
@@ -291,7 +293,10 @@ impl Fetcher {
     /// Asks a peer for no document until four views have passed, since it sent one that was of no
     /// use. A few kilobytes can take a large part of a view to decode.
     pub fn shun(&mut self, cx: &Context, peer: PublicKey) {
-        self.next_body.insert(peer, cx.after(4 * cx.timing.view));
+        // Unless a newer document has only just come, and has overtaken a true answer.
+        if self.base == cx.newest().map(|document| document.digest()) {
+            self.next_body.insert(peer, cx.after(4 * cx.timing.view));
+        }
     }
 
     /// Requests to this peer may have been lost.

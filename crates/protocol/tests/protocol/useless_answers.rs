@@ -5,7 +5,7 @@ use lanternway_format::{
     work::Work,
 };
 use lanternway_protocol::{
-    Message, StoragePlace, Topic, View,
+    Input, Message, StoragePlace, Topic, View,
     message::{Brief, Encoded, Item, Ready, SignedVote, Told},
 };
 
@@ -75,6 +75,23 @@ fn a_peer_whose_annex_names_another_base_than_its_document_is_shunned() {
     rig.assert_after(4 * VIEW, |rig| {
         rig.fetched(1).contains(&Item::Body(document.digest()))
     });
+}
+
+#[test]
+fn a_peer_whose_answer_is_overtaken_by_a_newer_document_is_not_shunned() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    let [asked, newer, next] =
+        [1, 2, 3].map(|it| rig.net.sign_by(rig.child(Period(START + it)), 1..=6));
+    claim(&mut rig, asked.id());
+    assert!(rig.fetched(1).contains(&Item::Body(asked.digest())));
+    rig.give_all([
+        Input::Document(newer),
+        rig.message(1, &body_message(&asked)),
+    ]);
+    claim(&mut rig, next.id());
+    rig.wait(GRACE);
+    assert!(rig.fetched(1).contains(&Item::Body(next.digest())));
 }
 
 #[test]
