@@ -288,27 +288,49 @@ fn control_one_that_is_three_deep_divides_nobody() {
 
 // Honest authorities that have confirmed different hand-overs.
 
-/// Seats 0 to 3 confirm one hand-over, and seats 4 to 6 its replacement. The liars may then confirm the first.
-fn rival_handovers(liars_confirm: bool) -> Nine {
+/// Seats 0 to 3 confirm a hand-over of rank 1, and seats 4 to 6 its replacement. Seats 0 to 2 are still cut off.
+fn divided() -> Nine {
     let handover = |rank| -> RankedHandover { Rig::new().handover(ROUND + 2, rank) };
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(|from, to, _| !(4..=6).contains(&from) && !(4..=6).contains(&to));
     nine.give(0, Input::Handover(handover(1)));
     let replace = |nine: &mut Nine| nine.give(4, Input::Handover(handover(2)));
     final_document_passed_over(&mut nine, replace, 2);
-    nine.heal();
-    let handover = handover(1).handover;
+    nine
+}
+
+/// The liars show this seat their confirmations of the hand-over of this rank.
+fn show_confirmations(nine: &mut Nine, rank: u64, seat: u8) {
+    let handover = Rig::new().handover(ROUND + 2, rank).handover;
     let confirmations = [7, 8].map(|seat| nine.sign(seat, Topic::Confirmation, handover.digest()));
     let message = Message::Handover {
         handover,
         confirmations: confirmations.into(),
         releases: Vec::new(),
     };
+    let (from, bytes) = (nine.net.signers[8].identity, message.encode());
+    nine.give(seat, Input::Message { from, bytes });
+}
+
+/// They heal, and the liars may then confirm the first.
+fn rival_handovers(liars_confirm: bool) -> Nine {
+    let mut nine = divided();
+    nine.heal();
     if liars_confirm {
-        nine.send(8, 0, message);
+        show_confirmations(&mut nine, 1, 0);
     }
     assert_publishes_again(&mut nine, SEVEN);
     nine
+}
+
+/// If a member went over to the hand-over that its newest document names, each would get six confirmations.
+#[test]
+fn liars_that_confirm_both_handovers_do_not_stop_a_divided_committee() {
+    let mut nine = divided();
+    show_confirmations(&mut nine, 1, 0);
+    show_confirmations(&mut nine, 2, 4);
+    nine.wait(2 * PING);
+    assert_publishes_again(&mut nine, SEVEN);
 }
 
 #[test]
