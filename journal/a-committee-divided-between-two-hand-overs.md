@@ -12,7 +12,8 @@ new code, and the manual has the steps. It costs that one period's list. `it_han
 
 ## Why they don't change sides by themselves
 
-The four and the liars are six, so the liars can let any member pledge to the first hand-over at any moment. These rules were reasoned through, and none was built:
+The four and the liars are six, so the liars can let any member pledge to the first hand-over at any moment. The first rule below was built. It passes the expected failure, and then fails
+`liars_that_confirm_both_handovers_do_not_stop_a_divided_committee`: publication had not resumed ten periods after the heal. It was undone. The others were only reasoned through.
 
 | Rule | What the liars do |
 |---|---|

@@ -23,3 +23,7 @@ I first meant to vote at once and hold back only the commit. Releases would then
 ## What is left
 
 If the partition heals only after five have committed and two have left, the period is lost: `a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit` is expected to fail.
+
+I tried letting a member leave until it has signed, which promise 1 also allows. That test then passed. With liars that also commit, and don't sign, the period was lost as before, so it was undone.
+Letting those who have left sign a decided document would end that case, but it is safe only if nobody leaves after a commit. So each rule moves the last step at which the liars can stop.
+A real fix would carry the old committee's locks into the new one, as a change of view does. No proof says that it can't be done.

@@ -12,6 +12,16 @@ or a whole disk that comes back old, key folder included.
 - If the others went back on seeing a final revocation of a key that signed their chain, the thief's chain could make the same claim. It need only revoke a liar's key, which signed the true one.
 - An emptied data folder doesn't last. The later document is good to an authority without one, and any liar or cache gives it back.
 
+For the snapshot, the argument goes as follows. Nobody has tried to refute it.
+
+Seats 0 to 2 hold the final revocation of seat 8's key. Seats 3 to 6 hold a later chain that this key helped to sign, and seats 7 and 8 are silent. Six need members of both sides on one parent.
+
+1. Seats 0 to 2 can't go over. In another run, seats 3 and 7 lie, seat 8 is honest and down, and a thief with its key misled seats 4 to 6. Seat 3 acts as if its disk had come back old. Seats 0 to 2 see the same messages in both.
+   In that run they would let a revoked key count, and give up a final document for a list that three bad votes made.
+2. Seats 3 to 6 can tell that something is wrong, but can go back only by giving up their chain. The liars choose its length, so they can make part of it final first, and a final document is never passed over.
+
+So each way breaks a promise about data, and time gives way. Going back only from a chain with no final document would pass the test as it is written, and the liars would add one round.
+
 ## The way out
 
 Voiding the rival's periods makes every program drop those documents, and the next round builds on the newest that is left. That was guessed earlier, and it didn't work: `network void` refused

@@ -209,13 +209,20 @@ impl Void {
         check_absent(&self.out)?;
         let mut file = lanternway_files::read_network(&self.file)?.file().clone();
         let (first, last) = (Period(self.first), Period(self.last));
-        file.void.push(VoidPeriods { first, last });
+        let void = VoidPeriods { first, last };
+        file.void.push(void);
         let network = Network::new(file)?;
         let schedule = network.schedule();
         let current = schedule.period_at(system_time());
         anyhow::ensure!(
             first > current || self.rival_chain,
             "period {first} isn't in the future: by this machine's clock it is period {current}"
+        );
+        // Uploads go on getting receipts while nothing is published. Authorities recover such an upload after
+        // a lost disk only if its period shows that it may rest on a void document.
+        anyhow::ensure!(
+            void.last_batch() > schedule.round_at(system_time()),
+            "period {last} is too long ago, and uploads since then could be lost: set --last to the period in which the authorities will stop, {current} or later"
         );
         if last.0 - first.0 >= u64::from(STALE_PERIODS) {
             let (from, until) = (

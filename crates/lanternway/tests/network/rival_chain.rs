@@ -63,8 +63,10 @@ fn the_runbook_ends_a_rival_chain() {
     sleep_until(net.schedule().valid_after(stuck));
     assert!(all.iter().all(|it| net.document(it, stuck).is_none()));
 
-    let period = rival.period();
-    let void = format!("network void --first {period} --last {period} --out new.toml network.toml");
+    let past = "network void --rival-chain --first 1 --last 1 --out new.toml network.toml";
+    fail(net.dir(), past, 1, "too long ago");
+    let (first, last) = (rival.period(), net.next_round().previous());
+    let void = format!("network void --first {first} --last {last} --out new.toml network.toml");
     fail(net.dir(), &void, 1, "isn't in the future");
     succeed(net.dir(), &format!("{void} --rival-chain"));
     net.cluster.kill(&nodes);

@@ -2,6 +2,7 @@
 
 mod dates;
 mod handovers;
+mod stalls;
 
 use lanternway_format::{Period, Seat, SignedDescriptor, Standing, testing};
 use lanternway_protocol::{Input, Message, StoragePlace::Disk};
