@@ -268,6 +268,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A pledge between two voidings kept an authority out](a-pledge-between-two-voidings.md).
 - [An authority's own pause held back the copies that it needed](a-pause-held-copies-back.md).
 - [Liars that voted and stalled made a hand-over late, or cost its period](liars-stalled-a-hand-over.md).
+- [The manual's steps for a rival chain could lose an upload](a-rival-chains-stall-lost-an-upload.md).
+- [An honest peer was shunned for an answer that came a moment late](an-overtaken-answer-was-shunned.md).
 
 ### Rounds, clocks and links
 

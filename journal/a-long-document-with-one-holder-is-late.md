@@ -23,4 +23,7 @@ The holder sends some parts twice. Perfect sharing might just fit this document,
 - Followers could refuse to prepare a long document on vouches. Liars with long votes would then spoil every honest leader's view, since it can't tell who lacks them.
 - The merge could limit a period's change. That would break receipts, unless origins refused uploads by a budget that all nine share.
 
+A second attempt had the five ask every voucher for the liars' votes, so that they could merge for themselves. They went on doing so after the decision, and the holder kept the votes after it had published.
+All five were still late, and I didn't trace why. It was not kept, since a liar's vote can also name megabytes of uploads that only the holder has. No proof says that this can't be fixed.
+
 `a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_time` is expected to fail.

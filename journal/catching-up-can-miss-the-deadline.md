@@ -35,6 +35,10 @@ A fixed wait was not built: a liar that names another peer's uploads first could
 
 One that comes back later than this, or whose link liars fill with junk, still can't fetch those 13 MB in time. Smaller shares would narrow that, and would slow honest uploads.
 
+I tried doing without them. One that lacked the uploads told the leader that it would prepare on vouches, and the leader then needed only five holders. In the expected failure the other five then served on time, where none had.
+The sixth still served late, and I didn't trace why. It was not kept: by reasoning, the liars could be two of the five holders, give their votes to only three others, and so spoil each honest leader's view.
+A sound form would have the leader gather four vouches before it proposes. No proof says that this can't be fixed.
+
 ## Test
 
 `a_newcomer_among_the_last_six_costs_no_deadline`, `a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers`, `one_that_lost_its_disk_shortly_before_the_cut_costs_no_deadline` and `a_peer_whose_answers_are_slow_is_asked_for_a_copy_only_after_twice_their_time` pass. `one_that_was_cut_off_until_shortly_before_the_cut_costs_no_deadline` is expected to fail.
