@@ -1,6 +1,7 @@
 //! The rules of admission that need memory: revisions, quotas, crowding, budgets and probes.
 
 mod charges;
+mod dead_ends;
 mod farewells;
 mod turns;
 
@@ -29,6 +30,7 @@ use crate::{
     records::StartError,
 };
 use charges::{UnderWay, over_budget};
+use dead_ends::Inquiry;
 use farewells::Farewell;
 use turns::Turns;
 
@@ -54,6 +56,7 @@ pub(crate) struct Ledger {
     turns: Turns,
     /// What we have admitted as the origin and our peers may not have counted yet.
     under_way: BTreeMap<Digest, UnderWay>,
+    inquiry: Inquiry,
     /// What a certificate has just overtaken. The origin takes these out, and refuses those that it has open.
     pub(super) overtaken: BTreeMap<Digest, u32>,
     pub probes: Probes,
@@ -125,6 +128,7 @@ impl Ledger {
             budgets,
             under_way: BTreeMap::new(),
             turns: Turns::default(),
+            inquiry: Inquiry::default(),
             overtaken: BTreeMap::new(),
             probes: Probes::default(),
         };
@@ -386,6 +390,7 @@ impl Ledger {
             .collect();
         (newcomers.into_values()).for_each(|address| self.crowding.count(address));
         self.charge_arrears(cx, effects);
+        self.ask_about_dead_ends(cx, effects);
     }
 }
 

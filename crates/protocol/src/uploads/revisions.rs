@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A relay, a revision, and a descriptor of it.
-pub(super) type Key = (Fingerprint, u32, Digest);
+pub(crate) type Key = (Fingerprint, u32, Digest);
 
 #[derive(Default)]
 pub(super) struct Revisions(BTreeMap<Key, Taken>);
@@ -66,6 +66,15 @@ impl Revisions {
         let taken = self.0.entry(key).or_default();
         taken.height = taken.height.max(height);
         taken
+    }
+
+    pub fn is_taken(&self, key: &Key) -> bool {
+        self.0.contains_key(key)
+    }
+
+    /// The greatest height of a batch in which we have accepted it, unless it is certified.
+    pub fn uncertified_height(&self, key: &Key) -> Option<Height> {
+        Some(self.0.get(key).filter(|taken| !taken.is_certified)?.height)
     }
 
     pub fn is_certified(&self, key: &Key) -> bool {

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use lanternway_format::{Entry, ExitPolicy, SignedDescriptor, testing};
 use lanternway_protocol::{
+    Message,
     StoragePlace::{self, Disk, Journal},
     UploadError,
 };
@@ -40,7 +41,6 @@ fn three_at_once(burst_bytes: u32) {
 }
 
 #[test]
-#[should_panic(expected = "the range has 0 new entries, and is still blocked")]
 fn uploads_that_each_cost_most_of_a_burst_do_not_block_their_range() {
     three_at_once(NEWCOMER_BYTES * 3 / 2);
 }
@@ -48,6 +48,53 @@ fn uploads_that_each_cost_most_of_a_burst_do_not_block_their_range() {
 #[test]
 fn control_uploads_that_each_cost_a_ninth_of_it_do_not() {
     three_at_once(NEWCOMER_BYTES * 9);
+}
+
+/// Whether an accepted upload's room is free after these documents, if so many peers then say that they never
+/// accepted it. They are `behind` by so many documents.
+fn is_freed(documents: u64, peers: u8, behind: u64) -> bool {
+    let mut rig = Rig::with(|body| {
+        list(body, [0]);
+        set(body, "narrow-burst-bytes", NEWCOMER_BYTES);
+    });
+    let upload = rig.relay(1);
+    assert!(rig.accepts(&upload));
+    rig.pass(documents);
+    for seat in 1..=peers {
+        let (height, uploads) = (rig.height().before(behind), vec![upload.digest()]);
+        rig.hear(seat, Message::Unaccepted { height, uploads })
+            .unwrap();
+    }
+    rig.accepts(&rig.relay(2))
+}
+
+#[test]
+fn room_is_freed_only_by_six_for_whom_it_is_too_late_to_accept() {
+    assert!(is_freed(4, 6, 0));
+    assert!(!is_freed(4, 5, 0) && !is_freed(3, 6, 0) && !is_freed(4, 6, 1));
+}
+
+#[test]
+fn it_denies_no_acceptance_of_its_own_even_after_a_restart() {
+    let mut rig = Rig::with(|body| list(body, [0]));
+    let [accepted, other] = [1, 2].map(|relay| rig.relay(relay));
+    assert!(rig.accepts(&accepted));
+    rig.restart();
+    rig.pass(4);
+    let key = |it: &SignedDescriptor| {
+        (
+            it.profile().identity.id(),
+            it.profile().revision,
+            it.digest(),
+        )
+    };
+    rig.hear(1, Message::AskUnaccepted(vec![key(&accepted), key(&other)]))
+        .unwrap();
+    let (height, uploads) = (rig.height(), vec![other.digest()]);
+    assert!(
+        rig.sent(1)
+            .contains(&Message::Unaccepted { height, uploads })
+    );
 }
 
 /// After each document a neighbour uploads new keys until it is refused. A newcomer at this address then tries.
