@@ -228,7 +228,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A revocation in a rival chain could void an upload that had a receipt](a-rival-revocation-voided-a-receipt.md).
 - [An outage blocked a range's budget for 15 documents](an-outage-blocked-a-ranges-budget.md).
 - [Floods from a few dozen ranges kept out new relays](small-floods-kept-out-new-relays.md).
-- [What a range's budget can't stop (open)](what-a-ranges-budget-cannot-stop.md).
+- [Four gaps in a range's budget](what-a-ranges-budget-cannot-stop.md).
 - [A silent authority kept a relay `Running` with a replaced onion key](a-silent-authority-keeps-an-old-key-running.md).
 
 ### Keys and committees

@@ -13,10 +13,11 @@ The cost is that an honest crowd from a few ranges gets three quarters of what i
 A new key has no history, so a flood from so many ranges is the same, message for message, as a crowd from them. A limit of N places that refuses nobody beside N ranges is no limit. Larger ones cost sockets,
 or bytes in every vote.
 
-Retirements of unlisted keys already go one to a range, and sixteen ranges use them up. Nobody pays for one, and every annex carries it for good, so the limit stays. Clients use no unlisted key, and one that a thief gets listed
+Retirements of unlisted keys already went one to a range, and sixteen ranges used them up in every period. Nobody pays for one, and every annex carries it for good, so the limit can't grow much. Eight more places are now kept for ranges that have
+sent none for 168 documents. A lasting flood so needs 1,344 ranges, though 24 still suffice for one document, and an origin that restarts forgets them. Clients use no unlisted key, and one that a thief gets listed
 [can always be retired](floods-kept-out-listed-relays.md).
 
 ## Test
 
 `twenty_five_ranges_of_silent_newcomers_leave_a_probe_for_another`, `fifty_ranges_leave_room_for_a_new_relay` and `four_hundred_wide_ranges_leave_room_for_a_newcomer` now pass.
-`senders::known` has the two new numbers, and the retirements as an expected failure.
+`senders::known` has the two new numbers, and `a_flood_of_retirements_needs_eight_new_ranges_for_each_document` those of the retirements. `sixteen_ranges_leave_room_to_retire_an_unlisted_key` now passes.

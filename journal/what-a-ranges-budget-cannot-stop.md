@@ -1,26 +1,38 @@
-# What a range's budget can't stop (open)
+# Four gaps in a range's budget
 
-A model that reviewed the project's records listed these. Each has an expected failure in `budget_gaps.rs`. None loses an upload that has a receipt, or makes a list wrong.
+A model that reviewed the project's records listed these. None lost an upload that had a receipt, or made a list wrong. They were first left as limits, and each has since been narrowed to the part that has no fix.
+The tests are in `budget_gaps.rs`.
 
 ## Dear uploads that split the authorities
 
-Three uploads each get three acceptances, and then hold their room for 15 documents. An acceptor sees the same if its origin lies, has a certificate and holds it back. To give the room back is then to let a liar
-list any number of bursts at once. An origin's word that it has given up is worth nothing for the same reason. Counting only the two heaviest origins fails too, since a liar can put another origin's uploads into a batch of its own.
+Three uploads each got three acceptances, and then held their room for 15 documents. An acceptor sees the same if its origin lies and holds a certificate back, so no origin's word can free the room.
 
-Only a proof that no certificate can exist would free the room, which takes a further exchange in which six promise never to accept. That was not built. With the default burst, a split takes uploads of over 233 bytes
-each, from one range, at different origins at once. The [case that an ordinary outage caused](an-outage-blocked-a-ranges-budget.md) is fixed.
+It takes a proof that no certificate can exist. I first thought that six would have to promise, and store, that they will never accept. But nobody accepts a batch that is over three documents old. So after four documents an acceptor asks its peers,
+and frees the room if six have never accepted the upload. Nothing new is stored, and the cost is two messages for each peer and document while such uploads wait.
+
+What is left can't be freed. If four have accepted, or too few answer, two liars may hold a certificate. A peer that has lost its disk or come by a hand-over may deny an acceptance, which gains a range no more than that peer's own whole budget does.
+
+The tests are `uploads_that_each_cost_most_of_a_burst_do_not_block_their_range`, `room_is_freed_only_by_six_for_whom_it_is_too_late_to_accept` and `it_denies_no_acceptance_of_its_own_even_after_a_restart`.
 
 ## A neighbour that always comes first
 
-The range is the unit because keys and addresses within it are free. Any division of its budget by key or address gives a neighbour as many turns as it cares to take, and its newcomers are the same to an authority as the honest one.
-A queue would bound the wait only by the neighbour's addresses, of which a /48 has 65,536 /64s. Listed relays have their allowances, and other ranges lose nothing.
+One that asked just after each document took the whole budget for ever. An origin now keeps a turn for each address that it has refused, and gives a later upload only the room that is left beside those.
+The refusal comes before the probe, so a turn needs the upload to come from that address. Otherwise a stranger could fill the line. The cost is that room is kept for two documents for one who never returns.
+
+Keys are free, so a turn can go only by address, and a neighbour with a /48 has more addresses than any line has places. Nor can peers enforce the order, since each sees other refusals, so a lying origin can ignore it. Listed relays have their allowances, and other ranges lose nothing.
+
+The tests are `a_neighbour_that_always_comes_first_keeps_no_newcomer_out` and `a_turn_lasts_two_documents_and_is_not_for_a_stranger_or_a_price_that_never_fits`.
 
 ## A lost disk
 
-What an authority has accepted may be known only to it and a liar, so it can't learn all of that again. To be safe it would have to refuse every range for 15 documents, and with three down nobody would get a receipt.
-It could learn the part that documents have listed, which was not built, as it leaves the bound as it is. An upload needs four of seven honest acceptances, so each lost disk adds a quarter of a burst to the 7/4 that a range can get, once.
+It made every budget whole. An authority that starts, or skips a document, now counts what the list's newest entries have cost. The test is `a_lost_disk_refills_no_budget`, whose new entry now has the height that a merge gives it.
+
+What it had accepted may be known only to it and a liar, so that can't be learned again, and one list doesn't show when an entry changed. Starting every listed range with an empty budget would cover the changes, but with three others down it would
+refuse nearly every newcomer for a period. An upload needs four of seven honest acceptances, so a lost disk still adds at most a quarter of a burst to the 7/4 that a range can get, once.
 
 ## A policy that has left the list
 
-An upload that was certified while the list had its policy must be listed, since it may have a receipt, and a late certificate looks the same whether a liar or a slow link held it. So only its price could change.
-To charge every upload for spelling its policy would let a range add two exits with a long common policy in a period, and not 25. The gain is about 500 bytes of one delta for each upload, and takes a liar and a policy that no other entry has.
+An upload pays little for a policy that the list has, and a liar could hold its certificate until the policy was gone. It can't be kept out: the merge doesn't know which certificates have receipts, and the liar's own vote can name it.
+So at each document every waiting upload is priced again, and its ranges pay any rise, into debt if need be.
+
+The earlier test asked that an honest vote not name the upload. Refusing the stamp would have passed it, and changed no list. `a_certificate_that_a_liar_holds_back_brings_back_no_policy_unpaid` now lists the upload and asks that its range has paid, also after a restart.
