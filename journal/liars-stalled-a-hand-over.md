@@ -16,7 +16,8 @@ None of this touches promise 1. The model of hand-overs allows a pledge at any t
 I first meant to vote at once and hold back only the commit. Releases would then queue behind the votes, for longer than a step.
 
 **Tests.** `a_handover_that_some_have_released_is_on_time_beside_liars_if_all_connect_by_the_cut` and `a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall` fail without it.
-`liars_that_time_their_releases_do_not_divide_six_that_are_connected` guards the shorter steps. Two tests of the old limits were rewritten for the new ones.
+`liars_that_time_their_releases_do_not_divide_six_that_are_connected` guards the shorter steps. `three_bad_leaders_and_slow_clocks_cost_no_deadline_in_the_first_round_of_a_hand_over` fails if the signal is ignored, which gives the old wait of 4 s.
+Two tests of the old limits were rewritten for the new ones.
 
 **Cost.** One small message to each peer each second, for the 2 s of the count. A step is 0.5 s at a period of a minute, so on links of over 160 ms one way, liars that time their releases may divide the members.
 

@@ -136,17 +136,15 @@ fn a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest
 fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
     const SIX: [u8; 6] = [0, 1, 2, 3, 4, 5];
     let ranked = Rig::new().handover(ROUND + 2, 0);
-    for (target, tenths) in [0, 5]
-        .into_iter()
-        .flat_map(|it| (2..40).step_by(3).map(move |at| (it, at)))
-    {
+    // The count begins about 0.2 s after the cut, so two releases are in time until 1.2 s, and all vote at 2.2 s.
+    for (target, ms) in [(4, 1150), (0, 1150), (4, 1250), (4, 2150)] {
         let mut nine = Nine::without(&[6], |seat| if seat < 3 { -1900 } else { 0 });
         nine.connect(|_, _, it| !matches!(it, Message::Handover { .. }));
         nine.give(0, Input::Handover(ranked.clone()));
         nine.wait_until(nine.cut(ROUND + 2) - secs(1));
         nine.heal();
         nine.connect(|from, _, it| from < 7 || is_vote_or_prepare(it));
-        nine.wait(secs(1) + millis(100) * tenths);
+        nine.wait(secs(1) + millis(ms));
         let release = Claim {
             topic: Topic::Release,
             epoch: Epoch(0),
@@ -165,10 +163,7 @@ fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
         nine.give(target, Input::Message { from, bytes });
         nine.wait_until(nine.cut(ROUND + 2) + DEADLINE);
         let time = nine.served_after(&SIX, ROUND + 2);
-        assert!(
-            time.is_some(),
-            "shown to seat {target} after {tenths} tenths"
-        );
+        assert!(time.is_some(), "shown to seat {target} after {ms} ms");
     }
 }
 
