@@ -68,3 +68,8 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} serves a list that is {{ $value }} periods old" }
+      - alert: LanternwayServerCannotStore
+        expr: lanternway_archive_write_failed > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} can't store documents" }

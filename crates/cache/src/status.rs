@@ -156,7 +156,7 @@ impl Status {
         }
     }
 
-    fn other_findings(&self) -> [(&'static str, Vec<Finding>); 3] {
+    fn other_findings(&self) -> Vec<(&'static str, Vec<Finding>)> {
         let told = self
             .listing
             .lock()
@@ -170,11 +170,16 @@ impl Status {
         if reach.is_empty() {
             reach.push(Finding::good("no address has been checked"));
         }
-        [
+        let mut topics = vec![
             ("Listing", listing),
             ("Reach", reach),
             ("Load", vec![self.checkup.served()]),
-        ]
+        ];
+        if self.archive.has_write_failed() {
+            let text = "it can't store documents, so clients that are behind get whole snapshots; its log has the cause";
+            topics.push(("Disk", vec![Finding::bad(text)]));
+        }
+        topics
     }
 
     /// Why the list in use sends no clients to it, if it lacks a usable entry.

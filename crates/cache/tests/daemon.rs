@@ -493,3 +493,41 @@ async fn a_cache_is_not_well_while_the_list_in_use_keeps_clients_away() {
         assert!(!page.contains("Nothing needs attention"), "{page}");
     }
 }
+
+#[tokio::test]
+async fn a_cache_that_cannot_store_documents_says_so() {
+    let address = free_address();
+    let test = network(10, address, &[]);
+    let documents = chain(&test, 9..=10, relays(20));
+    let mut data_dir = None;
+    let note = |config: &mut Config| data_dir = Some(config.data_dir.clone());
+    let cache = Cache::start_at(free_address(), &test, &documents[..1], note);
+    cache.first_answer("/metrics").await;
+    fs::remove_dir_all(data_dir.unwrap()).unwrap();
+    let _authority = authority(address, &test, &documents);
+    cache.says("problem: it can't store documents").await;
+    eventually("the metric", async || {
+        text(cache.address, "/metrics")
+            .await
+            .contains("archive_write_failed 1")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cache_that_holds_a_list_of_the_future_says_so_and_counts_as_behind() {
+    let address = free_address();
+    let test = network(10, address, &[]);
+    let documents = chain(&test, [8, 100], relays(20));
+    let _authority = authority(address, &test, &documents[..1]);
+    let cache = Cache::start(&test, &documents);
+    cache
+        .says("it holds period 100, which is in the future")
+        .await;
+    eventually("the metric", async || {
+        text(cache.address, "/metrics")
+            .await
+            .contains("archive_periods_behind 2")
+    })
+    .await;
+}

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{self, FileError, MAX_TOML_BYTES};
 use lanternway_format::{
     Digest, Handover, KeyCertificate, Network, PublicKey, Rank, RankedHandover, SecretKey, Signer,
+    VoidPeriods,
 };
 
 const FORMAT: u32 = 1;
@@ -314,15 +315,28 @@ struct HandoverFile {
     handover: Handover,
     #[serde(default)]
     rank: Rank,
+    /// Those of its writer's network file. A stored copy has none, so that release 0.3 reads it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    void: Vec<VoidPeriods>,
 }
 
 /// The text of a hand-over's file, be it a draft or approved.
 pub fn handover_text(network: &Network, ranked: &RankedHandover) -> String {
+    text_with(network, ranked, &[])
+}
+
+/// The same for other operators, whose network files must have this one's void periods.
+pub fn handover_text_to_send(network: &Network, ranked: &RankedHandover) -> String {
+    text_with(network, ranked, &network.file().void)
+}
+
+fn text_with(network: &Network, ranked: &RankedHandover, void: &[VoidPeriods]) -> String {
     let file = HandoverFile {
         format: FORMAT,
         network: network.id(),
         handover: ranked.handover.clone(),
         rank: ranked.rank.clone(),
+        void: void.into(),
     };
     toml::to_string(&file).expect("a hand-over has only TOML's types")
 }
@@ -333,6 +347,13 @@ pub fn read_handover(path: &Path, network: &Network) -> Result<RankedHandover, F
     check_format(path, file.format, FORMAT)?;
     if file.network != network.id() {
         return Err(FileError::new(path, "is a hand-over of another network"));
+    }
+    // Its confirmations and releases sign the void periods, so one with an older file could take no part.
+    if let Some(VoidPeriods { first, last }) = network.lacks_void(&file.void) {
+        let cause = format!(
+            "it was written with a network file that voids periods {first} to {last}, and this one doesn't; get the newest network file, and start your authority with it"
+        );
+        return Err(FileError::new(path, cause));
     }
     Ok(RankedHandover {
         handover: file.handover,

@@ -179,6 +179,15 @@ impl Network {
         void.find(|void| (void.first..=void.last).contains(&period))
     }
 
+    /// The first of these runs of which a period isn't void here.
+    pub fn lacks_void(&self, runs: &[VoidPeriods]) -> Option<VoidPeriods> {
+        let is_covered = |run: &VoidPeriods| {
+            let after = |void: &&VoidPeriods| self.void_around(void.last.next());
+            std::iter::successors(self.void_around(run.first), after).any(|it| it.last >= run.last)
+        };
+        runs.iter().copied().find(|run| !is_covered(run))
+    }
+
     /// Whether private addresses are allowed, and the limits on an address lifted.
     pub fn is_test(&self) -> bool {
         self.file.test_network

@@ -29,6 +29,7 @@ pub struct Metrics {
     pub(crate) documents: IntGauge,
     pub(crate) newest_period: IntGauge,
     pub(crate) periods_behind: IntGauge,
+    pub(crate) write_failed: IntGauge,
 }
 
 impl Metrics {
@@ -84,6 +85,10 @@ impl Metrics {
             reply_bytes: gauge("archive_reply_bytes", "Finished replies held in memory."),
             documents: gauge("archive_documents", "Documents held."),
             newest_period: gauge("archive_newest_period", "The latest period held."),
+            write_failed: gauge(
+                "archive_write_failed",
+                "Whether the latest document could not be stored.",
+            ),
             periods_behind: gauge(
                 "archive_periods_behind",
                 "How far the list in use is behind the clock.",

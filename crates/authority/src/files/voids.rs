@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Network, Period, VoidPeriods};
+use lanternway_format::{Network, VoidPeriods};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -17,9 +17,7 @@ struct Voids {
 
 /// Refuses a network file that lacks one of them.
 pub fn check(keys: &Path, network: &Network, network_file: &Path) -> Result<(), FileError> {
-    let mut voids = read(keys).void.into_iter();
-    let Some(VoidPeriods { first, last }) = voids.find(|it| !is_void(network, it.first, it.last))
-    else {
+    let Some(VoidPeriods { first, last }) = network.lacks_void(&read(keys).void) else {
         return Ok(());
     };
     let cause = format!(
@@ -45,11 +43,6 @@ fn read(keys: &Path) -> Voids {
     let stored = Some(path(keys)).filter(|path| path.exists());
     let read = |path: PathBuf| (config::read_toml(&path).inspect_err(|it| warn!("{it}"))).ok();
     stored.and_then(read).unwrap_or_default()
-}
-
-fn is_void(network: &Network, first: Period, last: Period) -> bool {
-    (network.void_around(first))
-        .is_some_and(|void| void.last >= last || is_void(network, void.last.next(), last))
 }
 
 fn path(keys: &Path) -> PathBuf {

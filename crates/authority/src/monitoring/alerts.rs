@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Epoch, KeyRecord, Period, PublicKey, Timestamp};
+use lanternway_format::{Epoch, KeyRecord, Period, PublicKey, Seat, Timestamp};
 use lanternway_protocol::{Timing, Waiting};
 
 use super::{
@@ -185,7 +185,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
     }
-    alerts.on_revocations(state, status);
+    alerts.on_revocations(state, status, record);
     alerts.0.extend(status.accusations());
     let lagging = status.caches.iter().filter(|cache| !cache.keeps_up());
     if let lagging @ 1.. = lagging.count() {
@@ -365,17 +365,22 @@ impl Alerts {
     }
 
     /// An authority that never heard of a revocation still counts the key, as a third liar.
-    fn on_revocations(&mut self, state: &State, status: &Status) {
+    fn on_revocations(&mut self, state: &State, status: &Status, record: &Record) {
         let Some(list) = state.list.borrow().clone() else {
             return;
         };
         for revocation in list.keys.iter().filter_map(KeyRecord::revocation) {
-            // Rounds that are no longer remembered may have been missed too.
-            let documents = list.height.0.saturating_sub(revocation.since.0);
-            let documents = documents.min(MAX_PERIODS as u64 - 2);
-            let peers = status.authorities.iter();
-            let absent = peers.filter(|it| !it.connected && it.missed_rounds as u64 > documents);
-            let names = Vec::from_iter(absent.map(|peer| peer.name.as_str()));
+            // Documents that are no longer remembered may have been missed too.
+            let since = (revocation.since).max(list.height.before(MAX_PERIODS as u64 - 1));
+            let was_missing = |seat| {
+                record
+                    .absences
+                    .since(Seat(seat))
+                    .is_some_and(|it| it <= since)
+            };
+            let peers = (0..).zip(&status.authorities);
+            let absent = peers.filter(|(seat, it)| !it.connected && was_missing(*seat));
+            let names = Vec::from_iter(absent.map(|(_, peer)| peer.name.as_str()));
             if let Some(owner) = status.authorities.get(revocation.seat.index())
                 && !names.is_empty()
             {

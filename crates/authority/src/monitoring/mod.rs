@@ -3,6 +3,7 @@
 //! These routes are public. Each has an allowance, and all run on one thread of their own, so
 //! a flood of requests costs a bounded share of a core and of the link.
 
+pub(crate) mod absence;
 mod alerts;
 mod allowance;
 mod assessment;

@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::config::{self, FileError};
 use lanternway_files::founding;
-use lanternway_files::keyring::{Keyring, SEALING_KEY_FILE, handover_text, read_handover};
+use lanternway_files::keyring::{
+    Keyring, SEALING_KEY_FILE, handover_text, handover_text_to_send, read_handover,
+};
 use lanternway_format::{
     Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
     PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
@@ -398,7 +400,7 @@ fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<RankedHandover> {
 
 fn write(trust: &Trust, ranked: &RankedHandover, path: &Path) -> Result<(), FileError> {
     check_absent(path)?;
-    let text = preface(trust, &ranked.handover) + &handover_text(trust.network(), ranked);
+    let text = preface(trust, &ranked.handover) + &handover_text_to_send(trust.network(), ranked);
     config::write_atomically(path, text.as_bytes())
 }
 

@@ -357,3 +357,30 @@ fn a_hand_over_that_a_document_names_can_no_longer_be_replaced() {
     let draft = format!("handover draft {CURRENT} --replace d --with j.toml --from 9 --out late");
     fail(dir, &draft, 1, "can no longer be replaced");
 }
+
+#[test]
+fn a_newcomer_with_a_network_file_from_before_a_voiding_cannot_install_its_handover() {
+    let folder = drafted();
+    let dir = folder.path();
+    succeed(
+        dir,
+        "network void --first 900000 --last 900001 --out new.toml network.toml",
+    );
+    fs::rename(dir.join("network.toml"), dir.join("old.toml")).unwrap();
+    fs::rename(dir.join("new.toml"), dir.join("network.toml")).unwrap();
+    let files = approvals(dir, &NAMES[3..], "draft");
+    succeed(
+        dir,
+        &format!("handover combine {CURRENT} --out finished {files}"),
+    );
+    let install = format!("handover install {CURRENT} --keys j/keys finished");
+    fail(
+        dir,
+        &install.replace("network.toml", "old.toml"),
+        1,
+        "voids periods 900000 to 900001",
+    );
+    succeed(dir, &install);
+    let installed = fs::read_to_string(dir.join("j/keys/handover-1.toml")).unwrap();
+    assert!(!installed.contains("void"), "{installed}");
+}

@@ -15,6 +15,7 @@ mod text;
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 
@@ -85,6 +86,7 @@ impl Archive {
             trust: Trust::new(network.clone()),
             index: Mutex::new(index),
             unwritten: Mutex::default(),
+            has_write_failed: AtomicBool::new(false),
             newest: watch::Sender::new(None),
         });
         let (jobs, queue) = mpsc::channel();
@@ -128,7 +130,11 @@ impl Archive {
             .body()
             .parent
             .map_or(Period(0), |parent| parent.period);
-        let write = |snapshot: &[u8]| self.shared.disk.write(period, parent, snapshot);
+        let write = |snapshot: &[u8]| {
+            let written = self.shared.disk.write(period, parent, snapshot);
+            (self.shared.has_write_failed).store(written.is_err(), Ordering::Relaxed);
+            written
+        };
         unwritten.retain(|period| self.holds(*period));
         if unwritten.contains(&period) {
             let first_copy = self.shared.index().recent.get(&period).cloned();
@@ -179,6 +185,11 @@ impl Archive {
             self.shared
                 .forget(period, self.shared.disk.damaged(period, error))
         })
+    }
+
+    /// Whether its latest write failed. It then serves only the documents that are still in memory, beside older ones.
+    pub fn has_write_failed(&self) -> bool {
+        self.shared.has_write_failed.load(Ordering::Relaxed)
     }
 
     /// Its folder, if that was removed under it, so that no write can succeed again.

@@ -1,6 +1,7 @@
 //! The state behind an archive's handles, and the thread that works on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -28,6 +29,8 @@ pub(super) struct Shared {
     pub(super) index: Mutex<Index>,
     /// The periods whose write failed. It is held throughout an insertion.
     pub(super) unwritten: Mutex<BTreeSet<Period>>,
+    /// Apart from those, whose lock is held for as long as a write takes.
+    pub(super) has_write_failed: AtomicBool,
     pub(super) newest: watch::Sender<Option<Period>>,
 }
 

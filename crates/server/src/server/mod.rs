@@ -407,6 +407,7 @@ where
         metrics.reply_bytes.set(archive.reply_bytes() as i64);
         metrics.documents.set(archive.periods().len() as i64);
         metrics.newest_period.set(newest.0 as i64);
+        metrics.write_failed.set(archive.has_write_failed().into());
         // Not by the newest, which may be of the future.
         let in_use = archive.in_use(current).unwrap_or_default();
         (metrics.periods_behind).set((current.0 - in_use.0) as i64);

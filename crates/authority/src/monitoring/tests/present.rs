@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use lanternway_format::{Body, Document, KeyCertificate, Network, VoidPeriods};
 use lanternway_protocol::{Step, Waiting};
+use lanternway_server::Archive;
 
 use super::*;
 use crate::{
-    monitoring::{Level, Outcome, Reboot},
+    monitoring::{Level, Outcome, Reboot, absence},
     record::{CHANGED_NETWORK, CONFIGURATION, KEYS, NETWORK_FILE, STORAGE},
 };
 
@@ -349,4 +350,38 @@ fn a_reboot_is_not_safe_while_a_file_that_the_start_needs_is_unfit() {
         "This authority: it runs by an older network file",
     );
     assert!(scene.status().reboot_advice().starts_with("safe"));
+}
+
+#[test]
+fn whoever_may_lack_a_revocation_is_still_named_after_a_restart() {
+    for (last_seen, is_named) in [(3, true), (4, false)] {
+        let (mut scene, folder) = (Scene::new(), tempfile::tempdir().unwrap());
+        let archive = Archive::open(folder.path(), &scene.net.network, Clock::system()).unwrap();
+        let mut newest = None::<Document>;
+        for period in 1..=PERIOD.0 {
+            let mut body = scene.net.body(Period(period), newest.as_ref(), Vec::new());
+            if period >= 4 {
+                (body.keys[7].revoked_below, body.keys[7].revoked_since) = (2, Height(4));
+            }
+            let seats = (0..7).chain((period <= last_seen).then_some(8));
+            body.voters = seats.clone().map(Seat).collect();
+            newest = Some(
+                scene
+                    .net
+                    .trust()
+                    .verify(scene.net.sign_by(body, seats))
+                    .unwrap(),
+            );
+            archive.insert(newest.clone().unwrap()).unwrap();
+        }
+        let newest = newest.unwrap();
+        scene.state.list.send_replace(Some(newest.body().clone()));
+        scene.restart(Some(&newest));
+        absence::recall(&scene.state, &archive, &newest);
+        scene.linked.pop();
+        assert_eq!(
+            scene.page().contains("may not have reached authority8"),
+            is_named
+        );
+    }
 }
