@@ -523,6 +523,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [`go-on` right after a start was reported as taken, and thrown away](go-on-was-lost-at-a-start.md).
 - [A withdrawal with `--from 2035` started the hand-over](a-year-was-read-as-a-period.md).
 - [A bandwidth file whose read blocked stopped every other reload](a-blocked-bandwidth-file-stopped-every-reload.md).
+- [A restart hid who may lack a revocation](a-restart-hid-who-lacks-a-revocation.md).
+- [A cache that could store nothing looked well](a-cache-that-could-not-store-looked-well.md).
 
 ### The checks
 

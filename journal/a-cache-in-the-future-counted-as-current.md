@@ -16,4 +16,4 @@ The metric goes by the list in use. An authority counts such a cache as lagging 
 
 ## Test
 
-`a_cache_that_holds_a_list_of_the_future_does_not_keep_up`. The two metrics and the cache's words were checked only with the finder's script.
+`a_cache_that_holds_a_list_of_the_future_does_not_keep_up`. `a_cache_that_holds_a_list_of_the_future_says_so_and_counts_as_behind`. The authority's metric of the expiry has no test.
