@@ -338,6 +338,29 @@ fn it_denies_a_naming_only_if_each_that_it_has_held_is_void() {
     }
 }
 
+/// Release 0.3 noted no namings, and a key folder may come back from before one.
+#[test]
+fn it_denies_no_naming_until_it_has_caught_up_with_the_documents() {
+    let (mut rig, handover) = wiped_after_a_naming(0);
+    rig.stored.retain(|(_, key), _| !key.starts_with("named-"));
+    (rig.peers.iter_mut()).for_each(|peer| peer.helps_catch_up = false);
+    void_after(&mut rig, 0);
+    rig.hear(1, Message::Doubt(handover.clone())).unwrap();
+    assert!(!rig.sent(1).contains(&Message::Denial(subject(&handover))));
+}
+
+#[test]
+fn its_own_denial_does_not_count_until_then() {
+    let (mut rig, handover) = in_doubt();
+    (rig.peers.iter_mut()).for_each(|peer| peer.helps_catch_up = false);
+    rig.restart();
+    for seat in 1..=5 {
+        rig.hear(seat, Message::Denial(subject(&handover))).unwrap();
+    }
+    rig.wait(PING);
+    assert_eq!(rig.records(Keys, "pledge-"), 1);
+}
+
 #[test]
 fn it_releases_no_period_before_a_naming_that_it_has_held_even_after_a_lost_disk() {
     let (mut rig, handover) = wiped_after_a_naming(570);
