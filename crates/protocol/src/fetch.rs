@@ -113,6 +113,20 @@ impl Fetcher {
         (self.wants.get(&item)).is_some_and(|want| want.live && want.sources.contains_key(peer))
     }
 
+    /// Whether any peer has been named for this upload.
+    pub fn has_source(&self, descriptor: Digest) -> bool {
+        self.wants_of(descriptor).next().is_some()
+    }
+
+    /// Catching up and each vote may want an upload under dates of their own.
+    fn wants_of(&self, descriptor: Digest) -> impl Iterator<Item = &Want> {
+        let date = Date::default();
+        let later = (self.wants).range(Item::Descriptor(Dated { descriptor, date })..);
+        let is_same =
+            move |item: &Item| matches!(item, Item::Descriptor(it) if it.descriptor == descriptor);
+        (later.take_while(move |(item, _)| is_same(item))).map(|(_, want)| want)
+    }
+
     fn want_for_turn(
         &mut self,
         cx: &Context,
@@ -193,18 +207,8 @@ impl Fetcher {
         if turn.is_zero() || last.took <= cx.timing.grace || last.until <= cx.now.monotonic {
             return None;
         }
-        // Catching up and each vote may want it under dates of their own.
-        let date = Date::default();
-        let later = self
-            .wants
-            .range(Item::Descriptor(Dated { descriptor, date })..);
-        let is_same =
-            |item: &Item| matches!(item, Item::Descriptor(it) if it.descriptor == descriptor);
-        let same = later.take_while(|(item, _)| is_same(item));
-        Some((
-            same.filter_map(|(_, want)| want.first_asked).min()?,
-            last.took,
-        ))
+        let asked = self.wants_of(descriptor).filter_map(|it| it.first_asked);
+        Some((asked.min()?, last.took))
     }
 
     /// Sends this tick's requests, and forgets what is no longer wanted.

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{Digest, DocumentId, Epoch, PublicKey, Purpose};
+use lanternway_format::{Digest, DocumentId, Epoch, Period, PublicKey, Purpose};
 
 use super::Authority;
-use crate::Message;
+use crate::{Message, message::Dated};
 
 #[derive(Default)]
 pub(super) struct Peer {
@@ -19,6 +19,8 @@ pub(super) struct Peer {
     pub(super) has_reconnected: bool,
     /// Whether that repetition has yet to include our roll.
     pub(super) is_owed_roll: bool,
+    /// What we named for its catching up: the question's nonce, our document's period, and the uploads.
+    pub(super) named: Option<(u64, Period, Vec<Dated>)>,
     /// When it may next be given each of the costly answers.
     pub(super) next_repetition: Duration,
     pub(super) next_body: Duration,

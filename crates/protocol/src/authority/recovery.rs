@@ -248,6 +248,7 @@ impl Authority {
 
     fn begin_recovery(&mut self, loss: Loss) {
         self.memory.lose(&self.cx, &mut self.effects, loss);
+        self.peers.values_mut().for_each(|peer| peer.named = None);
         self.begin_catch_up();
     }
 
@@ -277,7 +278,8 @@ impl Authority {
         is_lost: bool,
     ) -> Result<(), Offence> {
         let (cx, effects) = (&self.cx, &mut self.effects);
-        let next = &mut self.peers.entry(from).or_default().next_holdings;
+        let peer = self.peers.entry(from).or_default();
+        let next = &mut peer.next_holdings;
         let Some(seat) = seat.filter(|_| *next <= cx.now.monotonic) else {
             return Ok(());
         };
@@ -289,7 +291,16 @@ impl Authority {
         if is_lost {
             self.memory.note_loss(cx, effects);
         }
-        let uploads = self.held.for_catch_up(cx, seat, is_lost);
+        // A repeated question gets the same answer. A link drops that while the first is on its way, and the asker
+        // needn't chase what we have stamped since. Only a lost authority's answer must be fresh.
+        let question = (nonce, cx.newest_period());
+        let uploads = match peer.named.take() {
+            Some((nonce, newest, uploads)) if (nonce, newest) == question => uploads,
+            _ => self.held.for_catch_up(cx, seat, is_lost),
+        };
+        if self.memory.recall() == Recall::Kept {
+            peer.named = Some((nonce, cx.newest_period(), uploads.clone()));
+        }
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
         // hold up the certificates, so none goes while this one may be on its way.
         let bytes = uploads.len() * size_of::<Digest>();
