@@ -4,6 +4,9 @@
 //! and only then gather the others. One of those others has helped it to catch up, and so
 //! [knows of the loss](crate::memory::Memory::may_predate_a_loss). That one does as an honest origin would: it
 //! signs only if a quorum has the uploads within one batch's time. Its stamp alone then shows four honest holders.
+//!
+//! Before the first document, a founder on a new host can't tell that it is lost. Three of those and three that
+//! start late would publish without the three holders that are left. So until then each stamp needs a seventh holder.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -78,13 +81,17 @@ impl Backing {
         next: Option<Period>,
     ) -> Vec<(Digest, Date)> {
         let mut backed = Vec::new();
+        let needed = match cx.newest() {
+            Some(_) => cx.enough_peers(),
+            None => (cx.enough_peers() + 1).min(cx.peers().len()),
+        };
         self.held_back.retain_mut(|each| {
             // A backer that has since lost its disk waits just this long before it counts its peers' answers.
             if effects.wait_until(each.give_up) {
                 return false;
             }
             let timely = each.backers.values().filter(|from| Some(**from) <= next);
-            if next.is_some() && timely.count() >= cx.enough_peers() {
+            if next.is_some() && timely.count() >= needed {
                 backed.push((each.question.selection, each.date));
                 return false;
             }
