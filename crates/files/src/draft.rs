@@ -32,8 +32,7 @@ impl Draft {
         Self::write_with(target, |file| file.write_all(content))
     }
 
-    /// The same, for content that depends on the new file itself.
-    pub fn write_with(
+    pub(crate) fn write_with(
         target: &Path,
         fill: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> Result<Self, FileError> {

@@ -134,6 +134,18 @@ fn a_journal_that_missed_a_run_is_discarded() {
 }
 
 #[test]
+fn a_journal_whose_count_cannot_be_read_is_set_aside() {
+    let folders = Folders::new();
+    folders.run();
+    let count_file = folders.journal().with_file_name(COUNT_FILE);
+    fs::remove_file(&count_file).unwrap();
+    fs::create_dir(count_file).unwrap();
+    let (store, stored) = folders.open().unwrap();
+    assert_eq!(store.set_aside(), [JOURNAL_FILE]);
+    assert!(stored.keys().all(|it| it.0 != StoragePlace::Journal));
+}
+
+#[test]
 fn a_journal_that_missed_a_run_is_discarded_though_the_disk_is_lost() {
     let folders = Folders::new();
     folders.run();
