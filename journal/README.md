@@ -165,6 +165,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The order to go on was taken and then dropped](go-on-was-dropped.md).
 - [An old host that no peer reaches is never told to stop](an-old-host-that-no-peer-reaches.md).
 - [Catching up can miss the deadline](catching-up-can-miss-the-deadline.md).
+- [A restart fetched each upload ten times](a-restart-fetched-each-upload-ten-times.md).
+- [Founders on new hosts lost a receipt](founders-on-new-hosts-lost-a-receipt.md).
+- [A failed read hid a copied marker](a-failed-read-hid-a-copied-marker.md).
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
 - [Voiding lost the receipts that were given among the void periods](voiding-loses-receipts-given-among-void-periods.md).

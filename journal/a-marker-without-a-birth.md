@@ -19,3 +19,11 @@ The inode's generation would be exact, and needs an `ioctl` that not every file 
 ## Test
 
 `without_births_a_later_file_with_the_same_inode_is_another`. The tester's script restores at once, so it passes only when that takes over 2 s. It did so for me, and for the next tester only with a pause of 3 s.
+
+## What remains
+
+The cost above is open: `without_births_a_marker_whose_owner_was_changed_is_no_copy` is expected to fail.
+
+I tried to excuse a later change time where the owner or mode has changed and the time of modification hasn't. On such a file system, a marker after `chown`, and one that was put back with `cp -a` two writes later and then given to that owner, had the same inode, times, owner, mode and links. So no rule on `stat` can tell them apart, and the second is how a restore is usually done.
+
+Only their generations differed. Reading that takes `unsafe`, which the authority forbids, or a new dependency beside its signing keys. Neither was tried, since such file systems are deprecated, and NFS has no such `ioctl`.
