@@ -256,6 +256,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Voiding periods made a withdrawn hand-over final](voiding-made-a-hand-over-final.md).
 - [Voiding stopped publication if operators restarted on both sides of a hand-over's date](voiding-divided-a-hand-over.md).
 - [Publication didn't resume after a voiding that left four pledges in doubt](voiding-left-four-pledges-in-doubt.md).
+- [An authority that had lost its disk could deny a true naming](a-lost-authority-denied-a-true-naming.md).
 - [Voiding stranded an operator who restarted late](voiding-stranded-a-late-operator.md).
 - [One restart before a hand-over's first document stopped publication](a-restart-before-a-hand-overs-first-document.md).
 - [Once the founders had gone, an authority without a document never found its peers](a-member-that-knew-only-the-founders.md).
