@@ -535,5 +535,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The checks excused more than the promises do](the-checks-excused-too-much.md).
 - [Tests had been weakened, and three mutants survived](weakened-tests-and-surviving-mutants.md).
 - [Two that return just before the cut make the worst round late](two-that-return-make-the-worst-round-late.md).
+- [No receipts after four lists that each follow a gap](no-receipts-after-four-gaps.md).
 - [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
 - [The model lacked vouches](the-model-lacked-vouches.md).

@@ -24,7 +24,7 @@ The simulator looks each second, and the checker at the end of each fault and lo
 | Waiting for a slow fallback counted as down | Only if none of the six has a document |
 | A lost authority had until the end of a round to catch up | It is checked each second: 11 s beside all eight or as a newcomer, and 10 s more beside six |
 | A receipt was excused if its holders were ever all lost | Only if no document that lists it was left either. It is still followed, and counted if it is broken |
-| A refusal as `TooOften`, and any refusal of a crowd's relay | Only a crowd's, for its budget |
+| A refusal as `TooOften`, and any refusal of a crowd's relay | Only a crowd's, for its budget. As before, a relay is owed nothing once it has stopped or sent a later revision |
 | Scripts had 64 ranges, and no partitions or hand-overs | They have 256, and the search draws both |
 | A crash on a full disk | Fails |
 | A client's file from after a run's last period | Is judged, unless the lab saw neither it nor its source's |
@@ -50,7 +50,7 @@ Two things in the review's list were no excuses. A script's document is owed 120
 ## Test
 
 `a_receipt_that_no_disk_outlives_is_excused_and_counted_as_broken` in the simulator, and both sides of each limit in `checker/tests/test_checks.py`.
-The stricter rule showed [one more late round](two-that-return-make-the-worst-round-late.md).
+The stricter rule showed [one more late round](two-that-return-make-the-worst-round-late.md). A seed also shows that [receipts stop after four gaps](no-receipts-after-four-gaps.md), which is not excused.
 
 ## Wrong guesses
 

@@ -9,11 +9,12 @@ In the simulator the list is signed after 11.9 s, and four serve it after 12.8 s
 
 ## Cause
 
-The two sign on their peers' vouches, and must then fetch the document. Their links are still full of the uploads that they missed, so this is [slow catching up](catching-up-can-miss-the-deadline.md) in another form.
+The two sign without the votes, and must then fetch the document. A peer answers in order, and each has been asked for thousands of the uploads that they missed. So this is [slow catching up](catching-up-can-miss-the-deadline.md) in another form.
 
 ## Fix
 
-None was tried. Uploads that a decided document lists needn't be fetched any more, so holding those requests back until its parts have come may be enough.
+I tried leaving each peer no more than 256 uploads to answer. That cut the certificates that one peer sends from 10.8 MB to 6.2 MB, and both were still late, so it was not kept.
+Asking for no uploads once the round is decided, or sending a document ahead of certificates, was not tried.
 
 ## Test
 
