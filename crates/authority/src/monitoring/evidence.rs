@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_files::{checked, config::FileError};
-use lanternway_format::{Period, Trust, binary};
-use lanternway_protocol::Evidence;
+use lanternway_format::{Network, Period, Trust, binary};
+use lanternway_protocol::{Evidence, StartError, Stored, reserve_void_evidence};
 use lanternway_server::Archive;
 
 use super::Merged;
@@ -52,6 +52,14 @@ impl EvidenceFolder {
                 }
             }
         }
+    }
+
+    /// Adds to the stored records the uploads of the documents that this start voids.
+    pub fn reserve_void(&self, stored: &mut Stored, network: &Network) -> Result<(), StartError> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let periods = files.filter_map(|file| file.file_name().to_str()?.parse().ok().map(Period));
+        let read = |period| binary::open(&self.read(period)?).ok();
+        reserve_void_evidence(stored, network, periods, read)
     }
 
     pub fn get(&self, state: &State, period: Period) -> Option<Bytes> {

@@ -40,6 +40,7 @@ pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
 pub(crate) use proof::{Bundle, Proof};
+pub use reserve::reserve_void_evidence;
 pub(crate) use reserve::{Reserve, may_recover};
 pub(crate) use share::{Backlog, Rate};
 pub(crate) use spreader::Spreader;

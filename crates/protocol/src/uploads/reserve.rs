@@ -5,11 +5,14 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use lanternway_format::{Digest, Fingerprint, Height, Period, binary::BinaryError};
+use lanternway_format::{
+    Digest, Fingerprint, Height, Network, Period,
+    binary::{self, BinaryError},
+};
 
 use super::{Ground, Holdings, RECOVERED, stamper::is_too_far_ahead};
 use crate::{
-    Certified, Stored,
+    Certified, Evidence, Stored,
     certified::Date,
     context::Context,
     effects::Effects,
@@ -72,7 +75,7 @@ impl Reserve {
         for certificate in dropped {
             let certified =
                 Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
-            let record = RESERVE.of(format_args!("{period}-{}", Digest::of_value(&certificate)));
+            let record = record_of(period, &certificate);
             self.0.push(Lot::new(record.clone(), height, &certified));
             effects.store(record, &(period, height, certificate));
         }
@@ -110,6 +113,42 @@ impl Lot {
             uploads: profiles.map(|it| (it.identity.id(), it.rank())).collect(),
         }
     }
+}
+
+fn record_of(period: Period, certificate: &Certificate) -> Record {
+    RESERVE.of(format_args!("{period}-{}", Digest::of_value(certificate)))
+}
+
+/// For a driver that keeps the evidence of these periods: adds its certificates to the reserve, if this start voids them.
+///
+/// Release 0.3 kept no reserve, so nothing else has the uploads of its documents. The start forgets the void rounds,
+/// so this happens once. An earlier voiding's uploads could bring back relays that have been dropped since.
+pub fn reserve_void_evidence(
+    stored: &mut Stored,
+    network: &Network,
+    periods: impl Iterator<Item = Period>,
+    read: impl Fn(Period) -> Option<Evidence>,
+) -> Result<(), StartError> {
+    let voided =
+        Vec::from_iter(records::periods_used(stored)?.filter_map(|it| network.void_around(it)));
+    let is_voided = |period: &Period| {
+        network
+            .void_around(*period)
+            .is_some_and(|it| voided.contains(&it))
+    };
+    for Evidence {
+        period,
+        certificates,
+        ..
+    } in periods.filter(is_voided).filter_map(read)
+    {
+        for certificate in certificates {
+            let name = record_of(period, &certificate).into_name();
+            let reserved: Reserved = (period, Height::ZERO, certificate);
+            stored.entry(name).or_insert(binary::seal(&reserved).into());
+        }
+    }
+    Ok(())
 }
 
 /// Whether a certificate of this date is handed on, and taken, in catching up.

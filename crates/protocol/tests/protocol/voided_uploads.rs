@@ -1,6 +1,7 @@
 //! Whether what was acknowledged or final outlasts the voiding of the documents that showed it.
 
 mod dates;
+mod evidence;
 mod handovers;
 mod stalls;
 

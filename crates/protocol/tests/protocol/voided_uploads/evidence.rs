@@ -1,0 +1,44 @@
+//! Release 0.3 kept no reserve, so the uploads of its void documents come back from their evidence.
+
+use lanternway_format::{Period, VoidPeriods, testing::TestNetwork};
+use lanternway_protocol::{Evidence, StoragePlace::Journal, reserve_void_evidence};
+
+use crate::rig::*;
+
+#[test]
+fn the_start_that_voids_a_document_takes_its_uploads_from_its_evidence() {
+    let mut rig = Rig::new();
+    let evidence = |rig: &Rig, period, relay| Evidence {
+        period: Period(period),
+        votes: Vec::new(),
+        certificates: vec![rig.certificate(rig.relay(relay))],
+    };
+    let kept = [evidence(&rig, 591, 1), evidence(&rig, 700, 2)];
+    let reserve = |rig: &mut Rig| {
+        let read = |period| kept.iter().find(|it| it.period == period).cloned();
+        let periods = kept.iter().map(|it| it.period);
+        reserve_void_evidence(&mut rig.stored, &rig.net.network, periods, read).unwrap();
+    };
+    rig.set_all_clocks(580 * PERIOD.as_millis() as i64);
+    rig.restart_without(&[Journal]);
+    // The second run was voided on an earlier day.
+    rig.net = TestNetwork::with(GENESIS, PERIOD, |file| {
+        let void = |(first, last)| VoidPeriods {
+            first: Period(first),
+            last: Period(last),
+        };
+        file.void = [(580, 600), (700, 700)].map(void).into();
+    });
+    rig.set_all_clocks(0);
+    reserve(&mut rig);
+    rig.restart();
+    rig.wait_for_cut();
+    assert_eq!(
+        rig.opened_vote().uploads,
+        [upload_of(&kept[0].certificates[0])]
+    );
+
+    let before = rig.stored.clone();
+    reserve(&mut rig);
+    assert_eq!(rig.stored, before);
+}
