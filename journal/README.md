@@ -190,6 +190,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A backup that release 0.3 made passed for a reboot](a-backup-of-0-3-passes-for-a-reboot.md).
 - [A backup that was copied back onto a full key disk passed for a reboot](a-backup-onto-a-full-key-disk.md).
 - [A clone of the whole disk kept its original's number](a-clone-kept-its-originals-number.md).
+- [Voiding documents that release 0.3 had made lost uploads](voiding-documents-of-0-3-lost-uploads.md).
 
 ### Uploads and relays
 
