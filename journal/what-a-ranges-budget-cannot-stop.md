@@ -17,11 +17,14 @@ The tests are `uploads_that_each_cost_most_of_a_burst_do_not_block_their_range`,
 ## A neighbour that always comes first
 
 One that asked just after each document took the whole budget for ever. An origin now keeps a turn for each address that it has refused, and gives a later upload only the room that is left beside those.
-The refusal comes before the probe, so a turn needs the upload to come from that address. Otherwise a stranger could fill the line. The cost is that room is kept for two documents for one who never returns.
+The refusal comes before the probe, so a turn needs the upload to come from that address. Otherwise a stranger could fill the line.
+
+At first room was kept for every turn. In `honest-operators`, a crowd whose relays ask another authority each time then got 102 of its 300 listed, since each origin kept the whole budget for those who had gone elsewhere.
+So no more is kept than leaves room for a document's refill, which is 625 bytes of a narrow range by default. The cost is that so much may lie unused while some wait, and that a burst of under 4/3 of the rate has no turns.
 
 Keys are free, so a turn can go only by address, and a neighbour with a /48 has more addresses than any line has places. Nor can peers enforce the order, since each sees other refusals, so a lying origin can ignore it. Listed relays have their allowances, and other ranges lose nothing.
 
-The tests are `a_neighbour_that_always_comes_first_keeps_no_newcomer_out` and `a_turn_lasts_two_documents_and_is_not_for_a_stranger_or_a_price_that_never_fits`.
+The tests are `a_neighbour_that_always_comes_first_keeps_no_newcomer_out`, `turns_last_two_documents_and_always_leave_room_for_a_refill` and `no_turn_is_kept_for_a_stranger_or_for_a_price_that_never_fits`.
 
 ## A lost disk
 

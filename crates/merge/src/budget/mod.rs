@@ -333,7 +333,15 @@ impl Budgets {
         bytes: u32,
         ahead_bytes: u32,
     ) -> Result<(), OverBudget> {
-        self.check_delta(prefix, bytes, self.kept_for_peers(prefix) + ahead_bytes)
+        // They may never return, so no more is kept than leaves room for a document's whole refill.
+        let Limits { burst, rate, .. } = Limits::of(prefix);
+        let most = self.rules.get(burst).saturating_sub(self.rules.get(rate));
+        let for_peers = self.kept_for_peers(prefix);
+        self.check_delta(
+            prefix,
+            bytes,
+            (for_peers + ahead_bytes).min(most).max(for_peers),
+        )
     }
 
     /// Whether an origin has room for these bytes when a prefix's budget is whole.

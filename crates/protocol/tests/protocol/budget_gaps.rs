@@ -130,34 +130,44 @@ fn control_it_keeps_out_none_of_another_range() {
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 1, 255));
 }
 
-/// Whether relay 3 gets a budget that has room for one, so many documents after relay 2 was refused.
-fn goes_first(documents: u64, is_stranger: bool, refused_price_is_payable: bool) -> bool {
+/// A range's budget has room for three newcomers, and each document brings two. Returns how many get in, so
+/// many documents after it was spent and three more were refused, who never return.
+fn room_beside_turns(documents: u64, is_stranger: bool, policy: &str) -> usize {
     let mut rig = Rig::with(|body| {
         list(body, [0]);
-        set(body, "narrow-burst-bytes", NEWCOMER_BYTES * 3 / 2);
+        set(body, "narrow-burst-bytes", 4 * NEWCOMER_BYTES);
+        set(body, "narrow-rate-bytes", 2 * NEWCOMER_BYTES);
     });
-    rig.upload(&rig.relay(1)).unwrap();
-    let refused = rig.profile(2, |it| {
-        if !refused_price_is_payable {
-            it.version = "a-version-that-nobody-has".parse().unwrap();
-        }
-    });
-    let own = refused.profile().address().map(|it| it.ip());
-    rig.sender = if is_stranger { address(0, 1) } else { own };
-    assert!(matches!(
-        rig.upload(&refused),
-        Err(UploadError::Budget { .. })
-    ));
-    rig.publish(|body| list(body, [1]));
+    (1..4).for_each(|relay| _ = rig.upload(&rig.relay(relay)).unwrap());
+    for relay in 4..7 {
+        let refused = rig.profile(relay, |it| it.policy = policy.parse().unwrap());
+        let own = refused.profile().address().map(|it| it.ip());
+        rig.sender = if is_stranger { address(0, 1) } else { own };
+        assert!(matches!(
+            rig.upload(&refused),
+            Err(UploadError::Budget { .. })
+        ));
+    }
+    rig.publish(|body| list(body, 1..4));
     rig.pass(documents - 1);
     rig.sender = None;
-    rig.upload(&rig.relay(3)).is_ok()
+    (7..12)
+        .take_while(|relay| rig.upload(&rig.relay(*relay)).is_ok())
+        .count()
 }
 
 #[test]
-fn a_turn_lasts_two_documents_and_is_not_for_a_stranger_or_a_price_that_never_fits() {
-    assert!(!goes_first(2, false, true) && goes_first(3, false, true));
-    assert!(goes_first(1, true, true) && goes_first(1, false, false));
+fn turns_last_two_documents_and_always_leave_room_for_a_refill() {
+    let room = [1, 2, 3].map(|documents| room_beside_turns(documents, false, "accept:80"));
+    assert_eq!(room, [1, 2, 3]);
+}
+
+#[test]
+fn no_turn_is_kept_for_a_stranger_or_for_a_price_that_never_fits() {
+    let ports = Vec::from_iter((0..60).map(|at| (1000 + 7 * at).to_string()));
+    let long = format!("accept:{}", ports.join(","));
+    assert_eq!(room_beside_turns(1, true, "accept:80"), 2);
+    assert_eq!(room_beside_turns(1, false, &long), 2);
 }
 
 /// A range spends its whole budget on a relay that is then listed, and the authority restarts.
