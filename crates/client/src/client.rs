@@ -37,6 +37,8 @@ pub(crate) struct Held {
     pub lists: Lists,
     /// The same as of the last save. Only these are given to the program.
     pub shown: Lists,
+    /// The period that was in use as of the last save. A switch since then is still to be stored.
+    pub saved_in_use: Option<Period>,
     /// The document that requests name, while that is not the newest.
     earlier_base: Option<LeanDocument>,
     pub memory: Memory,
@@ -47,7 +49,7 @@ pub(crate) struct Held {
     pub reach: Reach,
     /// It comes into force with the next save, which draws guards for it.
     pub next_reach: Reach,
-    /// Until then the witnesses aren't asked again about a list of the far future.
+    /// Until then the witnesses aren't asked again about the time.
     pub next_doubt: Option<Instant>,
     /// The periods of such lists that were given up.
     forsaken: Vec<Period>,
@@ -98,6 +100,7 @@ impl Client {
             trust,
             lists,
             shown: Lists::default(),
+            saved_in_use: None,
             earlier_base,
             memory,
             prefix: settings.store.as_ref().and_then(Store::load_prefix),
@@ -123,11 +126,14 @@ impl Client {
         Ok(client)
     }
 
-    /// The list in use at this instant. It is cheap, so call it for each path.
+    /// The list in use at this instant. It is cheap, so call it for each path. The first call after
+    /// a switch may wait for the state folder.
     pub fn directory(&self) -> Result<Directory, Unusable> {
         let mut held = self.held();
-        // Only when a clock that was ahead has been set right.
-        if self.list_to_draw_from(&held.shown, held.guarded).is_some() {
+        // Guards are to be drawn here only when a clock that was ahead has been set right.
+        while held.shown.current_period() != held.saved_in_use
+            || self.list_to_draw_from(&held.shown, held.guarded).is_some()
+        {
             drop(held);
             let _ = self.save_here(&|_| {});
             held = self.held();

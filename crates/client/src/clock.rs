@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternway_format::{Period, Schedule, Span, Timestamp};
+use tokio::time::Instant;
 
 use lanternway_download::ServerTime;
 
@@ -58,7 +59,7 @@ impl Clock {
     pub fn diagnose(
         &self,
         said: &[ServerTime],
-        asked: Instant,
+        asked: std::time::Instant,
         schedule: &Schedule,
         newest: Option<Period>,
     ) -> Option<WrongClock> {
@@ -108,6 +109,11 @@ impl Clock {
             && now.since(time) <= tolerance + DATE_TOLERANCE
     }
 
+    /// How far the proven time is ahead of the machine's clock.
+    pub fn lead(&self) -> Duration {
+        self.proven().since(self.machine_time())
+    }
+
     pub fn machine_time(&self) -> Timestamp {
         (self.machine)()
     }
@@ -118,10 +124,15 @@ impl Clock {
             (Timestamp(0), Instant::now());
     }
 
-    fn proven(&self) -> Timestamp {
+    pub fn proven(&self) -> Timestamp {
         let (time, at) = *self.proven.lock().unwrap_or_else(PoisonError::into_inner);
         time + at.elapsed()
     }
+}
+
+/// Whether a server's clock had not reached `time` when it spoke. It gives whole seconds.
+pub(crate) fn is_short_of(said: &ServerTime, time: Timestamp) -> bool {
+    time.since(Timestamp::from(said.time)) >= Duration::from_secs(1)
 }
 
 fn brought_forward(said: &ServerTime) -> Timestamp {
@@ -162,7 +173,7 @@ mod tests {
             genesis: Timestamp::from_secs(60),
             length: Duration::from_secs(60),
         };
-        let heard = Instant::now();
+        let heard = std::time::Instant::now();
         let said = ServerTime {
             server: "127.0.0.1:1".parse().unwrap(),
             time: std::time::UNIX_EPOCH + (now - pause).since(Timestamp(0)),

@@ -74,10 +74,14 @@ impl Client {
         let schedule = *self.schedule();
         let mut retries = None;
         loop {
+            self.reconsider_time().await;
             if retries.is_none() {
                 self.wait_for_fetch_ahead().await;
+                // A doubt has cut the wait short.
+                if self.doubts_time() {
+                    continue;
+                }
             }
-            self.reconsider_newest().await;
             let pacer = retries.get_or_insert_with(Retries::default);
             let attempt = pacer.next_try(&schedule, self.period_reached(), self.now());
             let (result, miss) = self.download(attempt).await;
@@ -160,7 +164,7 @@ impl Client {
 
     /// It ends early if the time itself is in doubt.
     async fn sleep_until(&self, time: Timestamp) {
-        while self.now() < time && !self.doubts_newest() {
+        while self.now() < time && !self.doubts_time() {
             tokio::time::sleep(time.since(self.now()).min(MAX_SLEEP)).await;
         }
     }

@@ -3,15 +3,20 @@
 //! In the first case the list must be held, or a cache could pass off an old one as current. In the
 //! second it must not, as it would shut out every true list until its date. No one cache may decide
 //! which it is, so the witnesses are asked for the time.
+//!
+//! The time that a list proves is in the same doubt while it is ahead of the machine's clock, however
+//! little. It runs on with that clock, so a false one would outlast its list.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{LeanDocument, Period};
+use lanternway_format::{LeanDocument, Period, Timestamp};
 use tokio::time::Instant;
 
 use crate::assembler::MAX_PERIODS_AHEAD;
+use crate::builder::Settings;
+use crate::clock::is_short_of;
 use crate::{Client, Endpoint, Via};
 use lanternway_download::{
     self as download, Caches, Job, Offence, Outcome, Policy, Receiver, Rejection, Report,
@@ -22,7 +27,16 @@ const LAST_PERIOD: Period = Period(u32::MAX as u64);
 /// How soon the witnesses are asked again, if none answered.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// What the witnesses say of this machine's clock.
+/// What witnesses can bear out, against a signed list.
+#[derive(Clone, Copy)]
+enum Claim {
+    /// The machine's clock is right, give or take a period.
+    ClockIsRight,
+    /// This time, which was the proven one before they were asked, has not come yet.
+    NotYet(Timestamp),
+}
+
+/// What the witnesses say of a [`Claim`].
 #[derive(Default)]
 struct Poll {
     asked: HashSet<Endpoint>,
@@ -55,7 +69,7 @@ impl Client {
     ) -> Option<Via> {
         let is_far = |document: &LeanDocument| self.is_far_ahead(document.period(), wanted);
         if documents.iter().any(|(document, _)| is_far(document)) {
-            let poll = self.poll_witnesses().await;
+            let poll = self.poll_witnesses(Claim::ClockIsRight).await;
             let is_clock_right = match poll.answers.len() {
                 0 => report.outcome == Outcome::Current,
                 answered => poll.count(true) > answered / 2,
@@ -81,44 +95,66 @@ impl Client {
         via
     }
 
-    /// Whether the newest list held is of the far future, and the witnesses may be asked about that.
-    ///
-    /// A client that talks to one server keeps it: that server could otherwise set it back.
-    pub(crate) fn doubts_newest(&self) -> bool {
-        let held = self.held();
-        held.lists.newest_period() > Some(self.last_sound_period())
-            && held.next_doubt.is_none_or(|time| time <= Instant::now())
-            && self.0.settings.only.is_none()
+    /// Whether a list is at odds with the machine's clock, and the witnesses may be asked about that.
+    pub(crate) fn doubts_time(&self) -> bool {
+        self.open_claim().is_some()
     }
 
-    /// Gives up the lists of the far future, which came while this machine's clock was ahead too.
-    ///
-    /// It is the one way back to an earlier period, so silent witnesses count against it, and more
-    /// must agree than can be liars.
-    pub(crate) async fn reconsider_newest(&self) {
-        let _downloading = self.0.downloading.lock().await;
-        if !self.doubts_newest() {
-            return;
+    /// A client that talks to one server has none: that server could otherwise set it back.
+    fn open_claim(&self) -> Option<Claim> {
+        let (held, Settings { clock, only, .. }) = (self.held(), &self.0.settings);
+        if only.is_some() || held.next_doubt.is_some_and(|time| time > Instant::now()) {
+            None
+        } else if held.lists.newest_period() > Some(self.last_sound_period()) {
+            Some(Claim::ClockIsRight)
+        } else {
+            (clock.lead() > self.schedule().skew()).then(|| Claim::NotYet(clock.proven()))
         }
-        let poll = self.poll_witnesses().await;
+    }
+
+    /// Gives up the lists of the far future, or the time that a list which was signed early has proved.
+    ///
+    /// It is the one way back to an earlier period or time, so silent witnesses count against it, and
+    /// more must agree than can be liars.
+    pub(crate) async fn reconsider_time(&self) {
+        let _downloading = self.0.downloading.lock().await;
+        let Some(claim) = self.open_claim() else {
+            return;
+        };
+        let poll = self.poll_witnesses(claim).await;
         let interval = match (poll.answers.len(), self.schedule().length) {
             (0, length) => length.min(RETRY_INTERVAL),
             (_, length) => length,
         };
         self.held().next_doubt = Some(Instant::now() + interval);
-        if poll.count(true) > self.liars().max(1).max(poll.asked.len() / 2)
-            && self.is_beyond_forgery(&poll).await
+        if poll.count(true) <= self.liars().max(1).max(poll.asked.len() / 2)
+            || !self.is_beyond_forgery(claim, &poll).await
         {
-            tracing::warn!("giving up a list of the far future: the servers agree with this clock");
-            self.forsake_after(self.last_sound_period());
-            // The download that follows reports any failure.
-            let _ = self.save().await;
+            return;
+        }
+        match claim {
+            Claim::ClockIsRight => {
+                tracing::warn!(
+                    "giving up a list of the far future: the servers agree with this clock"
+                );
+                self.forsake_after(self.last_sound_period());
+                // The download that follows reports any failure.
+                let _ = self.save().await;
+            }
+            Claim::NotYet(_) => {
+                tracing::warn!(
+                    "going by this clock again: the servers say a list was signed early"
+                );
+                self.0.settings.clock.forget_proven_time();
+                // Only another list can raise the doubt again, and it may be as early.
+                self.held().next_doubt = None;
+            }
         }
     }
 
     /// The path can write any answer in plain text. So where the network file or the list has keys for
     /// the authorities, more than can be liars must agree under seal.
-    async fn is_beyond_forgery(&self, poll: &Poll) -> bool {
+    async fn is_beyond_forgery(&self, claim: Claim, poll: &Poll) -> bool {
         let is_enough = |poll: &Poll| poll.vouchers.len() > self.liars();
         if is_enough(poll) {
             return true;
@@ -128,7 +164,7 @@ impl Client {
         for caches in known.iter().filter(|it| it.has_sealed_authority()) {
             // Apart, or one that has moved would count twice.
             let mut poll = Poll::default();
-            self.ask_the_time(&caches.authorities_only(), &mut poll)
+            self.ask_the_time(claim, &caches.authorities_only(), &mut poll)
                 .await;
             if is_enough(&poll) {
                 return true;
@@ -146,19 +182,19 @@ impl Client {
         self.network().founders().liars()
     }
 
-    /// The authorities are spared, unless the clock has support and either side could be all liars.
-    async fn poll_witnesses(&self) -> Poll {
+    /// The authorities are spared, unless the claim has support and either side could be all liars.
+    async fn poll_witnesses(&self, claim: Claim) -> Poll {
         let (caches, mut poll) = (self.caches(None), Poll::default());
-        self.ask_the_time(&caches, &mut poll).await;
+        self.ask_the_time(claim, &caches, &mut poll).await;
         let is_open = poll.count(true).max(poll.count(false)) <= self.liars();
         if is_open && poll.count(true) > 0 && self.0.settings.only.is_none() {
-            self.ask_the_time(&caches.authorities_only(), &mut poll)
+            self.ask_the_time(claim, &caches.authorities_only(), &mut poll)
                 .await;
         }
         poll
     }
 
-    async fn ask_the_time(&self, caches: &Caches, poll: &mut Poll) {
+    async fn ask_the_time(&self, claim: Claim, caches: &Caches, poll: &mut Poll) {
         let (settings, policy) = (&self.0.settings, &self.0.settings.policy);
         let mut guards = self.held().memory.directory_guards.witnesses_only();
         let job = Job {
@@ -175,7 +211,10 @@ impl Client {
             .keep_witnesses_of(guards);
         (poll.asked).extend(report.faults.into_iter().map(|fault| fault.cache));
         for said in report.times {
-            let agrees = settings.clock.agrees_with(&said, self.schedule().length);
+            let agrees = match claim {
+                Claim::ClockIsRight => settings.clock.agrees_with(&said, self.schedule().length),
+                Claim::NotYet(time) => is_short_of(&said, time),
+            };
             poll.asked.insert(said.server.clone());
             (poll.vouchers).extend((agrees && said.is_sealed).then(|| said.server.clone()));
             poll.answers.insert(said.server, agrees);

@@ -44,7 +44,7 @@ impl Client {
     ///
     /// It succeeds whenever a usable list is held afterwards, even a stale one.
     pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
-        self.reconsider_newest().await;
+        self.reconsider_time().await;
         let _downloading = self.0.downloading.lock().await;
         let present = || Try {
             wanted: self.schedule().period_at(self.now()),

@@ -13,7 +13,7 @@ use std::sync::PoisonError;
 use lanternway_download::Guards;
 use lanternway_files::Lock;
 use lanternway_files::config::FileError;
-use lanternway_format::{LeanDocument, Period};
+use lanternway_format::{LeanDocument, Period, Trust};
 
 use crate::Client;
 use crate::lists::Lists;
@@ -94,10 +94,12 @@ impl Client {
         memory.path_guards = path_guards;
         let written = store.map_or(Ok(()), |store| {
             forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
-            saved.write(store, lock, stored.map(drop), &memory, &lists)
+            let trust = Trust::new(self.0.settings.network.clone());
+            saved.write(store, lock, stored.map(drop), &memory, &lists, &trust)
         });
 
         let mut held = self.held();
+        held.saved_in_use = lists.current_period();
         (held.shown, held.reach, held.guarded) = (lists, reach, guarded);
         held.memory.path_guards = memory.path_guards;
         if written.is_ok() && held.forsaken_after == forsaken_after {
@@ -135,13 +137,17 @@ impl Saved {
         read: Result<(), FileError>,
         memory: &Memory,
         lists: &Lists,
+        trust: &Trust,
     ) -> Result<(), FileError> {
+        let newest = lists.newest_period();
         let is_newest_stored = |saved: &Self| {
-            store.newest_period() == lists.newest_period()
-                && (lists.newest_period()).is_none_or(|newest| saved.periods.contains(&newest))
+            newest.is_none_or(|newest| saved.periods.contains(&newest) && store.has(newest))
+                && !store.has_good_after(newest, trust)
         };
         let base = match memory.base {
-            Base::Newest if !is_newest_stored(self) => self.memory.base,
+            Base::Newest if self.memory.base != Base::Newest && !is_newest_stored(self) => {
+                self.memory.base
+            }
             base => base,
         };
         let first = Memory {

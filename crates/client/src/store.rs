@@ -103,8 +103,10 @@ impl Store {
         }
     }
 
-    pub fn newest_period(&self) -> Option<Period> {
-        self.periods().pop()
+    /// Whether a start would find a later list than `period`. A damaged or void file is none.
+    pub fn has_good_after(&self, period: Option<Period>, trust: &Trust) -> bool {
+        let mut later = self.periods().into_iter().filter(|it| Some(*it) > period);
+        later.any(|it| !matches!(self.load_period(it, trust), Ok(None)))
     }
 
     pub fn has(&self, period: Period) -> bool {
@@ -224,7 +226,7 @@ impl Store {
     }
 
     fn unused_path(&self, period: Period) -> PathBuf {
-        self.folder.join(format!("{PREFIX}{period}{UNUSED_SUFFIX}"))
+        mark_of(&self.path(period))
     }
 
     /// The periods that have a document's file, in order.
@@ -256,6 +258,12 @@ impl Store {
     }
 }
 
+fn mark_of(document: &Path) -> PathBuf {
+    let mut path = document.as_os_str().to_owned();
+    path.push(UNUSED_SUFFIX);
+    path.into()
+}
+
 fn remove(path: &Path) -> Result<(), FileError> {
     match fs::remove_file(path) {
         Err(error) if path.symlink_metadata().is_ok() => Err(FileError::new(path, error)),
@@ -273,6 +281,11 @@ fn read(path: &Path, trust: &Trust) -> Result<Option<LeanDocument>, FileError> {
             Err(error @ VerifyError::OtherNetwork { .. }) if is_as_signed(&document) => {
                 let cause = format!("{error}; give each network its own state folder");
                 return Err(FileError::new(path, cause));
+            }
+            // Only earlier periods are tidied away, and this one may be years ahead.
+            Err(VerifyError::Void(_)) => {
+                let _ = remove(path).and_then(|()| remove(&mark_of(path)));
+                return Ok(None);
             }
             Err(error) => FileError::new(path, error),
         },

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_client::{Builder, Client, Family, Fingerprint, Period, Reach};
+use lanternway_client::{Builder, Client, Family, Fingerprint, Period, Reach, Via};
 use lanternway_files::checked;
 use lanternway_format::testing::entry;
-use lanternway_format::{Entry, Flags, binary};
+use lanternway_format::{Entry, Flags, Network, VoidPeriods, binary};
 use tokio::time::{Instant, sleep};
 
 use crate::mock::{Cache, Conduct, Content, Links, address};
@@ -381,4 +381,50 @@ fn whoever_keeps_the_folders_lock_holds_up_only_one_save() {
     kept.lock().unwrap();
     world.client().state_dir(state.path()).build().unwrap();
     fs::File::open(&path).unwrap().try_lock().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_a_dormant_client_has_used_is_not_left_for_the_one_before() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let start = || stage.client().state_dir(state.path());
+    let holding = |period| start().holding(stage.list(period, &[], 0..9)).build();
+    stage.sleep_until(stage.top_of(101) - 6 * SECOND).await;
+    let (before, _) = (stage.now(), holding(100).unwrap());
+    let client = holding(101).unwrap();
+    client.set_dormant(true);
+    assert_eq!(client.directory().unwrap().period(), Period(100));
+    stage.sleep_until(stage.top_of(101)).await;
+    assert_eq!(client.directory().unwrap().period(), Period(101));
+
+    let set_back = start().clock(move || before).build().unwrap();
+    assert_eq!(set_back.directory().ok().map(|it| it.period()), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_void_or_damaged_list_of_the_future_does_not_keep_an_old_period_named() {
+    for is_void in [true, false] {
+        let (mut stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
+        let future = stage.list(900, &[], 0..9);
+        if is_void {
+            let (mut file, first) = (stage.test.network.file().clone(), Period(900));
+            file.void.push(VoidPeriods { first, last: first });
+            stage.test.network = Arc::new(Network::new(file).unwrap());
+        }
+        let text = &future.text()[usize::from(!is_void)..];
+        fs::write(state.path().join("document-900"), text).unwrap();
+        let fetch = async || {
+            let client = stage.client().state_dir(state.path()).build().unwrap();
+            client.refresh().await.unwrap().via
+        };
+        // The first is stale, on one server's word.
+        let lists = [99, 100, 101].map(|period| stage.list(period, &[], 0..9));
+        for list in &lists[..2] {
+            stage.serve(10..11, &holding(&[list]), NO_QUEUE);
+            assert_eq!(fetch().await, Via::Snapshot);
+        }
+        stage.sleep_until(stage.top_of(101)).await;
+        stage.serve(10..11, &holding(&[&lists[1], &lists[2]]), NO_QUEUE);
+        assert_eq!(fetch().await, Via::Delta, "{is_void}");
+        assert_eq!(state.path().join("document-900").exists(), !is_void);
+    }
 }
