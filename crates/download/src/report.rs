@@ -30,7 +30,7 @@ pub struct Report {
     pub requests: u32,
     /// How many of them were made while another for the same bytes was still open.
     pub hedges: u32,
-    /// The bytes of every reply body read, abandoned ones included.
+    /// The bytes of every update read, with the sealed answer ahead of it. Abandoned ones are included.
     pub wire_bytes: u64,
     /// For each part of the last accepted update: how long after the start it had come, and its length.
     pub arrivals: Vec<(Duration, u64)>,

@@ -130,7 +130,11 @@ async fn ask_in_parts(
             }
             Progress::Busy | Progress::Deferred(_) | Progress::Ignored => {}
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
-            Progress::Done(answer, body) => return Ok((answer, body, measure())),
+            Progress::Done(answer, body) => {
+                let flight = measure();
+                outbox.count_answer(&answer, arrived_bytes.saturating_sub(body.len()));
+                return Ok((answer, body, flight));
+            }
         }
     }
 }

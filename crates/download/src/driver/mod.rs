@@ -9,7 +9,7 @@ mod stream;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -57,6 +57,7 @@ pub async fn run_observed(
         news: Mutex::default(),
         puller: Mutex::default(),
         was_refused: false.into(),
+        answer_bytes: 0.into(),
     };
     let mut download = Download::new(Job { policy, ..job }, guards);
     let mut links = Vec::new();
@@ -89,7 +90,9 @@ pub async fn run_observed(
         observe(&download);
     }
     drop(links);
-    download.finish()
+    let mut report = download.finish();
+    report.wire_bytes += mailbox.answer_bytes.load(Ordering::Relaxed);
+    report
 }
 
 /// Hands the links the pulls that are due, and returns when more may be.
@@ -278,6 +281,8 @@ struct Mailbox {
     puller: Mutex<Puller<LinkId>>,
     /// Whether any server has turned a question away by datagram.
     was_refused: AtomicBool,
+    /// What came ahead of updates' bodies. The download paces itself by the bodies alone.
+    answer_bytes: AtomicU64,
 }
 
 impl Mailbox {
@@ -333,6 +338,16 @@ impl<'a> Outbox<'a> {
 
     fn tell(self, event: Event) {
         self.post(News::Event(event));
+    }
+
+    /// Counts the bytes of a sealed reply that no event tells of, if it describes an update.
+    fn count_answer(self, answer: &seal::Answer, bytes: usize) {
+        if !matches!(
+            answer.kind,
+            AnswerKind::Unchanged { .. } | AnswerKind::Busy { .. }
+        ) {
+            (self.mailbox.answer_bytes).fetch_add(bytes as u64, Ordering::Relaxed);
+        }
     }
 
     fn tell_time(self, answer: &seal::Answer) {

@@ -84,11 +84,13 @@ async fn sealed(
         status => return Err(Offence::Status(status.as_u16())),
     }
     let (mut sealed, mut reader) = (reply.into_body(), question.reader());
+    let mut untold_bytes = 0;
     while !reader.is_complete() {
         let chunk = sealed.chunk().await?.ok_or(SealError::Forged)?;
         let had_answer = reader.answer().is_some();
         if !had_answer {
             portal::check_start(&chunk)?;
+            untold_bytes += chunk.len();
         }
         reader.push(&chunk)?;
         let Some(answer) = reader.answer() else {
@@ -126,6 +128,10 @@ async fn sealed(
             let first_bytes = if is_short { body_bytes } else { body.len() };
             let wire_bytes = if had_answer { chunk.len() } else { first_bytes };
             outbox.tell(Event::Bytes { body, wire_bytes });
+            untold_bytes = untold_bytes.saturating_sub(wire_bytes);
+        }
+        if let Some(answer) = reader.answer() {
+            outbox.count_answer(answer, std::mem::take(&mut untold_bytes));
         }
     }
     outbox.tell(Event::End);

@@ -106,7 +106,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
         anyhow::bail!("the list expired before it could be delivered");
     };
     let annex = match &out {
-        Some(out) if out.has_annex => deliver_annex(out, &document, &mut None).await?,
+        Some(out) if out.has_annex => deliver_annex(out, &document, &mut None).await,
         _ => false,
     };
     let summary = summarize(&client, &document);
@@ -203,17 +203,17 @@ async fn deliver_annexes(
                 }
                 // A stale list's annex can be asked for only once a second source has confirmed the list.
                 let mut pause = (out.client.network().schedule().length / 8).min(MAX_FIRST_PAUSE);
-                while !deliver_annex(out, document, &mut whole).await? {
+                while !deliver_annex(out, document, &mut whole).await {
                     tokio::time::sleep(pause).await;
                     pause = pause.saturating_mul(2);
                 }
             }
-            std::future::pending::<anyhow::Result<Infallible>>().await
+            std::future::pending::<Infallible>().await
         };
         tokio::select! {
             biased;
             changed = delivered.changed() => changed?,
-            failure = deliver => match failure? {},
+            never = deliver => match never {},
         }
     }
     std::future::pending().await
@@ -235,21 +235,22 @@ async fn deliver_annex(
     out: &Out<'_>,
     document: &LeanDocument,
     held: &mut Option<Document>,
-) -> anyhow::Result<bool> {
+) -> bool {
     if out.has_annex_of(document) {
-        return Ok(true);
+        return true;
     }
     let in_use = out.client.directory().ok();
     let Some(directory) = in_use.filter(|it| it.period() == document.period()) else {
-        return Ok(false);
+        return false;
     };
-    match out.client.with_annex(&directory, held.as_ref()).await {
+    let delivered = match out.client.with_annex(&directory, held.as_ref()).await {
         Ok(whole) => out.deliver_annex(held.insert(whole)).await,
-        Err(error) => {
-            tracing::warn!("{error}");
-            Ok(false)
-        }
-    }
+        Err(error) => Err(error.into()),
+    };
+    delivered.unwrap_or_else(|error| {
+        tracing::warn!("{error:#}");
+        false
+    })
 }
 
 fn summarize(client: &Client, document: &LeanDocument) -> Summary {

@@ -116,10 +116,13 @@ impl Out<'_> {
         }
     }
 
-    /// When the list in the file expires.
+    /// When the list in the file expires. A void one always has.
     pub fn expiry(&self) -> Option<Timestamp> {
-        let schedule = self.client.network().schedule();
-        Some(schedule.usable_until(self.read()?.period()))
+        let (network, period) = (self.client.network(), self.read()?.period());
+        Some(match network.is_void(period) {
+            true => Timestamp(0),
+            false => network.schedule().usable_until(period),
+        })
     }
 
     /// Removes the file and its annex, if the list that is in it now has expired.
@@ -134,7 +137,8 @@ impl Out<'_> {
             // The annex goes first, as nothing would be left to say that it has expired.
             let annex = annex.commit();
             if !matches!(annex, Ok(false)) && list.commit()? {
-                tracing::warn!("removed {}: its list has expired", self.path.display());
+                let path = self.path.display();
+                tracing::warn!("removed {path}: its list has expired, or is void");
                 return annex.map(drop);
             }
         }

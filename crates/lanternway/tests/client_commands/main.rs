@@ -161,6 +161,26 @@ fn fetch_takes_a_snapshot_in_ranges_then_a_delta_then_nothing() {
 }
 
 #[test]
+fn the_bytes_that_fetch_reports_include_the_signatures_of_a_sealed_delta() {
+    for (datagrams, streams, way) in [
+        (OnDatagrams::Pass, OnStreams::Hold, "datagram"),
+        (OnDatagrams::Drop, OnStreams::Pass, "stream"),
+    ] {
+        let site = Site::new(HOUR);
+        site.hold(&site.publish(9, 0));
+        site.publish(10, 0);
+        site.meddle(datagrams, streams);
+        let fetched = succeed(site.folder.path(), FETCH);
+        assert_eq!(fetched["transport"], way);
+        let signature_bytes = 64 * fetched["signatures"].as_u64().unwrap();
+        assert!(
+            fetched["wire_bytes"].as_u64() > Some(signature_bytes),
+            "{fetched}"
+        );
+    }
+}
+
+#[test]
 fn fetch_keeps_its_list_when_every_server_is_gone_and_says_why_it_has_none() {
     let mut site = Site::new(HOUR);
     site.publish(10, 5);

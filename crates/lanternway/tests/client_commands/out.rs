@@ -308,3 +308,38 @@ fn follow_goes_on_and_can_be_stopped_when_nobody_reads_what_it_prints() {
     assert!(eventually(|| follow.0.try_wait().unwrap().is_some()));
     assert!(follow.0.wait().unwrap().success());
 }
+
+#[test]
+fn a_void_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
+    let void = site.test.sign(site.test.body(Period(10), None, Vec::new()));
+    let network = File::options().append(true).open(dir.join("network.toml"));
+    writeln!(network.unwrap(), "[[void]]\nfirst = 10\nlast = 10").unwrap();
+    fs::write(&list, void.text()).unwrap();
+    fail(dir, FETCH, 1, "no valid document");
+    assert!(!list.exists());
+
+    fs::write(&list, void.text()).unwrap();
+    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
+    let _follow = Running(follow.spawn().unwrap());
+    assert!(eventually(|| !list.exists()));
+}
+
+#[test]
+fn no_room_for_the_annex_ends_neither_fetch_nor_follow() {
+    let site = Site::new(HOUR);
+    let (dir, line) = (site.folder.path(), format!("{FETCH} --annex"));
+    let list = site.publish(10, 5);
+    symlink("/dev/full", dir.join("list.txt.annex")).unwrap();
+    assert_eq!(succeed(dir, &line)["annex"], false);
+    assert!(site.list() == list.text()[..]);
+
+    let mut follow = command(dir, &line.replace("fetch", "follow"));
+    let log = File::create(dir.join("log")).unwrap();
+    let mut follow = Running(follow.stderr(log).spawn().unwrap());
+    let log = || fs::read_to_string(dir.join("log")).unwrap();
+    assert!(eventually(|| log().contains("No space left")));
+    sleep(Duration::from_millis(200));
+    assert!(follow.0.try_wait().unwrap().is_none());
+}
