@@ -262,8 +262,8 @@ fn plain_file_behind(path: &Path) -> anyhow::Result<Option<PathBuf>> {
 struct Removal {
     path: PathBuf,
     draft: Option<Draft>,
-    /// Where no draft can be made, as without a free inode, this very file is emptied. Its name may be a
-    /// newer list's by then.
+    /// Where no draft can be made, as without a free inode, this very file is removed, or else emptied.
+    /// Its name may be a newer list's by then.
     file: Option<File>,
 }
 
@@ -274,9 +274,8 @@ impl Removal {
             Ok(Some(file)) if file.exists() => Draft::write(&file, b"").ok(),
             _ => None,
         };
-        let file = path
-            .is_file()
-            .then(|| File::options().write(true).open(path));
+        let open = || (File::options().write(true).open(path)).or_else(|_| File::open(path));
+        let file = path.is_file().then(open);
         let (path, file) = (path.to_owned(), file.and_then(Result::ok));
         Self { path, draft, file }
     }
@@ -293,13 +292,38 @@ impl Removal {
         let path = &self.path;
         let cannot = || format!("can't remove the outdated file {}", path.display());
         if path.is_file() {
-            self.file
-                .with_context(cannot)?
-                .set_len(0)
-                .with_context(cannot)?;
+            let file = self.file.with_context(cannot)?;
+            // An empty file would keep the inode that the next list needs.
+            if let Err(cause) = unlink_if_same(path, &file) {
+                (file.set_len(0).map_err(|_| cause)).with_context(cannot)?;
+            }
         }
         Ok(!path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0))
     }
+}
+
+/// Removes `path` if it is `file`. Only a rename can take a name and tell afterwards whose it was, and it
+/// needs no inode. The new name is a draft's, so that the next writer clears what a kill leaves.
+fn unlink_if_same(path: &Path, file: &File) -> io::Result<()> {
+    if path.is_symlink() {
+        return Err(io::Error::other(
+            "it is a link to a file that can't be written",
+        ));
+    }
+    let (name, own) = (path.file_name().unwrap_or_default(), file.metadata()?);
+    let aside = path.with_file_name(format!(
+        ".{}.{:08x}.draft",
+        name.display(),
+        std::process::id()
+    ));
+    fs::rename(path, &aside)?;
+    if aside.metadata()?.ino() != own.ino()
+        // Unlike a rename, a link can't replace a list that has come since.
+        && fs::hard_link(&aside, path).is_err_and(|it| it.kind() != ErrorKind::AlreadyExists)
+    {
+        return fs::rename(&aside, path);
+    }
+    fs::remove_file(aside)
 }
 
 fn name(path: &Path) -> String {
@@ -309,6 +333,24 @@ fn name(path: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_removal_without_a_draft_frees_its_own_inode_and_leaves_a_newer_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, newer] = ["list", "newer"].map(|it| folder.path().join(it));
+        let prepare = || Removal {
+            draft: None,
+            ..Removal::prepare(&path)
+        };
+        fs::write(&path, "expired").unwrap();
+        let paused = prepare();
+        fs::write(&newer, "newer").unwrap();
+        fs::rename(&newer, &path).unwrap();
+        assert!(!paused.commit().unwrap());
+        assert_eq!(fs::read(&path).unwrap(), b"newer");
+        assert!(prepare().commit().unwrap());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
 
     #[test]
     fn a_removal_without_a_draft_empties_its_own_file_and_no_newer_one() {

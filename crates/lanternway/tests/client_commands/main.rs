@@ -167,8 +167,8 @@ fn the_bytes_that_fetch_reports_include_the_signatures_of_a_sealed_delta() {
         (OnDatagrams::Drop, OnStreams::Pass, "stream"),
     ] {
         let site = Site::new(HOUR);
-        site.hold(&site.publish(9, 0));
-        site.publish(10, 0);
+        // Only a delta over two or more periods has its signatures in the answer.
+        site.hold(&[7, 8, 9, 10].map(|period| site.publish(period, 0))[1]);
         site.meddle(datagrams, streams);
         let fetched = succeed(site.folder.path(), FETCH);
         assert_eq!(fetched["transport"], way);
