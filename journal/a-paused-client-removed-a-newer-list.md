@@ -30,4 +30,4 @@ With strace holding the `unlink` on a full ext4, the newer list was lost before 
 
 ## Cost
 
-On a disk with no free inode an empty file stays in place of none, and one that the client may not write stays as it is, with an error.
+On a disk with no free inode an empty file stayed in place of none, which [kept every later list out](no-free-inode-kept-out-empty.md).
