@@ -539,3 +539,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [No receipts after four lists that each follow a gap](no-receipts-after-four-gaps.md).
 - [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
 - [The model lacked vouches](the-model-lacked-vouches.md).
+- [A running client kept a false proven time](a-client-kept-a-false-proven-time.md).
+- [A dormant app went back to an earlier list](a-dormant-app-went-back.md).
+- [A void list stayed in the state folder](a-void-list-stayed-in-the-state-folder.md).
+- [A void list stayed in `--out`](a-void-list-stayed-in-out.md).
+- [No room for the annex ended the client](no-room-for-the-annex-ended-the-client.md).
+- [`wire_bytes` left out the signatures](wire-bytes-left-out-the-signatures.md).
+- [With no free inode, `--out` stayed empty](no-free-inode-kept-out-empty.md).
