@@ -167,6 +167,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Catching up can miss the deadline](catching-up-can-miss-the-deadline.md).
 - [A restart fetched each upload ten times](a-restart-fetched-each-upload-ten-times.md).
 - [Founders on new hosts lost a receipt](founders-on-new-hosts-lost-a-receipt.md).
+- [A standby's journal vouched for folders that were copied there later](a-standbys-journal-vouched-for-a-copy.md).
 - [A failed read hid a copied marker](a-failed-read-hid-a-copied-marker.md).
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).

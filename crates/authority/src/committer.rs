@@ -51,6 +51,7 @@ impl Committer {
             if let damaged @ [_, ..] = &self.store.set_aside()[..] {
                 self.state.record().damaged_files = damaged.to_vec();
             }
+            self.store.retry_marker();
             (self.state.record()).note("key folder", self.store.check_key_folder());
             if actions.is_empty() {
                 actions.extend(turns.recv().map_err(|_| Closed)?);

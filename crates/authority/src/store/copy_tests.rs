@@ -73,9 +73,40 @@ fn a_marker_whose_mode_times_or_path_have_changed_is_no_copy() {
     assert!(!folders.has_copied_marker());
 }
 
-/// Whether it is taken for a copy, at the first start and at the next, if the last run began so long before the
-/// data folder's file was made.
-fn is_copy(before: Duration, is_of_0_3: bool, has_journal: bool) -> [bool; 2] {
+impl Folders {
+    /// At the first start and at the next.
+    fn has_copied_data(&self) -> [bool; 2] {
+        let name = (StoragePlace::Disk, COPIED_KEY.into());
+        [(); 2].map(|()| self.open().unwrap().1.contains_key(&name))
+    }
+}
+
+#[test]
+fn a_standbys_journal_does_not_vouch_for_folders_that_were_copied_there_since() {
+    for has_marker in [true, false] {
+        let (first, standby) = (Folders::new(), Folders::new());
+        first.write_marker();
+        std::thread::sleep(Duration::from_millis(20));
+        standby.run();
+        assert_eq!(standby.has_copied_data(), [false; 2]);
+        let [from, to] = [&first, &standby].map(|it| &it.config);
+        fs::copy(from.data_dir.join(DISK_FILE), to.data_dir.join(DISK_FILE)).unwrap();
+        if has_marker {
+            fs::copy(from.keys.join(MARKER_KEY), to.keys.join(MARKER_KEY)).unwrap();
+        }
+        assert_eq!(standby.has_copied_data(), [true; 2]);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LastRun {
+    OfThisRelease,
+    Of0_3,
+    Of0_3AfterGoingBack,
+}
+
+/// Folders and their journal, whose last run began so long before the data folder's file was made.
+fn after(last: LastRun, before: Duration) -> Folders {
     let folders = Folders::new();
     folders.run();
     let disk = folders.config.data_dir.join(DISK_FILE);
@@ -86,26 +117,38 @@ fn is_copy(before: Duration, is_of_0_3: bool, has_journal: bool) -> [bool; 2] {
         table.set_label(&Label { run, ..label }).unwrap();
     }
     fs::remove_file(folders.config.keys.join(LAST_RUN_FILE)).unwrap();
-    if is_of_0_3 {
-        let database = redb::Database::open(disk).unwrap();
-        let transaction = database.begin_write().unwrap();
-        let table = redb::TableDefinition::<(), &[u8]>::new("summed-in");
+    let database = redb::Database::open(disk).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let table = redb::TableDefinition::<(), &[u8]>::new("summed-in");
+    if last != LastRun::OfThisRelease {
         assert!(transaction.delete_table(table).unwrap());
-        transaction.commit().unwrap();
     }
-    if !has_journal {
-        fs::remove_file(folders.journal()).unwrap();
+    if last == LastRun::Of0_3AfterGoingBack {
+        let earlier = binary::seal(&(1u64, Timestamp(run.0 - 1)));
+        let mut table = transaction.open_table(table).unwrap();
+        table.insert((), &earlier[..]).unwrap();
     }
-    let name = (StoragePlace::Disk, COPIED_KEY.into());
-    [(); 2].map(|()| folders.open().unwrap().1.contains_key(&name))
+    transaction.commit().unwrap();
+    folders
 }
 
 #[test]
-fn a_file_of_release_0_3_that_is_younger_than_its_last_run_is_a_copy_unless_it_has_that_runs_journal()
- {
+fn a_file_of_release_0_3_that_is_younger_than_its_last_run_is_a_copy() {
     let minute = Duration::from_secs(60);
-    assert_eq!(is_copy(minute, true, false), [true; 2]);
-    assert_eq!(is_copy(minute, true, true), [false; 2]);
-    assert_eq!(is_copy(minute, false, false), [false; 2]);
-    assert_eq!(is_copy(Duration::ZERO, true, false), [false; 2]);
+    for last in [LastRun::Of0_3, LastRun::Of0_3AfterGoingBack] {
+        assert_eq!(after(last, minute).has_copied_data(), [true; 2]);
+        assert_eq!(after(last, Duration::ZERO).has_copied_data(), [false; 2]);
+    }
+    let own = after(LastRun::OfThisRelease, minute);
+    assert_eq!(own.has_copied_data(), [false; 2]);
+}
+
+/// A known issue: it is still the file that release 0.3 made, and that release counts nothing.
+#[test]
+#[should_panic(expected = "it passes")]
+fn a_backup_that_is_written_into_the_file_of_release_0_3_is_a_copy() {
+    let folders = after(LastRun::Of0_3, Duration::ZERO);
+    let disk = folders.config.data_dir.join(DISK_FILE);
+    fs::write(&disk, fs::read(&disk).unwrap()).unwrap();
+    assert_eq!(folders.has_copied_data(), [true; 2], "it passes");
 }

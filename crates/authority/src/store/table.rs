@@ -79,7 +79,7 @@ pub struct Table {
     records: BTreeMap<String, Bytes>,
     summary: Summary,
     was_set_aside: bool,
-    /// Whether only earlier releases had written the file that was opened.
+    /// Whether an earlier release was the last to write the file that was opened.
     is_of_earlier_release: bool,
 }
 
@@ -129,7 +129,7 @@ impl Table {
         self.was_set_aside
     }
 
-    /// Whether it is a copy of an earlier release's file. Those made theirs once, so it is older than their last run.
+    /// Whether it is a copy of an earlier release's file. Those make no new one, so it is older than their last run.
     pub fn is_copy_of_earlier_release(&self) -> bool {
         let birth = (fs::metadata(&self.path).ok()).and_then(|file| folders::birth(&file));
         let is_younger =
@@ -290,7 +290,7 @@ impl Table {
 type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
 
 /// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
-/// Also returns whether only earlier releases have written it.
+/// Also returns whether an earlier release wrote it last.
 fn read(path: &Path) -> Result<(Content, bool), redb::Error> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
@@ -333,7 +333,10 @@ fn read(path: &Path) -> Result<(Content, bool), redb::Error> {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
-    Ok(((Some(label), records, summary), summed_in.is_none()))
+    Ok((
+        (Some(label.clone()), records, summary),
+        summed_in.is_none_or(|(_, run)| run < label.run),
+    ))
 }
 
 fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {
