@@ -17,3 +17,5 @@ The bandwidth file is read on a thread of its own, and holds up the rest for 2 s
 ## Test
 
 `a_read_that_blocks_is_a_fault_until_it_ends`.
+
+A model that tested this fix found that one slow look at an unchanged file left the alert up until the file next changed. I had stored the delay as the file's refusal. It is now worked out from whether a read is running (`a_slow_look_at_an_unchanged_file_leaves_no_fault`).

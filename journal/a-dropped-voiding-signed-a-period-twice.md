@@ -19,3 +19,5 @@ An authority stores the void periods that it runs with in `void-periods.toml` in
 `it_does_not_start_on_a_network_file_that_lacks_an_earlier_voiding`.
 
 I considered going by the union of the record and the file, which would stop nothing. But caches, clients and newcomers would then have another list of void periods than the authorities, and nobody would be told. A damaged record is passed over with a warning, since it would otherwise stop an authority whose file is right. An authority that voided under 0.3 has the record from its first start under 0.4.
+
+The refusal first advised `network void`, which refuses periods that have passed, as a model that tested this fix found. It now names the two ways that work.

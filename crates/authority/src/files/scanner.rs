@@ -50,6 +50,7 @@ impl Scanner {
         }
         let is_stale = self.file.as_ref().is_some_and(|file| !file.is_fresh(now));
         let faults = [
+            (self.reading.is_some(), "a read of it has not ended"),
             (
                 is_stale,
                 "its last good content is dated more than three days from now",
@@ -99,7 +100,7 @@ impl Scanner {
             Err(error) => {
                 let is_running = error == mpsc::RecvTimeoutError::Timeout;
                 self.reading = is_running.then(|| (path.into(), result));
-                Some(Err(FileError::new(path, "a read of it has not ended")))
+                None
             }
         }
     }
@@ -148,6 +149,17 @@ mod tests {
         while scanner.poll(Some(&pipe), NOW).is_err() {
             thread::yield_now();
         }
+    }
+
+    #[test]
+    fn a_slow_look_at_an_unchanged_file_leaves_no_fault() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (mut scanner, (late, result)) = (measured(file.path()), mpsc::channel());
+        scanner.reading = Some((file.path().into(), result));
+        assert!(scanner.poll(Some(file.path()), NOW).is_err());
+        late.send((std::mem::take(&mut scanner.last_read), None))
+            .unwrap();
+        assert!(scanner.poll(Some(file.path()), NOW).is_ok());
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub fn check(keys: &Path, network: &Network, network_file: &Path) -> Result<(), 
         return Ok(());
     };
     let cause = format!(
-        "it lacks the void periods {first} to {last}, which this authority has run with, so a period could get two documents. Add them with `lanternway network void`. Only if none of them was ever signed, delete {} instead",
+        "it lacks the void periods {first} to {last}, which this authority has run with, so a period could get two documents. Get the current network file from another operator, or copy their `[[void]]` table from {}. Only if none of them was ever signed, delete that note instead",
         path(keys).display()
     );
     Err(FileError::new(network_file, cause))
