@@ -36,6 +36,13 @@ fn a_finally_revoked_key_does_not_stop_publication() {
     assert_free_of(&[Fault::Stopped], &revoked_key_among_three("s 1"));
 }
 
+#[test]
+fn a_finally_revoked_key_makes_no_receipt_with_three_that_are_cut_off() {
+    let script = "start 22; 1 -20000 cut 256; 1 -20000 first 0134xy; 1 -20000 revoke 01
+        5 -20000 second 256; 5 -20000 lurk st; 5 -6365 upload 5 10; 6 914 heal -";
+    assert_free_of(&[Fault::Receipt], script);
+}
+
 // A known issue, like the other two that are marked: nothing tells the three that this is not the key's owner.
 #[test]
 #[should_panic(expected = "TwoDocuments")]
