@@ -18,7 +18,8 @@ const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug)]
 pub struct Addresses {
     network: Arc<Network>,
-    endpoints: Vec<Endpoint>,
+    /// Each with what it last gave.
+    names: Vec<(Endpoint, Vec<SocketAddr>)>,
     current: Vec<SocketAddr>,
 }
 
@@ -45,10 +46,11 @@ impl Addresses {
     ) -> Result<Self, AddressError> {
         let mut addresses = Self {
             network,
-            endpoints,
+            names: endpoints.into_iter().map(|it| (it, Vec::new())).collect(),
             current: Vec::new(),
         };
-        addresses.current = addresses.look_up(&system_lookup).await?;
+        addresses.look_up(&system_lookup).await?;
+        addresses.current = addresses.joined()?;
         Ok(addresses)
     }
 
@@ -70,43 +72,41 @@ impl Addresses {
         let mut is_failing = false;
         loop {
             tokio::time::sleep((self.network.schedule().length / 4).min(MAX_LOOKUP_INTERVAL)).await;
-            let found = self.look_up(&lookup).await;
-            if let Err(error) = &found
-                && !is_failing
-            {
+            let looked_up = self.look_up(&lookup).await;
+            let found = self.joined();
+            if let Some(found) = found.as_ref().ok().filter(|found| **found != self.current) {
+                tracing::info!("the address has moved from {:?} to {found:?}", self.current);
+                description.edit(|descriptor| set_addresses(&mut descriptor.profile, found));
+                self.current.clone_from(found);
+            }
+            let error = looked_up.and(found).err();
+            if let Some(error) = error.as_ref().filter(|_| !is_failing) {
                 tracing::warn!("{error}; still announcing {:?}", self.current);
             }
-            is_failing = found.is_err();
-            if let Some(found) = found.ok().filter(|found| *found != self.current) {
-                tracing::info!("the address has moved from {:?} to {found:?}", self.current);
-                description.edit(|descriptor| set_addresses(&mut descriptor.profile, &found));
-                self.current = found;
-            }
+            is_failing = error.is_some();
         }
     }
 
+    /// Looks each name up, and gives the first failure. A name that fails keeps what it gave last.
     async fn look_up<F: Future<Output = Found>>(
-        &self,
+        &mut self,
         lookup: &impl Fn(Endpoint) -> F,
-    ) -> Result<Vec<SocketAddr>, AddressError> {
-        let may_dial = |address: &SocketAddr| admission::may_dial(*address, &self.network);
-        let mut chosen = Vec::new();
-        for endpoint in &self.endpoints {
-            let mut found = lookup(endpoint.clone()).await.map_err(|cause| {
+    ) -> Result<(), AddressError> {
+        let mut outcome = Ok(());
+        for (endpoint, last) in &mut self.names {
+            let found = lookup(endpoint.clone()).await.map_err(|cause| {
                 let endpoint = endpoint.clone();
                 AddressError::Resolve { endpoint, cause }
-            })?;
-            if let Some(&first) = found.first()
-                && !found.iter().any(may_dial)
-            {
-                return Err(admission::AdmissionError::Address(first).into());
-            }
-            found.retain(may_dial);
-            // Prefer the address already in use, so that a name's records can come in any order.
-            found.sort_by_key(|each| (each.is_ipv6(), !self.current.contains(each), *each));
-            found.dedup_by_key(|each| each.is_ipv6());
-            chosen.extend(found);
+            });
+            let chosen = found.and_then(|found| choose(found, &self.current, &self.network));
+            outcome = outcome.and(chosen.map(|chosen| *last = chosen));
         }
+        outcome
+    }
+
+    /// What all the names have given.
+    fn joined(&self) -> Result<Vec<SocketAddr>, AddressError> {
+        let mut chosen = Vec::from_iter(self.names.iter().flat_map(|(_, last)| last).copied());
         chosen.sort();
         chosen.dedup();
         match chosen
@@ -118,6 +118,25 @@ impl Addresses {
             None => Ok(chosen),
         }
     }
+}
+
+/// One address of each IP version, of those that a name has.
+fn choose(
+    mut found: Vec<SocketAddr>,
+    current: &[SocketAddr],
+    network: &Network,
+) -> Result<Vec<SocketAddr>, AddressError> {
+    let may_dial = |address: &SocketAddr| admission::may_dial(*address, network);
+    if let Some(&first) = found.first()
+        && !found.iter().any(may_dial)
+    {
+        return Err(admission::AdmissionError::Address(first).into());
+    }
+    found.retain(may_dial);
+    // Prefer the address already in use, so that a name's records can come in any order.
+    found.sort_by_key(|each| (each.is_ipv6(), !current.contains(each), *each));
+    found.dedup_by_key(|each| each.is_ipv6());
+    Ok(found)
 }
 
 type Found = io::Result<Vec<SocketAddr>>;
@@ -169,5 +188,23 @@ mod tests {
             never = addresses.follow_with(&description, lookup) => match never {},
             () = steps => {}
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_name_that_fails_keeps_its_address_and_hides_no_move_of_the_other() {
+        let (period, now) = (Duration::from_secs(60), lanternway_net::system_time());
+        let network = testing::TestNetwork::new(now, period).network;
+        let names = ["[::1]:6", "127.0.0.5:4"].map(|it| it.parse().unwrap());
+        let addresses = Addresses::resolve(network, names.into()).await.unwrap();
+        let description = Description::from(testing::descriptor(0, now));
+        let lookup = |name: Endpoint| {
+            ready(match name.port {
+                4 => Ok(vec!["127.0.0.2:4".parse().unwrap()]),
+                _ => Err(io::Error::other("no record")),
+            })
+        };
+        let _ = tokio::time::timeout(period, addresses.follow_with(&description, lookup)).await;
+        let announced: Vec<_> = description.get().profile.addresses().collect();
+        assert_eq!(format!("{announced:?}"), "[127.0.0.2:4, [::1]:6]");
     }
 }

@@ -1,24 +1,25 @@
 //! Keeps one relay or cache listed.
 
-use std::convert::Infallible;
+mod watching;
+
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Advice, Descriptor, Document, Flags, Network, Period, Role, Schedule, SignedDescriptor,
-    Standing, Timestamp, Trust, Word,
+    Descriptor, Document, Network, Period, Schedule, SignedDescriptor, Standing, Timestamp, Trust,
+    Word,
 };
 use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::listing::{self, Listing, Truce};
+use crate::listing::{self, Truce};
 use crate::probe::Responder;
 use crate::{
-    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, old_key,
-    succession, upload_order, upload_to_any,
+    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, old_key, succession,
+    upload_order, upload_to_any,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -37,6 +38,11 @@ type NoteReceipt = dyn Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync;
 /// A listing lasts for as long as the probes are answered, so nothing is uploaded on a timer.
 pub struct Agent {
     trust: Trust,
+    /// The period of the last document that it has gone by.
+    seen: Option<Period>,
+    /// That of the last one in which it could have looked for its listing.
+    watched: Option<Period>,
+    owners_trust: Option<Box<dyn Fn() -> Trust + Send + Sync>>,
     key: Arc<dyn Identity>,
     description: Description,
     changes: watch::Receiver<Descriptor>,
@@ -54,8 +60,8 @@ pub struct Agent {
     note_receipt: Box<NoteReceipt>,
     /// The last descriptor that got a receipt, in this run or an earlier one.
     promised: Option<Descriptor>,
-    /// The first document on which an onion key may be uploaded alone.
-    key_alone_from: Period,
+    /// The document on which an onion key was last uploaded alone in vain.
+    key_alone_failed: Option<Period>,
 }
 
 impl Agent {
@@ -72,6 +78,9 @@ impl Agent {
                 .get()
                 .sign_with(&network, |statement| key.sign(statement)),
             trust: Trust::new(network),
+            seen: None,
+            watched: None,
+            owners_trust: None,
             key: Arc::new(key),
             description,
             acknowledged: None,
@@ -84,7 +93,7 @@ impl Agent {
             noted: None,
             note_receipt: Box::new(|_, _| {}),
             promised: None,
-            key_alone_from: Period(0),
+            key_alone_failed: None,
         }
     }
 
@@ -93,6 +102,16 @@ impl Agent {
     pub fn prefer(self, authority: Option<Word>) -> Self {
         Self {
             first_choice: authority,
+            ..self
+        }
+    }
+
+    /// Asks `trust` before each upload who the authorities are. A client knows that from a list that has
+    /// expired or lacks its annex, which [`run`](Self::run) is never given.
+    #[must_use]
+    pub fn trusting(self, trust: impl Fn() -> Trust + Send + Sync + 'static) -> Self {
+        Self {
+            owners_trust: Some(Box::new(trust)),
             ..self
         }
     }
@@ -149,7 +168,8 @@ impl Agent {
     /// Runs until `report` breaks.
     ///
     /// `newest` gives the newest verified document, if there is one yet. From it the agent
-    /// learns of its listing, and of authorities that replaced those in the network file.
+    /// learns of its listing, and of authorities that replaced those in the network file. It may go back
+    /// to an earlier period, when later ones have become void.
     pub async fn run<T>(
         mut self,
         newest: impl Fn() -> Option<Document>,
@@ -177,7 +197,7 @@ impl Agent {
         let mut retry = lanternway_net::Backoff::new(FIRST_RETRY, period_length / 4);
         loop {
             if let Some(document) = newest() {
-                self.trust.learn_at(&document, system_time());
+                self.go_by(&document);
                 let own = self.signed.profile();
                 if own.standing != Standing::Retired
                     && listing::is_retired(&document, &own.identity)
@@ -187,6 +207,9 @@ impl Agent {
                 if self.is_withdrawn(&document) {
                     match self.stand_down(Event::Withdrawn, newest, report).await? {}
                 }
+            }
+            if let Some(trust) = &self.owners_trust {
+                self.trust = trust();
             }
             let error = match self.upload().await {
                 Ok(acknowledgement) => {
@@ -250,111 +273,6 @@ impl Agent {
         false
     }
 
-    /// Watches the documents from period `unseen` on, until another upload is needed.
-    async fn watch<T>(
-        &mut self,
-        mut unseen: Period,
-        newest: &impl Fn() -> Option<Document>,
-        report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
-    ) -> ControlFlow<T> {
-        let (mut told_flags, mut told_advice) = (None::<Flags>, Vec::new());
-        let mut told_reason = None;
-        loop {
-            let Some(document) = newest().filter(|document| document.period() >= unseen) else {
-                if self.changes_within(self.look_interval()).await {
-                    return ControlFlow::Continue(());
-                }
-                continue;
-            };
-            if self.is_withdrawn(&document) {
-                match self.stand_down(Event::Withdrawn, newest, report).await? {}
-            }
-            let (period, own) = (document.period(), self.signed.profile());
-            unseen = period.next();
-            self.trust.learn_at(&document, system_time());
-            let body = document.body();
-            let for_relay = (own.role == Role::Relay).then(|| body.relay_advice(&own.version));
-            let advice: Vec<_> = for_relay
-                .into_iter()
-                .chain([body.release_advice()])
-                .collect();
-            for advice in advice
-                .iter()
-                .filter(|advice| !told_advice.contains(*advice))
-            {
-                if *advice != Advice::Recommended {
-                    report(Event::Outdated(advice))?;
-                }
-            }
-            told_advice = advice;
-            match Listing::find(&document, &self.signed) {
-                Listing::Missing => return report(Event::Missing(period)),
-                Listing::Retired => report(Event::Retired(period))?,
-                // A copy that runs is more likely a move than a theft, and a thief would only
-                // upload again. So the entry is taken back only when it is of no use as it is: it
-                // isn't running, or only this agent's own answers keep it so.
-                Listing::Foreign {
-                    address,
-                    is_running,
-                    is_probed_here,
-                } => {
-                    told_flags = None;
-                    let is_kept_by_us = is_probed_here && !self.probes.is_passed_by(&self.trust);
-                    let takes_back = (!is_running || is_kept_by_us) && self.truce.end(period);
-                    report(Event::Displaced {
-                        period,
-                        address,
-                        takes_back,
-                    })?;
-                    if takes_back {
-                        return ControlFlow::Continue(());
-                    }
-                }
-                Listing::Own { flags, weight } => {
-                    if told_flags.replace(flags) != Some(flags) {
-                        report(Event::Listed(period, flags, weight))?;
-                    }
-                    let (probes, transport) = (&self.probes, &*self.transport);
-                    let reason =
-                        Unusable::diagnose(own, flags, body, probes, &self.trust, transport).await;
-                    let kind = reason.as_ref().map(std::mem::discriminant);
-                    if let Some(reason) = reason.filter(|_| kind != told_reason) {
-                        report(Event::Unusable(period, reason))?;
-                    }
-                    told_reason = kind;
-                }
-            }
-        }
-    }
-
-    /// Before its first receipt nothing is, since starting the agent is how a relay returns.
-    fn is_withdrawn(&self, document: &Document) -> bool {
-        let identity = &self.signed.profile().identity;
-        self.acknowledged
-            .is_some_and(|revision| listing::is_withdrawn(document, identity, revision))
-    }
-
-    /// Uploads nothing more, and says why in each period. It doesn't end, because a supervisor
-    /// would start it again, and that would undo what the operator asked for.
-    async fn stand_down<T>(
-        &self,
-        why: fn(Period) -> Event<'static>,
-        newest: &impl Fn() -> Option<Document>,
-        report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
-    ) -> ControlFlow<T, Infallible> {
-        let mut told = None;
-        loop {
-            if let Some(document) = newest().filter(|document| told < Some(document.period())) {
-                told = Some(document.period());
-                report(match Listing::find(&document, &self.signed) {
-                    Listing::Retired => Event::Retired(document.period()),
-                    _ => why(document.period()),
-                })?;
-            }
-            tokio::time::sleep(self.look_interval()).await;
-        }
-    }
-
     fn look_interval(&self) -> Duration {
         (self.trust.network().schedule().length / 20).min(MAX_LOOK_INTERVAL)
     }
@@ -399,7 +317,7 @@ impl Agent {
     /// Uploads a new onion key with what else stands, while the other changes must wait for room. Clients
     /// would go on using the old key meanwhile, and a new key alone needs no room.
     async fn upload_key_alone(&mut self, newest: Option<Document>) {
-        let Some(document) = newest.filter(|it| it.period() >= self.key_alone_from) else {
+        let Some(document) = newest.filter(|it| Some(it.period()) != self.key_alone_failed) else {
             return;
         };
         let whole = self.signed.descriptor().clone();
@@ -413,7 +331,7 @@ impl Agent {
                 "the new onion key is listed from {listed_at}, and the other changes wait"
             ),
             // Each try takes a revision, and only a new document refills a budget.
-            Err(_) => self.key_alone_from = document.period().next(),
+            Err(_) => self.key_alone_failed = Some(document.period()),
         }
         self.sign_above(whole, self.revision());
     }

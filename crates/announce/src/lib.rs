@@ -24,6 +24,6 @@ pub use agent::{Agent, PATIENCE};
 pub use description::{Description, describe, set_addresses};
 pub use event::Event;
 pub use identity::Identity;
-pub use published::coming_document;
+pub use published::{coming_document, published_document};
 pub use reachability::{ProbeLog, Unusable};
 pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_order, upload_to_any};

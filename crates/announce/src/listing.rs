@@ -75,10 +75,11 @@ pub(crate) struct Truce {
 impl Truce {
     /// Whether the entry may be taken back now. If so, the next truce is twice as long.
     pub fn end(&mut self, now: Period) -> bool {
-        if now < self.until {
+        // A period before the truce's start shows that it was made in a void one.
+        if now < self.until && self.until.0 - now.0 <= self.periods {
             return false;
         }
-        let is_forgotten = now.0 - self.until.0 > MAX_TRUCE_PERIODS;
+        let is_forgotten = now.0.abs_diff(self.until.0) > MAX_TRUCE_PERIODS;
         self.periods = if is_forgotten {
             2
         } else {

@@ -23,6 +23,7 @@ pub(crate) fn replaced_alone(
         .unwrap_or(own);
     let profile = Profile {
         nickname: last.nickname,
+        ipv6: last.ipv6,
         version: last.version.clone(),
         policy: last.policy.clone(),
         contact: last.contact.clone(),

@@ -28,6 +28,11 @@ pub async fn coming_document(trust: &Trust) -> Option<Document> {
     if now < schedule.cut(period) {
         return None;
     }
+    published_document(trust, period).await
+}
+
+/// The document of this period with its annex, if an authority has it, whatever this machine's clock says.
+pub async fn published_document(trust: &Trust, period: Period) -> Option<Document> {
     let (mut untried, mut pending) = (trust.committee().members().iter(), FuturesUnordered::new());
     loop {
         pending.extend(untried.next().map(|it| whole(trust, it, period)));

@@ -67,10 +67,10 @@ impl ProbeLog {
         self.state().is_kept = true;
     }
 
-    /// Whether it is known that no authority's probe has come for half a period.
-    pub(crate) fn is_passed_by(&self, trust: &Trust) -> bool {
+    /// Whether it is known that no authority's probe has come within `window`.
+    pub(crate) fn is_passed_by(&self, window: Duration, trust: &Trust) -> bool {
         let is_kept = self.state().is_kept;
-        is_kept && self.probers_within(trust.network().schedule().length / 2, trust) == 0
+        is_kept && self.probers_within(window, trust) == 0
     }
 
     fn probers_within(&self, window: Duration, trust: &Trust) -> usize {

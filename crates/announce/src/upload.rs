@@ -47,7 +47,8 @@ pub fn upload_order<'a>(trust: &'a Trust, profile: &Profile) -> Vec<&'a Member> 
 ///
 /// One that is silent for `patience` stays in the race while the next is asked. A caller with many
 /// uploads open needs much of it, or it multiplies the load just when the authorities are slow.
-/// The search ends early when more authorities than can lie report an [`UploadError::Conflict`].
+/// The search ends early when more authorities than can lie report an [`UploadError::Conflict`], or an
+/// [`UploadError::NewCommittee`].
 pub async fn upload_to_any(
     transport: &dyn Transport,
     trust: &Trust,
@@ -77,10 +78,12 @@ pub async fn upload_to_any(
             Err(_slow) => {}
         }
         // One authority's word is not enough to stop, or a liar could end every search.
-        let conflicts = failures
-            .iter()
-            .filter(|(_, error)| error.conflict().is_some());
-        if conflicts.count() > trust.committee().liars() {
+        let is_vouched = |is_said: fn(&UploadError) -> bool| {
+            failures.iter().filter(|(_, error)| is_said(error)).count() > trust.committee().liars()
+        };
+        if is_vouched(|it| it.conflict().is_some())
+            || is_vouched(|it| matches!(it, UploadError::NewCommittee { .. }))
+        {
             break;
         }
     }

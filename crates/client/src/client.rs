@@ -215,6 +215,11 @@ impl Client {
         self.held().shown.newest_period()
     }
 
+    /// The hand-overs and revoked keys that the newest list held records, even if it has expired.
+    pub fn trust(&self) -> Trust {
+        self.held().trust.clone()
+    }
+
     pub(crate) fn schedule(&self) -> &Schedule {
         self.0.settings.network.schedule()
     }

@@ -145,7 +145,7 @@ impl Drop for Draft {
     }
 }
 
-fn new_path(target: &Path) -> PathBuf {
+pub(crate) fn new_path(target: &Path) -> PathBuf {
     let unique = RandomState::new().hash_one(()) as u32;
     let name = target.file_name().unwrap_or_default().display();
     folder_of(target).join(format!(".{name}.{unique:08x}{SUFFIX}"))

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     checked,
     config::{FileError, MAX_TOML_BYTES, folder_of, give_to_owner, read_bytes, text_of},
+    draft::{self, Draft},
 };
 
 /// Durably creates a file that only its owner can read. Never replaces one.
@@ -29,7 +30,7 @@ enum Owner {
 fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
     let folder = folder_of(path);
     let create = || -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        let mut file = beside(path)?;
         if let Owner::Folders = owner {
             give_to_owner(file.as_file(), &fs::metadata(folder)?)?;
         }
@@ -44,6 +45,14 @@ fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
         }
         _ => FileError::new(path, error),
     })
+}
+
+/// A private file with the name of a draft for `path`, so that what a kill leaves is cleared away.
+fn beside(path: &Path) -> io::Result<tempfile::NamedTempFile> {
+    tempfile::Builder::new()
+        .prefix(draft::new_path(path).file_name().unwrap_or_default())
+        .rand_bytes(0)
+        .tempfile_in(folder_of(path))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +119,8 @@ pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
         // The agents of a family share one file, and another may have made it meanwhile.
         created.or_else(|error| path.exists().then_some(()).ok_or(error))?;
     }
+    // A kill may have left one, outside any folder that is cleared. Now that the key exists, none is of use.
+    Draft::cancel_others(path, &[]);
     read_key(path)
 }
 
@@ -148,6 +159,15 @@ mod tests {
                 .map(|it| it.join().unwrap())
         });
         assert!(keys.iter().all(|it| *it == keys[0] && !it.contains(&None)));
+    }
+
+    #[test]
+    fn a_key_is_made_under_a_name_that_is_cleared_away_after_a_kill() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("family.key");
+        beside(&path).unwrap().keep().unwrap();
+        read_or_create_key(&path).unwrap();
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 
     #[test]

@@ -183,8 +183,19 @@ impl TestNetwork {
 
     /// A receipt for this descriptor from seat 0, which the first few seats have stamped.
     pub fn receipt(&self, descriptor: Digest, from: Period, stamps: usize) -> Receipt {
+        self.receipt_in(Epoch(0), descriptor, from, stamps)
+    }
+
+    /// The same, from a later committee in which those seats have not changed hands.
+    pub fn receipt_in(
+        &self,
+        epoch: Epoch,
+        descriptor: Digest,
+        from: Period,
+        stamps: usize,
+    ) -> Receipt {
         let batch = BatchHeader {
-            epoch: Epoch(0),
+            epoch,
             origin: Seat(0),
             period: from,
             height: Height(from.0 - 1),
@@ -201,6 +212,32 @@ impl TestNetwork {
             mask: 1,
             stamps: self.signers[..stamps].iter().zip(0..).map(stamp).collect(),
         }
+    }
+
+    /// An empty document that records so many hand-overs, each of which only moves seat 8's peer port.
+    pub fn after_moves(&self, period: Period, count: u32) -> Document {
+        let mut body = self.body(period, None, Vec::new());
+        for epoch in 1..=count {
+            let mut member = self.network.founders().members()[8].clone();
+            member.peer = format!("127.0.0.1:{}", 1000 + epoch);
+            let handover = crate::Handover {
+                epoch: Epoch(epoch),
+                from: Period(period.0 - u64::from(count - epoch)),
+                seat: Seat(8),
+                member,
+                approvals: Vec::new(),
+            };
+            let rank = crate::Rank {
+                number: 0,
+                approvals: Vec::new(),
+            };
+            let mut ranked = crate::RankedHandover { handover, rank };
+            for (identity, seat) in self.identities.iter().zip(0..6) {
+                ranked.approve(self.network.id(), Seat(seat), identity);
+            }
+            body.handovers.push(ranked.handover);
+        }
+        self.sign(body)
     }
 
     /// A document that records a hand-over of seat 0, by keys of seats 1 to 6 that expire as its period ends.

@@ -5,19 +5,21 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use lanternway_client::{Client, Directory, RefreshError, WrongClock};
-use lanternway_format::{Document, Network};
+use lanternway_client::{Client, Directory, RefreshError, Unusable, WrongClock};
+use lanternway_format::{AgeError, Document, Network, Period, Trust};
 use lanternway_net::system_time;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use crate::RelayError;
 
+const SET_IT_RIGHT: &str = "set it right, since authorities refuse a date that is two hours off";
+
 pub(crate) struct Documents {
     client: Client,
     clock_lead: ClockLead,
-    /// The newest document whose annex has come.
+    /// The last list in use whose annex has come.
     newest: watch::Sender<Option<Document>>,
 }
 
@@ -40,9 +42,7 @@ impl ClockLead {
             WrongClock::Ahead(by) => {
                 *lead = lead.saturating_add(by);
                 let whole = WrongClock::Ahead(*lead);
-                warn!(
-                    "{whole}; set it right, since authorities refuse a date that is two hours off"
-                );
+                warn!("{whole}; {SET_IT_RIGHT}");
             }
             _ if lead.is_zero() => return evidence,
             WrongClock::Behind(by) | WrongClock::ProvenBehind(by) => {
@@ -75,11 +75,32 @@ impl Documents {
         self.newest.borrow().clone()
     }
 
+    /// What tells who the authorities are, by the newest list held at that moment, of whatever age.
+    pub fn trust(&self) -> impl Fn() -> Trust + Send + Sync + use<> {
+        let client = self.client.clone();
+        move || client.trust()
+    }
+
+    /// The newest period held, in use or not.
+    pub fn newest_period(&self) -> Option<Period> {
+        self.client.newest_period()
+    }
+
+    /// The period of the only list held, if that isn't valid yet, as by a slow clock none is.
+    pub fn early_period(&self) -> Option<Period> {
+        match self.client.directory() {
+            Err(Unusable::Age(AgeError::NotYetValid { period, .. })) => Some(period),
+            _ => None,
+        }
+    }
+
     /// The list in use, fetched now.
     pub async fn refresh(&self) -> Option<Directory> {
         let refresh = match self.client.refresh().await {
             Err(RefreshError::NoList(error)) if error.clock.is_some() => {
-                self.clock_lead.correct(error.clock);
+                if let Some(slow) = self.clock_lead.correct(error.clock) {
+                    warn!("{slow}; {SET_IT_RIGHT}");
+                }
                 self.client.refresh().await
             }
             refresh => refresh,
@@ -110,9 +131,10 @@ impl Documents {
         let annexes = async {
             loop {
                 let held = self.newest().map(|document| document.period());
-                if !self
-                    .take_annex(&self.client.directory_after(held).await)
-                    .await
+                // The list in use is an earlier one once the client has given up void ones.
+                let _ = timeout(period / 8, self.client.directory_after(held)).await;
+                if let Ok(directory) = self.client.directory()
+                    && !self.take_annex(&directory).await
                 {
                     tokio::time::sleep(period / 8).await;
                 }
@@ -128,10 +150,8 @@ impl Documents {
     ///
     /// Only the annex shows the relay's revision. After the first, each comes as a small delta.
     pub async fn take_annex(&self, directory: &Directory) -> bool {
-        let whole = self
-            .client
-            .with_annex(directory, self.newest().as_ref())
-            .await;
+        let base = (self.newest()).filter(|it| it.period() <= directory.period());
+        let whole = self.client.with_annex(directory, base.as_ref()).await;
         let whole = whole.inspect_err(|error| debug!("{error}"));
         (whole.map(|document| self.newest.send_replace(Some(document)))).is_ok()
     }

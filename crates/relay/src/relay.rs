@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use lanternway_announce::{
     Acknowledgement, Addresses, Agent, Description, Event, Identity, coming_document, describe,
+    published_document,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
@@ -90,11 +91,9 @@ impl Relay {
             let members = trust.committee().members().iter();
             members.map(|member| member.name.to_string()).collect()
         };
-        if !names(&trust).contains(&name.to_string())
-            && let Some(directory) = self.documents()?.refresh().await
-            && let Ok(document) = directory.document()
-        {
-            trust.learn(document);
+        if !names(&trust).contains(&name.to_string()) {
+            self.documents()?.refresh().await;
+            trust = self.documents()?.trust()();
         }
         if !names(&trust).contains(&name.to_string()) {
             let known = names(&trust).join(", ");
@@ -165,13 +164,17 @@ impl Relay {
             Some(documents.take_annex(&directory).await)
         };
         let _ = timeout(patience, fetch).await;
-        let mut document = documents.newest();
+        let (mut document, trust) = (documents.newest(), documents.trust()());
         // A retirement changes nothing else, whatever it says.
         if standing == Standing::Leaving {
-            let mut trust = Trust::new(self.network.clone());
-            document.iter().for_each(|it| trust.learn(it));
             let coming = timeout(limit / 4, coming_document(&trust)).await;
-            document = coming.ok().flatten().or(document);
+            // What is coming by a slow clock has long been replaced.
+            let is_newest = |it: &Document| Some(it.period()) >= documents.newest_period();
+            document = coming.ok().flatten().filter(is_newest).or(document);
+        }
+        if let (None, Some(period)) = (&document, documents.early_period()) {
+            let early = timeout(limit / 4, published_document(&trust, period)).await;
+            document = early.ok().flatten();
         }
         let listed = (document.as_ref()).and_then(|document| document.body().entry(&identity));
         if is_needed && listed.is_none() {
@@ -319,6 +322,7 @@ impl Relay {
         Ok(
             Agent::new(self.network.clone(), self.key.clone(), description)
                 .prefer(self.authority.clone())
+                .trusting(self.documents()?.trust())
                 .noting_revisions(self.folder.revision_writer(self.key.public()))
                 .noting_receipts(last, self.folder.receipt_writer()),
         )

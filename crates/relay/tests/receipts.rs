@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Document, ExitPolicy, Network, Period, SignedDescriptor, Standing};
+use lanternway_format::{Document, Epoch, ExitPolicy, Network, Period, SignedDescriptor, Standing};
 use lanternway_net::{system_time, wire};
 use lanternway_relay::{Outcome, Relay, RelayError, Settings, read_evidence};
 use tempfile::TempDir;
@@ -19,6 +19,8 @@ struct World {
     net: TestNetwork,
     authority: TcpListener,
     gives_receipts: AtomicBool,
+    /// That of its receipts.
+    epoch: Epoch,
     /// The one document that it serves, as text.
     published: Option<Document>,
     folder: TempDir,
@@ -39,6 +41,7 @@ impl World {
             net,
             authority,
             gives_receipts: true.into(),
+            epoch: Epoch(0),
             published: None,
             folder: tempfile::tempdir().unwrap(),
         }
@@ -100,7 +103,10 @@ impl World {
             {
                 (status, reply) = (
                     200,
-                    self.net.receipt(upload.digest(), Period(2), 6).to_bytes(),
+                    (self
+                        .net
+                        .receipt_in(self.epoch, upload.digest(), Period(2), 6))
+                    .to_bytes(),
                 );
             }
         }
@@ -109,6 +115,14 @@ impl World {
             reply.len()
         );
         stream.write_all(&[head.as_bytes(), &reply].concat()).await
+    }
+
+    /// Puts a list in the folder, as an earlier fetch does.
+    fn store(&self, document: &Document) {
+        let dir = self.dir().join("documents");
+        fs::create_dir(&dir).unwrap();
+        let name = format!("document-{}", document.period());
+        fs::write(dir.join(name), document.text()).unwrap();
     }
 
     /// The revision for which the folder has a receipt.
@@ -188,4 +202,32 @@ async fn a_copy_of_the_key_leaves_from_the_address_in_a_list_that_is_not_in_use_
     world.run(Standing::Leaving).await.unwrap();
     let (farewell, _) = read_evidence(world.dir()).unwrap();
     assert_eq!(farewell.profile().address(), moved.profile.address());
+}
+
+#[tokio::test]
+async fn receipts_are_judged_by_the_folders_list_though_it_has_expired() {
+    let period = Duration::from_secs(60);
+    let mut world = World::since_genesis(10 * period, period).await;
+    world.store(&world.net.after_moves(Period(2), 1));
+    world.epoch = Epoch(1);
+    for standing in [Standing::Active, Standing::Leaving, Standing::Retired] {
+        world.run(standing).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_key_leaves_and_retires_by_a_list_that_a_slow_clock_takes_for_early() {
+    let minutes = |count: u64| Duration::from_secs(60 * count);
+    for standing in [Standing::Leaving, Standing::Retired] {
+        let mut world = World::since_genesis(minutes(5), minutes(60)).await;
+        let key = world.dir().join("identity.key");
+        lanternway_files::config::create_key(&key, &testing::key("relay", 0)).unwrap();
+        let (net, listed) = (&world.net, testing::entry(0));
+        let document = net.sign(net.body(Period(3), None, vec![listed.clone()]));
+        world.store(&document);
+        world.published = Some(document);
+        world.run(standing).await.unwrap();
+        let (farewell, _) = read_evidence(world.dir()).unwrap();
+        assert_eq!(farewell.profile().onion_key, listed.profile.onion_key);
+    }
 }

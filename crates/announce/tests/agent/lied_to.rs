@@ -9,11 +9,11 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::Response;
-use lanternway_announce::{Agent, Event};
+use lanternway_announce::{Agent, Event, PATIENCE};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Document, Entry, Epoch, Handover, Height, KeyCertificate, Period, PublicKey, Rank,
-    RankedHandover, Receipt, Seat, SignedDescriptor, Signer, Stamp, Standing,
+    BatchHeader, Document, Entry, Epoch, Height, KeyCertificate, Period, PublicKey, Receipt, Seat,
+    SignedDescriptor, Signer, Stamp, Standing,
 };
 use lanternway_net::{system_time, wire};
 
@@ -162,43 +162,10 @@ async fn revoked_keys_make_no_receipt_for_a_batch_of_a_low_height() {
 /// last. The document with the hand-overs has been published, and the agent may have it.
 async fn first_receipt(epochs: u32, first_epoch: u32, has_document: bool) -> Option<String> {
     let mut authorities = Authorities::new(move |net, seat, upload| {
-        let mut receipt = net.receipt(upload.digest(), NOW.next(), 6);
-        receipt.batch.epoch = Epoch(if seat == 0 { first_epoch } else { epochs });
-        let again = |seat: u8| {
-            stamp(
-                net,
-                &receipt.batch,
-                seat,
-                &net.signers[usize::from(seat)],
-                NOW.next(),
-            )
-        };
-        receipt.stamps = (0..6).map(again).collect();
-        ok(receipt)
+        let epoch = Epoch(if seat == 0 { first_epoch } else { epochs });
+        ok(net.receipt_in(epoch, upload.digest(), NOW.next(), 6))
     });
-    let net = &authorities.net;
-    let mut body = net.body(NOW, None, Vec::new());
-    for epoch in 1..=epochs {
-        let mut member = net.network.founders().members()[8].clone();
-        member.peer = format!("127.0.0.1:{}", 1000 + epoch);
-        let handover = Handover {
-            epoch: Epoch(epoch),
-            from: Period(NOW.0 - u64::from(epochs - epoch)),
-            seat: Seat(8),
-            member,
-            approvals: Vec::new(),
-        };
-        let rank = Rank {
-            number: 0,
-            approvals: Vec::new(),
-        };
-        let mut ranked = RankedHandover { handover, rank };
-        for (identity, seat) in net.identities.iter().zip(0..6) {
-            ranked.approve(net.network.id(), Seat(seat), identity);
-        }
-        body.handovers.push(ranked.handover);
-    }
-    let document = net.sign(body);
+    let document = authorities.net.after_moves(NOW, epochs);
     authorities.published = Some(document.clone());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(_, it) => ControlFlow::Break(Some(it.authority.to_string())),
@@ -214,6 +181,25 @@ async fn first_receipt(epochs: u32, first_epoch: u32, has_document: bool) -> Opt
 #[tokio::test(start_paused = true)]
 async fn a_new_committees_receipt_is_taken_before_its_first_document_is_in_use() {
     assert_eq!(first_receipt(1, 1, false).await.unwrap(), "authority0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_authority_does_not_hold_up_a_new_committees_receipt() {
+    let net = mock::network(system_time() - PERIOD * NOW.0 as u32);
+    let (document, signing) = (net.after_moves(NOW, 1), net.clone());
+    let description = testing::descriptor(0, system_time()).into();
+    let agent = mock::agent(
+        &net,
+        description,
+        move |seat, _, body| match SignedDescriptor::parse(body) {
+            _ if seat < 2 => None,
+            Ok(it) => Some(ok(signing.receipt_in(Epoch(1), it.digest(), NOW.next(), 6))),
+            Err(_) => Some(Response::new(document.text().to_vec().into())),
+        },
+    );
+    let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Acknowledged(..)));
+    let outcome = tokio::time::timeout(5 * PATIENCE, agent.run(|| None, report)).await;
+    assert_eq!(outcome, Ok(true));
 }
 
 #[tokio::test(start_paused = true)]

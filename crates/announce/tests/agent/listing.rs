@@ -99,6 +99,44 @@ async fn an_entry_is_taken_back_if_only_this_agents_answers_keep_it_running() {
     assert!(!takes_back_at_its_own_address(Some(9), true).await);
 }
 
+/// The period in which it takes back another host's entry at its own address. A probe comes a quarter into
+/// each of the first `probed` periods, and a document at each top.
+async fn period_of_taking_back(probed: u32) -> Option<Period> {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let (network, mut other) = (&authorities.network, testing::entry(0));
+    other.profile.onion_key = PublicKey([7; 32]);
+    let (agent, start) = (authorities.agent(), tokio::time::Instant::now());
+    let probes = agent.probe_log();
+    let newest = || {
+        let period = Period(LISTED_FROM.0 - 1 + start.elapsed().as_secs() / 60);
+        Some(network.sign(network.body(period, None, vec![other.clone()])))
+    };
+    let report = |event: Event<'_>| match event {
+        Event::Displaced {
+            period,
+            takes_back: true,
+            ..
+        } => ControlFlow::Break(period),
+        _ => ControlFlow::Continue(()),
+    };
+    let sweep = async {
+        for passed in 0..8 {
+            tokio::time::sleep_until(start + mock::PERIOD * passed + mock::PERIOD / 4).await;
+            probes.record((passed < probed).then_some("authority3"));
+        }
+    };
+    tokio::select! {
+        period = agent.run(newest, report) => Some(period),
+        () = sweep => None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn probes_early_in_each_period_count_unless_they_ended_before_the_other_hosts_upload() {
+    assert_eq!(period_of_taking_back(8).await, Some(LISTED_FROM.next()));
+    assert_eq!(period_of_taking_back(1).await, None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn reject_lists_are_blamed_only_if_the_address_has_room() {
     for (limit, expected) in [(1, Unusable::Crowded), (2, Unusable::Rejected)] {

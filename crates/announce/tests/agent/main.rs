@@ -6,6 +6,7 @@ mod listing;
 mod mock;
 mod new_keys;
 mod uploading;
+mod voiding;
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};

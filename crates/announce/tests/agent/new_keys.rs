@@ -96,6 +96,24 @@ async fn an_onion_key_goes_alone_when_the_first_document_comes_during_the_wait()
     assert_eq!(keys, [(PublicKey([7; 32]), None)]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_onion_key_goes_ahead_of_a_new_ipv6_address() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        2 => GOOD,
+        _ => Answer::Wait { seconds: 600 },
+    });
+    let network = &authorities.network;
+    let newest = network.sign(network.body(LISTED_FROM, None, vec![testing::entry(0)]));
+    let mut wanted = testing::descriptor(0, system_time());
+    wanted.profile.onion_key = PublicKey([7; 32]);
+    let mut alone = wanted.profile.clone();
+    (alone.revision, wanted.profile.ipv6) = (2, "[::1]:9001".parse().ok());
+    let agent = authorities.agent_for(wanted.into());
+    let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
+    let _ = tokio::time::timeout(mock::PERIOD, run).await;
+    assert!(authorities.uploads.lock().unwrap().contains(&alone));
+}
+
 /// Another family would cost two bytes more than the allowance has left for a week's second key.
 #[tokio::test(start_paused = true)]
 async fn an_onion_key_that_goes_alone_keeps_the_family_that_has_a_receipt() {

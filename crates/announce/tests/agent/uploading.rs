@@ -174,3 +174,34 @@ async fn a_changed_description_is_uploaded() {
     };
     assert_eq!(agent.run(|| None, report).await, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_pause_lasts_until_a_genesis_that_is_decades_away_by_this_clock() {
+    let scripts: [(fn(u16, u32) -> Answer, u32); 2] = [
+        (|_, _| Answer::Status(400, "its date is off"), 1),
+        (|_, _| Answer::Wait { seconds: u32::MAX }, 25),
+    ];
+    for (script, most_periods) in scripts {
+        let mut authorities = Authorities::new(script);
+        authorities.network = mock::network(system_time() + Duration::from_secs(800_000_000));
+        let (network, start) = (&authorities.network, tokio::time::Instant::now());
+        let newest = || {
+            let passed = start.elapsed().as_secs() / 60;
+            let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
+            body.height = body.height.after(passed);
+            Some(network.sign(body))
+        };
+        let mut wanted = testing::descriptor(0, system_time());
+        wanted.profile.onion_key = PublicKey([7; 32]);
+        let (mut last_try, longest) = (start, mock::PERIOD * most_periods);
+        let report = |_: Event<'_>| {
+            assert!(
+                std::mem::replace(&mut last_try, tokio::time::Instant::now()).elapsed() <= longest
+            );
+            ControlFlow::<()>::Continue(())
+        };
+        let run = authorities.agent_for(wanted.into()).run(newest, report);
+        let _ = tokio::time::timeout(longest + 5 * mock::PERIOD, run).await;
+        assert!(last_try.elapsed() <= longest);
+    }
+}
