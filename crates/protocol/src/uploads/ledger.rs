@@ -57,7 +57,8 @@ pub(crate) struct Ledger {
     /// What we have admitted as the origin and our peers may not have counted yet.
     under_way: BTreeMap<Digest, UnderWay>,
     inquiry: Inquiry,
-    /// What a certificate has just overtaken. The origin takes these out, and refuses those that it has open.
+    /// What a certificate or a document has just overtaken. The origin takes these out, and refuses those
+    /// that it has open.
     pub(super) overtaken: BTreeMap<Digest, u32>,
     pub probes: Probes,
 }
@@ -356,6 +357,7 @@ impl Ledger {
         self.revisions.expire(effects, cx.height());
         if let Some(body) = cx.newest_body() {
             self.waiting.handle_document(effects, body);
+            self.overtaken.extend(self.revisions.overtaken_in(body));
         }
         // What others certified takes room too.
         for (date, descriptor) in &held.unlisted(cx) {

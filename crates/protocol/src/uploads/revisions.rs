@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Digest, Fingerprint, Height, SignedDescriptor};
+use lanternway_format::{Body, Digest, Fingerprint, Height, SignedDescriptor};
 use lanternway_merge::is_expired;
 
 use crate::{
@@ -93,6 +93,15 @@ impl Revisions {
     /// Each of a relay's descriptors that is [overtaken](Self::overtaken_by), and by which revision.
     pub fn overtaken(&self, id: Fingerprint) -> impl Iterator<Item = (Digest, u32)> {
         (self.of(id, 0, u32::MAX)).filter_map(|(key, _)| Some((key.2, self.overtaken_by(key)?)))
+    }
+
+    /// Each descriptor whose relay is listed with a higher revision, and that revision. Peers refuse even a
+    /// repeat of it from then on.
+    pub fn overtaken_in(&self, body: &Body) -> impl Iterator<Item = (Digest, u32)> {
+        self.0.keys().filter_map(|&(id, revision, digest)| {
+            let listed = body.find(id)?.profile.revision;
+            (listed > revision).then_some((digest, listed))
+        })
     }
 
     pub fn highest(&self, id: Fingerprint) -> Option<u32> {

@@ -70,6 +70,20 @@ fn an_upload_that_another_overtakes_is_refused_at_once_and_when_it_is_repeated()
 }
 
 #[test]
+fn a_repeat_is_refused_as_soon_as_a_document_lists_a_higher_revision() {
+    for (revision, refusal) in [(2, None), (3, taken(3))] {
+        let mut rig = Rig::with(|body| list(body, [1]));
+        let own = rig.revision(1, 2);
+        rig.hold(&rig.certificate(own.clone())).unwrap();
+        rig.script(1..=8, |peer| peer.accepts = false);
+        rig.wait_for_cut();
+        let ticket = rig.post([&own])[0];
+        rig.publish(|body| body.entries[0].profile.revision = revision);
+        assert_eq!(rig.replies.remove(&ticket), refusal.map(Err));
+    }
+}
+
+#[test]
 fn a_liar_that_has_saved_up_a_relays_revisions_keeps_it_out_only_until_they_are_used_up() {
     let mut rig = Rig::with(|body| list(body, [1]));
     let saved = Vec::from_iter((2..34).map(|revision| rig.revision(1, revision)));
