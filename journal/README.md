@@ -235,6 +235,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Floods from a few dozen ranges kept out new relays](small-floods-kept-out-new-relays.md).
 - [Four gaps in a range's budget](what-a-ranges-budget-cannot-stop.md).
 - [A silent authority kept a relay `Running` with a replaced onion key](a-silent-authority-keeps-an-old-key-running.md).
+- [A running agent was blind after a voiding](an-agent-was-blind-after-a-voiding.md).
+- [The agent began with the founders, whatever its folder held](an-agent-began-with-the-founders.md).
+- [An agent thought that no probes came](an-agent-missed-its-own-probes.md).
+- [A waiting IPv6 address held up a new onion key](an-ipv6-address-held-up-a-key.md).
+- [One failing name hid the other's move](one-failing-name-hid-a-move.md).
+- [A machine with a slow clock could not retire a key](a-slow-clock-could-not-retire.md).
+- [A kill left the draft of a key behind](a-kill-left-a-keys-draft.md).
+- [An agent with a clock before the genesis slept for decades](an-agent-slept-until-the-genesis.md).
 
 ### Keys and committees
 
