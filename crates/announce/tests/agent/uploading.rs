@@ -177,11 +177,11 @@ async fn a_changed_description_is_uploaded() {
 
 #[tokio::test(start_paused = true)]
 async fn no_pause_lasts_until_a_genesis_that_is_decades_away_by_this_clock() {
-    let scripts: [(fn(u16, u32) -> Answer, u32); 2] = [
-        (|_, _| Answer::Status(400, "its date is off"), 1),
-        (|_, _| Answer::Wait { seconds: u32::MAX }, 25),
+    let scripts: [fn(u16, u32) -> Answer; 2] = [
+        |_, _| Answer::Status(400, "its date is off"),
+        |_, _| Answer::Wait { seconds: u32::MAX },
     ];
-    for (script, most_periods) in scripts {
+    for (script, most_periods) in scripts.into_iter().zip([1, 25]) {
         let mut authorities = Authorities::new(script);
         authorities.network = mock::network(system_time() + Duration::from_secs(800_000_000));
         let (network, start) = (&authorities.network, tokio::time::Instant::now());
