@@ -17,6 +17,8 @@ pub fn path(keys: &Path) -> PathBuf {
 
 /// Gives the order, for as long as the result is kept.
 pub fn give(keys: &Path) -> io::Result<File> {
+    // A leftover may be another user's.
+    let _ = fs::remove_file(path(keys));
     let file = File::create(path(keys))?;
     // Root may give it, under any umask, and the authority must open it to see the lock.
     file.set_permissions(fs::Permissions::from_mode(0o644))?;

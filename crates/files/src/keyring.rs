@@ -26,6 +26,7 @@ pub const SEALING_KEY_FILE: &str = "sealing.key";
 pub const CACHE_IDENTITY_FILE: &str = "identity.key";
 /// Each costs a server one more key agreement for every question that it can't open.
 const MAX_RETIRED_SEALING_KEYS: usize = 3;
+const REVOCATION: &str = "revocation";
 const RETIRED_SEALING_PREFIX: &str = "sealing-retired-";
 
 /// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml`, `sealing.key`
@@ -61,9 +62,10 @@ impl Keyring {
     }
 
     /// Every revocation, of whichever authority, or why it can't be read. Operators send these to each
-    /// other, and browsers rename them. Each proves itself, so any name with that word in it will do.
+    /// other, and browsers rename them. Each proves itself, so any `.toml` or `.txt` with that word in its name will do.
     pub fn revocations(&self) -> Result<Vec<Result<CertificateFile, FileError>>, FileError> {
-        let paths = self.named("revocation")?;
+        let mut paths = self.named(REVOCATION)?;
+        paths.retain(|path| is_text(path));
         Ok(paths
             .iter()
             .map(|path| CertificateFile::read(path))
@@ -167,7 +169,7 @@ impl Keyring {
         config::write_atomically(&self.handover_path(handover), text.as_bytes())
     }
 
-    /// Finds a key that was copied here under a name that isn't read. It may be one that was put aside on
+    /// Finds a key or a revocation that was copied here under a name that isn't read. It may be one that was put aside on
     /// purpose, so it is neither used nor passed over in silence.
     pub fn check_names(&self) -> Result<(), FileError> {
         for prefix in ["signing-", RETIRED_SEALING_PREFIX] {
@@ -177,7 +179,13 @@ impl Keyring {
                 return Err(FileError::new(&path, cause));
             }
         }
-        Ok(())
+        match self.named(REVOCATION)?.iter().find(|path| !is_text(path)) {
+            Some(path) => Err(FileError::new(
+                path,
+                "is not read; end its name with .toml, or move it away",
+            )),
+            None => Ok(()),
+        }
     }
 
     fn handover_path(&self, handover: &Handover) -> PathBuf {
@@ -211,6 +219,13 @@ impl Keyring {
         paths.sort();
         Ok(paths)
     }
+}
+
+fn is_text(path: &Path) -> bool {
+    let extension = path.extension().unwrap_or_default();
+    ["toml", "txt"]
+        .iter()
+        .any(|it| extension.eq_ignore_ascii_case(it))
 }
 
 fn number(path: &Path, prefix: &str, suffix: &str) -> Option<u32> {

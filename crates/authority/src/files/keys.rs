@@ -15,6 +15,9 @@ use tracing::info;
 
 use crate::{inbox::Source, record::KEYS, state::State};
 
+/// Not "key folder", which is the committer's check that it takes writes. Each would clear the other's problem.
+const KEY_NAMES: &str = "key files' names";
+
 pub struct KeyFolder {
     path: PathBuf,
     /// All that this run has seen. A key stays usable when its file is deleted.
@@ -43,7 +46,7 @@ impl KeyFolder {
         let signers = self.poll_signers(state, &trust);
         state.record().note(KEYS, signers);
         let names = Keyring::new(&self.path).check_names();
-        state.record().note("key folder", names);
+        state.record().note(KEY_NAMES, names);
         let revocations = self.poll_revocations(state, &trust);
         state.record().note("revocation", revocations);
         let handovers = self.poll_handovers(state);

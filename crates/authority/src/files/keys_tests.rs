@@ -201,13 +201,20 @@ fn a_revocation_is_taken_up_under_the_names_that_people_give_it() {
 
 #[test]
 fn a_key_under_a_name_that_is_not_read_is_reported() {
-    for name in ["signing-7 (1).key", "Signing-7.key", "sealing-retired.key"] {
+    for name in [
+        "signing-7 (1).key",
+        "Signing-7.key",
+        "sealing-retired.key",
+        "revocation-7.toml.disabled",
+    ] {
         let mut operator = Operator::new();
         operator.add_key_made_at(operator.state.clock.now(), false);
         operator.folder.poll(&operator.state);
         assert!(operator.state.record().problems.is_empty());
         std::fs::write(operator.dir.path().join(name), "").unwrap();
         operator.folder.poll(&operator.state);
-        assert!(operator.state.record().problems["key folder"].contains(name));
+        (operator.state.record()).note("key folder", Ok::<_, FileError>(()));
+        assert!(operator.state.record().problems[KEY_NAMES].contains(name));
+        assert_eq!(operator.state.record().problems.len(), 1);
     }
 }
