@@ -1,7 +1,7 @@
 //! What a hand-over leaves in the key folder, through restarts and rehearsals.
 
 use lanternway_format::{
-    Epoch, Handover, RankedHandover,
+    Epoch, Handover, Period, RankedHandover,
     testing::{self, TestNetwork},
 };
 use lanternway_protocol::{
@@ -113,6 +113,28 @@ fn a_newcomer_whose_leaver_is_dead_publishes_while_three_others_are_down() {
         "nothing is published, and the newcomer awaits {:?}",
         nine.hosts[NEWCOMER].awaited
     );
+}
+
+/// This host restarts, with its journal, just as the new committee's first round opens.
+fn restarts_at_the_first_cut(host: usize) {
+    let mut nine = last_six(&[], true);
+    add_sixth_peer(&mut nine);
+    nine.wait_until(nine.net.network.schedule().cut(Period(ROUND + 2)));
+    nine.restart(host);
+    nine.wait(PERIOD / 2);
+    assert_eq!(nine.newest(0).period().0, ROUND + 2, "the period is missed");
+}
+
+/// A known issue: a journal is believed only under a number that its host has caught up with.
+#[test]
+#[should_panic(expected = "the period is missed")]
+fn a_newcomer_that_restarts_at_its_first_cut_costs_no_period() {
+    restarts_at_the_first_cut(NEWCOMER);
+}
+
+#[test]
+fn control_a_member_that_restarts_at_that_cut_costs_no_period() {
+    restarts_at_the_first_cut(0);
 }
 
 #[test]
