@@ -285,6 +285,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Liars that voted and stalled made a hand-over late, or cost its period](liars-stalled-a-hand-over.md).
 - [The manual's steps for a rival chain could lose an upload](a-rival-chains-stall-lost-an-upload.md).
 - [An honest peer was shunned for an answer that came a moment late](an-overtaken-answer-was-shunned.md).
+- [A newcomer that restarts at its first cut sits that round out](a-newcomers-restart-costs-its-first-round.md).
 
 ### Rounds, clocks and links
 
