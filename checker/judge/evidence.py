@@ -12,6 +12,7 @@ from .history import DEAD, History
 RELIED_ON_BY = {
     "signature": ["one-list"],
     "vote": ["on-time", "uploads"],
+    "decided": ["recovery"],
     "acknowledged": ["uploads"],
     "accused": ["accusations"],
     "served": ["one-list", "chain", "uploads"],
