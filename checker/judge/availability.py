@@ -17,6 +17,8 @@ TOLERATED_DELAY = 1 / 240
 ROUND_BYTES_PER_ENTRY = 256
 # A start is recorded before the process reads its clock: by this much at most, or a skew if that is less.
 STARTING_MS = 500
+# With all its allowances, a start that is longer than this before a cut is no reason to sit out.
+MOST_SIT_OUT_SKEWS = 3
 # One that has lost its disk or is new to its seat has this long to fetch what its peers name.
 CATCH_UP_SKEWS = 3
 # One that has lost its disk or is new to its seat asks a quorum of peers after this long, unless all answer.
@@ -90,6 +92,7 @@ class Availability:
             ms for it in history.honest_authorities for ms in history.clock_errors(it, earliest_ms, end_ms)
         )
         earliest_ms -= min(STARTING_MS, network.skew_ms) + min(max([0, *errors]), network.skew_ms)
+        earliest_ms = max(earliest_ms, network.cut_ms(period) - MOST_SIT_OUT_SKEWS * network.skew_ms)
         voted_ms = self._last_vote_ms.get((name, period), 0)
         return any(
             start.node == name and earliest_ms <= start.time_ms <= end_ms and voted_ms < start.time_ms

@@ -94,13 +94,15 @@ def check_recovery(history: History, catalogue: Catalogue, availability: Availab
         if availability.connected(period, cut_ms, network.deadline_ms(period)):
             continue
         has_long_views = any(it.period == period and it.view >= SHORT_VIEWS for it in history.all(Decided))
+        is_healed = False
         for healed_ms in availability.heals(cut_ms, next_cut_ms - network.round_ms):
             due_ms = next_cut_ms if has_long_views else healed_ms + network.round_ms
             if connected := availability.connected(period, healed_ms, due_ms):
-                finding.count("rounds healed")
+                is_healed = True
                 if late := lateness(catalogue, connected, period, due_ms):
                     finding.violate(f"period {period} healed {healed_ms - cut_ms} ms after its cut: {late}")
-                break
+                    break
+        finding.count("rounds healed", is_healed)
     return finding
 
 

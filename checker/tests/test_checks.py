@@ -5,6 +5,9 @@ from dataclasses import replace
 import pytest
 from sample import NAMES, Sample, sha256
 
+from judge.availability import Availability
+from judge.history import read_history
+
 RIVAL = sha256("another list")
 
 
@@ -92,6 +95,22 @@ def test_an_authority_that_must_sit_out_is_down(run: Sample, before_ms: int, jou
     assert ("on-time" in run.failures()) == due
 
 
+@pytest.mark.parametrize(("before_ms", "due"), [(1200, False), (1201, True)])
+def test_nobody_sits_out_for_a_start_over_three_skews_before_the_cut(
+    run: Sample, before_ms: int, due: bool
+) -> None:
+    """At 12 s a period and with a fast clock, the allowances add up to 1,300 ms."""
+    network = replace(run.network, period_ms=12_000)
+    cut_ms = network.cut_ms(4)
+    run.events.clear()
+    run.fault(NAMES[8:], "clock", cut_ms - 5000, cut_ms + 5000, by_ms=400)
+    run.restart(NAMES[8:], cut_ms - 4000, "kept", "kept")
+    run.restart(NAMES[:4], cut_ms - before_ms, "lost", "kept")
+    run.write()
+    availability = Availability(replace(read_history(run.folder), network=network), 1)
+    assert bool(availability.connected(4, cut_ms, network.deadline_ms(4))) == due
+
+
 @pytest.mark.parametrize(
     ("lost", "down", "before_ms", "due"),
     [(4, 0, 6001, True), (2, 1, 16_000, True), (2, 2, 30_000, False), (1, 3, 30_000, False)],
@@ -144,6 +163,15 @@ def test_six_that_connect_late_have_a_rounds_length(
     run.fault(NAMES[:5], "silence", run.cut(4), run.cut(4) + 3000)
     run.find(event="served", node=NAMES[4], period=4)[0]["time_ms"] = run.cut(4) + 3000 + allowed_ms + late_ms
     assert run.failures() == failures
+
+
+def test_six_that_connect_after_another_six_have_parted_are_judged_too(run: Sample) -> None:
+    run.fault(NAMES[:3], "silence", run.cut(4), run.cut(4) + 3000)
+    run.fault(NAMES[6:], "silence", run.cut(4), run.cut(4) + 20_000)
+    run.fault(NAMES[:3], "silence", run.cut(4) + 19_000, run.cut(5))
+    assert run.failures() == set()
+    run.find(event="served", node=NAMES[8], period=4)[0]["time_ms"] = run.cut(4) + 58_000
+    assert run.failures() == {"recovery"}
 
 
 def test_a_round_must_finish_once_the_lost_have_had_their_wait(run: Sample) -> None:

@@ -23,8 +23,8 @@ const CATCHING_UP: Duration = Duration::from_secs(11);
 
 #[derive(Default)]
 pub(crate) struct Able {
-    /// By host and new epoch: from which period it pledged to leave the epoch before.
-    pledges: BTreeMap<(usize, Epoch), Period>,
+    /// By host and new epoch: when it pledged to leave the epoch before, and from which period.
+    pledges: BTreeMap<(usize, Epoch), (Duration, Period)>,
     waits: Vec<Wait>,
     /// Since when each host has had a document.
     holding: [Option<Duration>; HOSTS],
@@ -47,8 +47,8 @@ impl Able {
         self.holding[host].get_or_insert(facts.now);
     }
 
-    pub fn pledged(&mut self, host: usize, epoch: Epoch, from: Period) {
-        self.pledges.insert((host, epoch), from);
+    pub fn pledged(&mut self, facts: &Facts, host: usize, epoch: Epoch, from: Period) {
+        self.pledges.insert((host, epoch), (facts.now, from));
     }
 
     pub fn lost(&mut self, facts: &Facts, host: usize, loss: &Loss) {
@@ -82,7 +82,7 @@ impl Able {
     /// The hosts of any six seats that have been well and connected since then, and pass the test.
     ///
     /// While a seat is being handed over, either committee may make the period's document. So the seat counts
-    /// if both the leaver and the newcomer do.
+    /// if both the leaver and the newcomer do. Once six must have released it, the newcomer is enough.
     pub fn sixes(
         &self,
         facts: &Facts,
@@ -92,6 +92,9 @@ impl Able {
     ) -> Hosts {
         let during = since..facts.now;
         let committees = self.committees(facts, documents, period, since);
+        let is_released = committees.len() == 2
+            && self.is_released(facts, documents.epoch_at(since), period, since);
+        let committees = &committees[usize::from(is_released)..];
         let holders = |seat: usize| committees.iter().map(move |seats| seats[seat]);
         let reach = facts.reach(&during);
         let is_clique = |group: &Hosts| (group.iter()).all(|a| reach[a].includes(*group));
@@ -100,6 +103,20 @@ impl Able {
             .filter(|group| is_clique(group) && passes(*group))
             .flat_map(Hosts::iter)
             .collect()
+    }
+
+    /// Whether six of this epoch were there to release its hand-over, all in touch with each other and with
+    /// one that had pledged it well before.
+    fn is_released(&self, facts: &Facts, old: usize, period: Period, since: Duration) -> bool {
+        let during = since.saturating_sub(facts.plan.settle())..facts.now;
+        let [before, after] = [old, old + 1].map(|epoch| Hosts::from_iter(facts.committees[epoch]));
+        let well = facts.connected(before.iter().chain(after.iter()).collect(), &during);
+        let (releasers, reach) = (well.filter(|it| before.contains(it)), facts.reach(&during));
+        let pledges = || (self.pledges.iter()).filter(|((_, epoch), _)| epoch.index() == old + 1);
+        releasers.count() >= QUORUM
+            && well.iter().all(|host| reach[host].includes(well))
+            && pledges().any(|((host, _), _)| releasers.contains(*host))
+            && pledges().all(|(_, (at, from))| *at < during.start && *from <= period)
     }
 
     /// From the latest committee that had a document by then, to the latest that an honest member has left for.
@@ -111,7 +128,7 @@ impl Able {
         since: Duration,
     ) -> &'a [[usize; SEATS]] {
         let first = documents.epoch_at(since);
-        let begun = (self.pledges.iter()).filter(|(_, from)| **from <= period);
+        let begun = (self.pledges.iter()).filter(|(_, (_, from))| *from <= period);
         let last = begun.fold(first, |last, ((_, epoch), _)| last.max(epoch.index()));
         &facts.committees[first..=last]
     }

@@ -146,11 +146,8 @@ impl World {
                 *highest = view.0.max(*highest);
             }
             Action::Event(Event::Awaits { needed, .. }) => own.awaited = Some(needed),
-            Action::Event(Event::CaughtUp) => {
-                let was_lost = own.awaited.take().is_some();
-                if was_lost && HONEST.has(host) {
-                    self.recovered = self.time;
-                }
+            Action::Event(Event::CaughtUp) if own.awaited.is_some() => {
+                (own.awaited, own.recovered) = (None, self.time);
             }
             Action::Event(Event::Equivocation(proof)) => self.record.proofs.push(proof),
             Action::Event(

@@ -137,7 +137,10 @@ fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
     const SIX: [u8; 6] = [0, 1, 2, 3, 4, 5];
     let ranked = Rig::new().handover(ROUND + 2, 0);
     // The count begins about 0.2 s after the cut, so two releases are in time until 1.2 s, and all vote at 2.2 s.
-    for (target, ms) in [(4, 1150), (0, 1150), (4, 1250), (4, 2150)] {
+    let aimed = [(4, 1150), (0, 1150), (4, 1250), (4, 2150)];
+    // Those times miss if the limits move.
+    let sweep = (200..4000).step_by(300).flat_map(|ms| [(0, ms), (5, ms)]);
+    for (target, ms) in aimed.into_iter().chain(sweep) {
         let mut nine = Nine::without(&[6], |seat| if seat < 3 { -1900 } else { 0 });
         nine.connect(|_, _, it| !matches!(it, Message::Handover { .. }));
         nine.give(0, Input::Handover(ranked.clone()));
