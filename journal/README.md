@@ -253,6 +253,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Two chains stopped publication, and operators had no way out](two-chains-had-no-way-out.md).
 - [A thief was one of the six peers that a lost disk needs](a-thief-answered-a-lost-disk.md).
 - [A thief made a receipt with three who never heard of its revocation](a-thief-stamped-among-those-who-never-heard.md).
+- [A relay with no list counts a revoked key's stamp](a-relay-with-no-list-counts-a-revoked-stamp.md).
 - [An old document by expired keys brought back a withdrawn hand-over, and shut new readers out](expired-keys-brought-back-a-hand-over.md).
 - [A true list whose keys had expired was thrown away](a-lapsed-list-was-thrown-away.md).
 - [Three that had missed a hand-over put its list off until the deadline](a-later-committees-list-was-put-off.md).

@@ -30,4 +30,6 @@ A client whose clock is slow by about half a period or more asks its witnesses t
 
 With `--from`, the false time lasts until a restart. Such a client sees the same as one with a slow clock whose one server echoes that clock, and that one must not be set back.
 
-It also lasts while the machine's own clock is over two periods slow, since the witnesses are then asked about that clock.
+It also lasts while the machine's own clock is over two periods slow, since the witnesses are then asked about that clock. The plan is to ask them about the proven time too, once they have denied the clock.
+
+`a_client_with_one_server_gives_up_the_time_of_a_list_that_was_signed_early` and `a_client_whose_clock_is_three_periods_slow_gives_up_the_time_of_a_list_that_was_signed_early` are expected to fail. Both clients are still 1.6 periods ahead six periods later.

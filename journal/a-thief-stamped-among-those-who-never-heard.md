@@ -22,7 +22,7 @@ Stamps wait for the same. The three and the liars are only five, so none of the 
 
 An authority that is behind stamps only once it has the newer document.
 
-## What was not tried
+## What remains
 
-A revoked key's stamp counts for batches dated up to three documents past its revocation, so that no earlier receipt is voided. A lying origin may be able to use that for some documents after the revocation is final, by dating its batch low.
+A revoked key's stamp counts for batches dated up to three documents past its revocation, so that no earlier receipt is voided. A lying origin gains nothing by dating its batch low, but [a relay with no list](a-relay-with-no-list-counts-a-revoked-stamp.md) counts the stamp at any date.
 A thief at its victim's address answers the pings too, as it does for commits.

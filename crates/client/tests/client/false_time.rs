@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_client::Client;
+use lanternway_client::{Builder, Client};
 use lanternway_format::Period;
 use tokio::time::sleep;
 
@@ -39,6 +39,51 @@ async fn a_running_client_switches_at_the_top_again_after_a_list_that_was_signed
         assert_eq!(client.now(), stage.now());
         following.abort();
     }
+}
+
+/// How far ahead of the true time a client is that took the list of period 102 in period 100, six periods later.
+async fn lead_after_an_early_list(stage: &Stage, client: Builder) -> Duration {
+    let client = client.holding(stage.list(102, &[], 0..9)).build().unwrap();
+    let following = tokio::spawn(client.clone().follow());
+    for period in 103..107 {
+        stage.sleep_until(stage.top_of(period) - HOUR / 3).await;
+        publish(stage, period);
+    }
+    stage.sleep_until(stage.top_of(106) + HOUR / 2).await;
+    following.abort();
+    assert!(client.now() >= stage.top_of(105), "it got no later list");
+    client.now().since(stage.now())
+}
+
+// A known issue: its one server could be echoing a slow clock.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the false time has lasted")]
+async fn a_client_with_one_server_gives_up_the_time_of_a_list_that_was_signed_early() {
+    let stage = Stage::new(HOUR, 10..13);
+    let client = stage.client().only(url(10).parse().unwrap());
+    let lead = lead_after_an_early_list(&stage, client).await;
+    assert_eq!(lead, Duration::ZERO, "the false time has lasted");
+}
+
+async fn lead_with_a_slow_clock(behind: Duration) -> Duration {
+    let stage = Stage::new(HOUR, 10..13);
+    let true_time = stage.clone();
+    let client = stage.client().clock(move || true_time.now() - behind);
+    lead_after_an_early_list(&stage, client).await
+}
+
+// A known issue: the witnesses are asked only about the machine's clock, and rightly deny it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the false time has lasted")]
+async fn a_client_whose_clock_is_three_periods_slow_gives_up_the_time_of_a_list_that_was_signed_early()
+ {
+    let lead = lead_with_a_slow_clock(HOUR * 3).await;
+    assert_eq!(lead, Duration::ZERO, "the false time has lasted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn control_one_whose_clock_is_a_period_slow_gives_it_up() {
+    assert_eq!(lead_with_a_slow_clock(HOUR).await, Duration::ZERO);
 }
 
 #[tokio::test(start_paused = true)]
