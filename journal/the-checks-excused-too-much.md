@@ -66,3 +66,5 @@ A model that read the change found four rules looser than before. Each now keeps
 | At short periods the checker's allowances for sitting out came to 3.25 skews | They stop at three |
 | The checker judged only the first six to come together in a round | It judges each |
 | The simulator asked nothing of a newcomer whose leaver was down | It owes the document once six must have released the seat |
+
+The check on catching up also failed a leaver that stayed lost after a document had seated its newcomer (`everything --first 3700014`). It had had six peers for under a second. Only a member must catch up.

@@ -146,6 +146,10 @@ impl Able {
     pub fn recover(&self, facts: &Facts, documents: &Documents) -> Verdict {
         for wait in self.waits.iter().filter(|it| it.span.end == Duration::MAX) {
             let host = wait.host;
+            // Once a document has given its seat away, it has no peers, and nothing to catch up for.
+            if !facts.committees[documents.epoch_at(facts.now)].contains(&host) {
+                continue;
+            }
             let peers_for = |time: Duration| {
                 let since = (facts.now.checked_sub(time)).filter(|it| wait.span.start <= *it)?;
                 // A newcomer is answered only once it is seated.
