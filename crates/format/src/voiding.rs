@@ -18,7 +18,7 @@ impl Voidings {
     /// The height that counts for a batch of this period and height.
     pub fn counted_height(&self, period: Period, height: Height) -> Height {
         let doubts = |(void, since): &(&VoidPeriods, &Height)| {
-            void.may_have_dated(period) && height <= self.highest_void(**since)
+            void.may_have_dated(period) && height <= self.highest_void(period, **since)
         };
         let since = self.0.iter().filter(doubts).map(|(_, since)| *since);
         since.fold(height, Height::min)
@@ -26,10 +26,17 @@ impl Voidings {
 
     /// A higher batch is surely from after the voiding at this height. Each void period had at most one document.
     /// A batch may lead those, and the true chain may have passed over a few of its own.
-    fn highest_void(&self, since: Height) -> Height {
-        let known = self.0.iter().filter(|(_, it)| **it <= since);
-        known.fold(since.after(2 * MAX_BATCH_LEAD), |height, (void, _)| {
-            height.after(void.last.0.saturating_sub(void.first.0).saturating_add(1))
+    ///
+    /// It may rest on documents of earlier voidings too. But it rests on none from after its `period`, and those
+    /// of each voiding left the true chain before that voiding's own height.
+    fn highest_void(&self, period: Period, since: Height) -> Height {
+        let mut known = Vec::from_iter(
+            (self.0.iter()).filter(|(void, it)| **it <= since && void.first_batch() <= period),
+        );
+        known.sort_by_key(|(_, since)| **since);
+        known.into_iter().fold(Height(0), |height, (void, since)| {
+            let start = height.max(since.after(2 * MAX_BATCH_LEAD));
+            start.after(void.last.0.saturating_sub(void.first.0).saturating_add(1))
         })
     }
 }
@@ -37,7 +44,11 @@ impl Voidings {
 impl VoidPeriods {
     /// Whether a batch of this period may have been made on top of a document of these.
     pub fn may_have_dated(self, batch: Period) -> bool {
-        self.first.0.saturating_sub(MAX_BATCH_LEAD) <= batch.0 && batch <= self.last_batch()
+        self.first_batch() <= batch && batch <= self.last_batch()
+    }
+
+    fn first_batch(self) -> Period {
+        Period(self.first.0.saturating_sub(MAX_BATCH_LEAD))
     }
 
     /// The latest such period. Those who accepted the batch were to vote next in a void period, or in the one

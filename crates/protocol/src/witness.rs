@@ -21,6 +21,9 @@ pub(crate) struct Witness {
     /// The first that it heard of each. A newcomer that has lost its folders may have nothing else to tell it so.
     first_tenures: BTreeMap<PublicKey, Tenure>,
     votes: BTreeMap<PublicKey, Signed>,
+    /// Their numbers are kept though they have no seat, since a leaver must not count a host that was replaced.
+    #[serde(skip)]
+    pub void_newcomers: Vec<PublicKey>,
 }
 
 impl Witness {
@@ -40,7 +43,7 @@ impl Witness {
         let is_news = (self.tenure_of(cx, &tenure.identity)).is_none_or(|it| {
             by_serial(it) < by_serial(&tenure) || by_expiry(it) < by_expiry(&tenure)
         });
-        if is_news && is_member(cx, &tenure.identity) {
+        if is_news && is_kept(cx, &self.void_newcomers, &tenure.identity) {
             require(tenure.is_good(cx), Offence::Tenure(tenure.identity))?;
             self.tenures.insert(tenure.identity, tenure);
             self.first_tenures.entry(tenure.identity).or_insert(tenure);
@@ -60,7 +63,7 @@ impl Witness {
     }
 
     pub fn store(&mut self, cx: &Context, effects: &mut Effects) {
-        self.tenures.retain(|identity, _| is_member(cx, identity));
+        (self.tenures).retain(|identity, _| is_kept(cx, &self.void_newcomers, identity));
         (self.first_tenures).retain(|identity, _| is_member(cx, identity));
         self.votes.retain(|identity, _| is_member(cx, identity));
         effects.store(WITNESSED, self);
@@ -75,9 +78,18 @@ impl Witness {
         (self.tenure_of(cx, peer)).filter(|it| Some(it.number) > number)
     }
 
-    /// Each seat's highest number, and after them the first of the asker's.
-    pub fn tenures(&self, cx: &Context, asker: &PublicKey) -> Vec<Tenure> {
-        let current = self.tenures.values().filter(|it| it.is_current(cx));
+    /// Each seat's highest number and that of the asker's void `newcomer`, and after them the first of the asker's.
+    pub fn tenures(
+        &self,
+        cx: &Context,
+        asker: &PublicKey,
+        newcomer: Option<PublicKey>,
+    ) -> Vec<Tenure> {
+        let is_told = |it: &PublicKey| {
+            !self.void_newcomers.contains(it) || is_kept(cx, newcomer.as_slice(), it)
+        };
+        let current =
+            (self.tenures.values()).filter(|it| it.is_current(cx) && is_told(&it.identity));
         let first =
             (self.first_tenures.get(asker)).filter(|it| self.tenure_of(cx, asker) != Some(it));
         current.chain(first).copied().collect()
@@ -96,6 +108,10 @@ pub(crate) fn period_of_own(cx: &Context, vote: Signed) -> Option<Period> {
         && !cx.network().is_void(vote.claim.period)
         && (vote.check(&cx.trust, Revoked::ByNow)).is_ok();
     is_own.then_some(vote.claim.period)
+}
+
+fn is_kept(cx: &Context, void_newcomers: &[PublicKey], identity: &PublicKey) -> bool {
+    is_member(cx, identity) || void_newcomers.contains(identity)
 }
 
 fn is_member(cx: &Context, identity: &PublicKey) -> bool {

@@ -247,13 +247,22 @@ impl Authority {
     }
 
     fn begin_recovery(&mut self, loss: Loss) {
-        self.memory.lose(&self.cx, &mut self.effects, loss);
+        match loss {
+            Loss::Voided if self.memory.has_own_stamps() => {
+                self.memory.fall_behind(&mut self.effects, Recall::Lost);
+            }
+            _ => self.memory.lose(&self.cx, &mut self.effects, loss),
+        }
         self.peers.values_mut().for_each(|peer| peer.named = None);
         self.begin_catch_up();
     }
 
     pub(super) fn begin_catch_up(&mut self) {
-        let catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
+        let mut catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
+        if self.memory.recall() == Recall::Lost && self.memory.has_own_stamps() {
+            let (cx, undone) = (&self.cx, &self.held.undone);
+            catch_up.take_seat_back(undone.only_newcomer(cx, cx.identity), undone.are_many(cx));
+        }
         self.replace_catch_up(catch_up);
         self.sign_tenure();
         if let Some(number) = self.memory.number() {
@@ -306,10 +315,12 @@ impl Authority {
         let bytes = uploads.len() * size_of::<Digest>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
-        let mut tenures = self.witness.tenures(cx, &from);
+        let newcomer = self.held.undone.only_newcomer(cx, from);
+        let mut tenures = self.witness.tenures(cx, &from, newcomer);
         tenures.extend(self.tenure.filter(|_| self.memory.is_settled()));
         let past = Past {
             recall: self.memory.recall(),
+            has_own_stamps: self.memory.has_own_stamps(),
             number: self.memory.number(),
             tenures,
             vote: self.witness.vote_of(&from),
@@ -335,10 +346,11 @@ impl Authority {
     ) -> Result<(), Offence> {
         self.correct_recall(from, &mut past);
         let count = past.tenures.len();
-        // During a hand-over there is one member more, and our own seat may have two numbers.
+        // During a hand-over there is one member more, and our own seat may have two numbers, and a void newcomer.
+        let has_undone = !past.voided.undone.is_empty();
         let has_own = (past.tenures.iter()).any(|it| it.identity == self.cx.identity);
         require(
-            count <= Committee::MAX_MEMBERS + 1 + usize::from(has_own),
+            count <= Committee::MAX_MEMBERS + 1 + usize::from(has_own) + usize::from(has_undone),
             Offence::TooManyTenures(count),
         )?;
         let Some(catch_up) = &mut self.catch_up else {

@@ -6,6 +6,11 @@
 //! - A leaver has its seat back without its newcomer's stamps, so it is [lost](crate::memory). It may have been
 //!   down throughout, but a quorum released its seat, and one of those is among any five peers. So each answer
 //!   to a catch-up names these hand-overs, and a leaver's answer counts only once it names its own.
+//!
+//! If nobody else has had the seat, leaver and newcomer have all its stamps between them. So while both have kept
+//! their own, each counts as the other's sixth peer, and a hand-over that goes ahead after all needs nobody more.
+
+use std::collections::BTreeSet;
 
 use lanternway_format::{Digest, Handover, Network, PublicKey, Revoked, Trust};
 
@@ -33,7 +38,8 @@ impl Undone {
     ) -> Result<(Self, bool), StartError> {
         let known: Voided = records::read(stored, UNDONE)?.unwrap_or_default();
         let mut undone = Self::default();
-        undone.learn(cx, &known.undone);
+        // Operators may have taken back a voiding of unused periods. No leaver would believe us then.
+        undone.learn(cx, known.undone.iter().filter(|it| may_be_undone(cx, it)));
         let heeded = undone.own(cx) * usize::from(known.periods == void_digest(cx.network()));
         undone.learn(cx, confirmed);
         let is_lost = undone.own(cx) > heeded;
@@ -74,10 +80,7 @@ impl Undone {
     pub fn named_by<'a>(cx: &Context, told: &'a Voided) -> impl Iterator<Item = &'a Handover> {
         let is_outdated = told.periods != void_digest(cx.network());
         let pending = told.pending.as_deref().filter(|_| is_outdated);
-        let void = cx.network().file().void.iter();
-        let last = void.map(|it| it.last).max();
-        (told.undone.iter().take(MAX_UNDONE).chain(pending))
-            .filter(move |it| last.is_some_and(|last| it.may_be_named_in(last)))
+        (told.undone.iter().take(MAX_UNDONE).chain(pending)).filter(|it| may_be_undone(cx, it))
     }
 
     /// Takes hand-overs, each after those that it follows, until one isn't approved. Returns whether any was new.
@@ -127,6 +130,40 @@ impl Undone {
         })
     }
 
+    /// All who may have got a seat by them.
+    pub fn newcomers(&self, cx: &Context) -> Vec<PublicKey> {
+        Vec::from_iter(self.handovers(cx).map(|it| it.member.identity))
+    }
+
+    /// The one who may have had this member's seat, unless there are several.
+    pub fn only_newcomer(&self, cx: &Context, leaver: PublicKey) -> Option<PublicKey> {
+        let seat = cx.committee.seat_of(&leaver)?;
+        let mut others = (self.handovers(cx))
+            .filter(|it| it.seat == seat && it.member.identity != leaver)
+            .map(|it| it.member.identity);
+        others.next().filter(|first| others.all(|it| it == *first))
+    }
+
+    /// Whether this peer has no seat, and neither of us knows of a third who may have had ours.
+    pub fn shares_seat(&self, cx: &Context, peer: PublicKey, told: &Voided) -> bool {
+        cx.committee.seat_of(&peer).is_none()
+            && (self.handovers(cx).chain(&told.undone))
+                .filter(|it| Some(it.seat) == cx.seat())
+                .all(|it| [peer, cx.identity].contains(&it.member.identity))
+    }
+
+    /// Whether so many seats changed hands that all of an upload's honest stampers may be newcomers.
+    pub fn are_many(&self, cx: &Context) -> bool {
+        let newcomers =
+            (self.handovers(cx)).filter(|it| cx.committee.seat_of(&it.member.identity).is_none());
+        let seats = BTreeSet::from_iter(newcomers.map(|it| it.seat));
+        seats.len() + cx.committee.liars() >= cx.committee.quorum()
+    }
+
+    fn handovers(&self, cx: &Context) -> impl Iterator<Item = &Handover> {
+        self.open(cx).flat_map(|it| unrecorded(cx, it))
+    }
+
     fn unseating(&self, cx: &Context, leaver: PublicKey) -> impl Iterator<Item = &Handover> {
         self.open(cx).flat_map(move |trust| {
             unrecorded(cx, trust).iter().filter(move |handover| {
@@ -155,6 +192,10 @@ impl Undone {
         let trust = trusts.find(|it| certified.verify(it, Revoked::Ignored).is_ok())?;
         Some(unrecorded(cx, &trust.until(date.epoch)).to_vec())
     }
+}
+
+fn may_be_undone(cx: &Context, handover: &Handover) -> bool {
+    (cx.network().file().void.iter()).any(|it| handover.may_be_named_in(it.last))
 }
 
 fn void_digest(network: &Network) -> Digest {

@@ -3,6 +3,8 @@
 mod dates;
 mod evidence;
 mod handovers;
+mod leavers;
+mod pauses;
 mod stalls;
 
 use lanternway_format::{Period, Seat, SignedDescriptor, Standing, testing};

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Seat 8 is to be handed over in this period. Returns the newcomer's host.
-fn approve_handover(nine: &mut Nine, from: u64) -> (usize, Handover) {
+pub(super) fn approve_handover(nine: &mut Nine, from: u64) -> (usize, Handover) {
     approve_nth_handover(nine, 1, from)
 }
 
@@ -154,7 +154,7 @@ fn so_it_is_if_its_holders_lose_their_disks_one_by_one_and_periods_are_voided_ag
 }
 
 /// Hands over so many seats, one after another. The newcomers' hosts follow the founders'.
-fn hand_over(nine: &mut Nine, seats: u8) {
+pub(super) fn hand_over(nine: &mut Nine, seats: u8) {
     for epoch in 1..=seats {
         let from = nine.newest(0).period().0 + 3;
         let (newcomer, _) = approve_nth_handover(nine, epoch, from);
@@ -165,7 +165,7 @@ fn hand_over(nine: &mut Nine, seats: u8) {
 }
 
 /// Only these hosts stamp a retirement.
-fn retire_among(nine: &mut Nine, stampers: &[usize]) -> SignedDescriptor {
+pub(super) fn retire_among(nine: &mut Nine, stampers: &[usize]) -> SignedDescriptor {
     nine.split(&[stampers]);
     let upload = retirement(nine, 1);
     assert!(nine.upload_to(&stampers[..1], &upload)[0].is_ok());
@@ -174,7 +174,7 @@ fn retire_among(nine: &mut Nine, stampers: &[usize]) -> SignedDescriptor {
 
 /// Seats 3 and 4 lie, and hide their stamps. With these others they must make no document that lacks the
 /// retirement, and must make one that has it once the `holder` is back.
-fn assert_retired_beside_liars(
+pub(super) fn assert_retired_beside_liars(
     nine: &mut Nine,
     last_true: &Document,
     others: &[usize],
@@ -310,7 +310,7 @@ fn a_member_that_only_moved_among_void_periods_has_nothing_to_make_up_for() {
     next_document(&mut nine, 2);
 }
 
-fn with_void(first: u64, last: u64) -> Rig {
+pub(super) fn with_void(first: u64, last: u64) -> Rig {
     let (first, last) = (Period(first), Period(last));
     let net = TestNetwork::with(GENESIS, PERIOD, |it| {
         it.void.push(VoidPeriods { first, last })

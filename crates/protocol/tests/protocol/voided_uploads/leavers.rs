@@ -1,0 +1,173 @@
+//! After a voiding, a leaver and its newcomer make up for each other while three others are down.
+
+use lanternway_format::{Epoch, Period};
+use lanternway_protocol::{Input, Message, StoragePlace::Keys, message::Voided};
+
+use super::{
+    go_ahead,
+    handovers::{
+        approve_handover, assert_retired_beside_liars, hand_over, retire_among, with_void,
+    },
+    next_document, void_from,
+};
+use crate::{
+    relays::*,
+    rig::{twins::Nine, *},
+};
+
+const FROM: u64 = START + 6;
+
+/// Seats 5 to 7 are down. True documents have named a hand-over finally, and its first round is next.
+fn truly_named() -> Nine {
+    let mut nine = after_a_document();
+    approve_handover(&mut nine, FROM);
+    (5..8).for_each(|host| nine.stop(host));
+    while next_document(&mut nine, 2).0 < FROM - 1 {}
+    assert!((nine.hosts[8].stored).contains_key(&(Keys, "confirmed-1".into())));
+    nine
+}
+
+#[test]
+fn a_true_handover_goes_ahead_after_a_voiding_while_three_are_down() {
+    for (void, restarts) in [(FROM + 500, false), (FROM + 500, true), (FROM, false)] {
+        let mut nine = truly_named();
+        nine.void(Period(void), Period(void));
+        if restarts {
+            nine.restart(8);
+        }
+        next_document(&mut nine, 3);
+        assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
+    }
+}
+
+#[test]
+fn no_handover_stays_undone_once_its_voiding_is_taken_back() {
+    let mut rig = with_void(100, 110);
+    let told = Voided {
+        undone: vec![rig.handover(90, 0).handover],
+        ..Voided::default()
+    };
+    rig.hear(1, Message::Voided(told)).unwrap();
+    let undone = |rig: &mut Rig| {
+        rig.restart();
+        rig.hear(1, Message::FetchAhead { nonce: 7 }).unwrap();
+        let sent = rig.sent(1);
+        find!(sent.iter().rev(), Message::Holdings { past, .. } => past.voided.undone.len())
+    };
+    assert_eq!(undone(&mut rig), Some(1));
+    rig.net = Rig::new().net;
+    assert_eq!(undone(&mut rig), Some(0));
+}
+
+/// Void documents have seated host 9. It stamps a retirement with the liars and seats 5 to 7, which then go down.
+fn stamped_by_a_void_newcomer() -> Nine {
+    let mut nine = after_a_document();
+    approve_handover(&mut nine, START + 50);
+    let first = go_ahead(&mut nine, 60);
+    assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
+    retire_among(&mut nine, &[3, 4, 5, 6, 7, 9]);
+    nine.split(&[]);
+    void_from(&mut nine, first);
+    nine
+}
+
+/// The liars hide their stamps, and these others are with them.
+fn publishes_the_retirement(nine: &mut Nine, others: &[usize]) {
+    let last_true = nine.newest(0);
+    let liars = [3, 4].map(|seat| nine.twin(seat, &last_true));
+    nine.split(&[&[others, &liars].concat()]);
+    next_document(nine, 3);
+    assert!(is_retired(nine, 0, 1));
+}
+
+#[test]
+fn a_void_newcomer_is_its_leavers_sixth_and_gives_it_its_stamps() {
+    for restarts in [false, true] {
+        let mut nine = stamped_by_a_void_newcomer();
+        if restarts {
+            nine.wait(PING);
+            [8, 9].into_iter().for_each(|host| nine.restart(host));
+        }
+        publishes_the_retirement(&mut nine, &[0, 1, 2, 8, 9]);
+    }
+}
+
+#[test]
+fn it_is_not_if_either_has_lost_a_folder() {
+    let losses: [fn(&mut Nine); 3] = [
+        |nine| nine.wipe(8),
+        |nine| nine.wipe(9),
+        |nine| {
+            nine.hosts[9].stored.clear();
+            nine.wipe(9);
+        },
+    ];
+    for loss in losses {
+        let mut nine = stamped_by_a_void_newcomer();
+        loss(&mut nine);
+        let last_true = nine.newest(0);
+        assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 8, 9], 5);
+    }
+}
+
+#[test]
+fn nor_is_a_host_of_the_newcomer_that_another_has_replaced() {
+    let mut nine = after_a_document();
+    let last_true = nine.newest(0);
+    approve_handover(&mut nine, START + 50);
+    let first = go_ahead(&mut nine, 60);
+    nine.stop(9);
+    let (signer, document) = (nine.hosts[9].signer.clone(), (*nine.newest(0)).clone());
+    let standby = nine.add(signer, None);
+    nine.hosts[standby].stored = nine.hosts[9].stored.clone();
+    nine.wipe(standby);
+    nine.give(standby, Input::Document(document));
+    nine.split(&[&[&ALL[..8], &[standby]].concat()]);
+    nine.pass(3);
+    retire_among(&mut nine, &[3, 4, 5, 6, 7, standby]);
+    nine.split(&[]);
+    void_from(&mut nine, first);
+    // The liars' numbers make each of these store all that it keeps, before the first host is back.
+    let liars = [3, 4].map(|seat| nine.twin(seat, &last_true));
+    nine.split(&[&[&[0, 1, 2, 8][..], &liars].concat()]);
+    nine.pass(1);
+    liars.into_iter().for_each(|host| nine.stop(host));
+    nine.restart(9);
+    assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 8, 9], 5);
+}
+
+/// A known issue: the newcomer may have stamped with the three and two liars.
+#[test]
+#[should_panic(expected = "no document follows")]
+fn six_with_a_leaver_publish_while_its_void_newcomer_and_three_others_are_down() {
+    let mut nine = stamped_by_a_void_newcomer();
+    nine.split(&[&[0, 1, 2, 3, 4, 8]]);
+    next_document(&mut nine, 3);
+}
+
+/// A known issue: it can't be told from one that has stamped, and has lost both folders.
+#[test]
+#[should_panic(expected = "no document follows")]
+fn a_void_newcomer_that_never_took_its_seat_is_its_leavers_sixth() {
+    let mut nine = after_a_document();
+    approve_handover(&mut nine, START + 50);
+    nine.stop(9);
+    let first = go_ahead(&mut nine, 60);
+    assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
+    nine.split(&[&[0, 1, 2, 3, 4, 8, 9]]);
+    void_from(&mut nine, first);
+    nine.restart(9);
+    next_document(&mut nine, 3);
+}
+
+/// The four newcomers are the only honest stampers.
+#[test]
+fn two_liars_break_no_receipt_that_four_void_newcomers_stamped() {
+    let mut nine = after_a_document();
+    let last_true = nine.newest(0);
+    let first = go_ahead(&mut nine, 60);
+    hand_over(&mut nine, 4);
+    retire_among(&mut nine, &[3, 4, 9, 10, 11, 12]);
+    void_from(&mut nine, first);
+    assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 5, 6, 7, 8], 9);
+}
