@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_format::{
-    BatchHeader, Body, Descriptor, Flags, Height, Period, Receipt, Stamp, Standing, VoidPeriods,
-    binary, testing,
+    BatchHeader, Body, Descriptor, Epoch, Flags, Height, Period, Receipt, Stamp, Standing,
+    VoidPeriods, binary, testing,
 };
 use lanternway_net::system_time;
 use lanternway_protocol::Evidence;
@@ -187,6 +187,16 @@ fn a_void_receipt_stays_good_when_a_stamper_revokes_its_key_after_it() {
         body.voidings.0 = [(void, body.height)].into()
     });
     assert_eq!(succeed(dir, &line)["verdict"], "pending");
+}
+
+#[test]
+fn a_void_committees_receipt_that_no_document_shows_is_called_neither_good_nor_bad() {
+    let saved = listing();
+    let mut receipt = promise(&saved, 2, declare_void(&saved, 3).first, |_| {});
+    receipt.batch.epoch = Epoch(1);
+    saved.write("receipt", receipt.to_bytes());
+    let line = format!("audit receipt {SAVED} .");
+    fail(saved.dir(), &line, 1, "the receipt can't be checked");
 }
 
 #[test]

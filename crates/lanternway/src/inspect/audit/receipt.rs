@@ -41,9 +41,14 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     };
     let trust = source.trust_at(shown.as_ref().unwrap_or(&newest));
     // Only void documents seated its committee. Nobody is blamed, so its stamps can go unchecked.
-    let is_uncheckable = shown.is_some()
+    let is_uncheckable = is_voided
         && trust.committee_at(receipt.batch.epoch).is_none()
         && receipt.covers(descriptor.digest());
+    ensure!(
+        !is_uncheckable || shown.is_some(),
+        "the receipt can't be checked: it was given among void periods, by a committee that no true document records. The newest document, of period {}, lacks the upload. Try again after the first that is made after the voiding",
+        newest.period()
+    );
     // Its height counts void documents, so a revocation that came after it could seem to have come before.
     let height =
         (newest.body().voidings).counted_height(receipt.batch.period, receipt.batch.height);
