@@ -64,7 +64,7 @@ impl Witness {
 
     pub fn store(&mut self, cx: &Context, effects: &mut Effects) {
         (self.tenures).retain(|identity, _| is_kept(cx, &self.void_newcomers, identity));
-        (self.first_tenures).retain(|identity, _| is_member(cx, identity));
+        (self.first_tenures).retain(|identity, _| is_kept(cx, &self.void_newcomers, identity));
         self.votes.retain(|identity, _| is_member(cx, identity));
         effects.store(WITNESSED, self);
     }
