@@ -179,6 +179,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An audit blamed the stampers of a void receipt that was honoured](an-audit-blamed-an-honoured-void-receipt.md).
 - [A void vote that only the journal held barred every true round](a-void-vote-in-the-journal-barred-voting.md).
 - [Two liars could break a receipt that a void newcomer stamped](a-void-newcomers-stamp-is-lost.md).
+- [Four void hand-overs could lose an upload that had a receipt](four-void-hand-overs-lost-a-receipt.md).
 - [Voiding undid a revocation whose owner was away](voiding-undid-a-revocation.md).
 - [A newcomer that was seated only in void periods didn't catch up for its true seat](a-newcomer-seated-only-in-void-periods.md).
 - [A reboot in a void period cost the journal at the next restart](a-reboot-in-a-void-period-cost-the-journal.md).
@@ -268,6 +269,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Voiding periods made a withdrawn hand-over final](voiding-made-a-hand-over-final.md).
 - [Voiding stopped publication if operators restarted on both sides of a hand-over's date](voiding-divided-a-hand-over.md).
 - [Publication didn't resume after a voiding that left four pledges in doubt](voiding-left-four-pledges-in-doubt.md).
+- [A true hand-over passed for undone, and stopped publication](a-true-hand-over-passed-for-undone.md).
+- [A hand-over stayed undone after its voiding was taken back](a-hand-over-stayed-undone.md).
+- [An earlier voiding widened the pause in receipts of a later one](an-old-voiding-widened-the-pause.md).
 - [An authority that had lost its disk could deny a true naming](a-lost-authority-denied-a-true-naming.md).
 - [Voiding stranded an operator who restarted late](voiding-stranded-a-late-operator.md).
 - [One restart before a hand-over's first document stopped publication](a-restart-before-a-hand-overs-first-document.md).
@@ -528,6 +532,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).
 - [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
 - [A later revocation made the audit call a void receipt bad](a-later-revocation-spoils-a-void-receipts-audit.md).
+- [The audit called a void committee's stamps bad](the-audit-called-a-void-committees-stamps-bad.md).
 - [The test of the upgrade from 0.1 failed now and then](the-upgrade-test-failed-now-and-then.md).
 - [A second voiding dropped the first, and a period was signed twice](a-dropped-voiding-signed-a-period-twice.md).
 - [Authorities on an older network file looked healthy, and a hand-over then stopped publication](an-old-network-file-looked-healthy.md).

@@ -38,7 +38,7 @@ Those three may be down, or they may have released the seat and stamped an uploa
 After a voiding, the leaver of each hand-over that was confirmed and that no true document records counts as down until six peers have answered it. That takes 10 s while they are up.
 A liar can bring that about once for each voiding, with a hand-over that operators approved and withdrew.
 
-If four or more seats changed hands among the void documents, all four honest stampers may be newcomers, whom nobody asks. That is the case of all holders being lost at once.
+If four or more seats changed hands among the void documents, all four honest stampers may be newcomers, whom nobody asks. That was [fixed later](four-void-hand-overs-lost-a-receipt.md), and so was [the wait beside a newcomer that is up](a-true-hand-over-passed-for-undone.md).
 
 ## Tests
 
