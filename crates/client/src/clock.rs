@@ -100,6 +100,20 @@ impl Clock {
         }
     }
 
+    /// How far the machine's clock is from a period that an authority has called the present one.
+    pub fn differs_from(&self, schedule: &Schedule, period: Period) -> Option<WrongClock> {
+        let own = schedule.period_at(self.machine_time());
+        let periods = u32::try_from(own.0.abs_diff(period.0)).ok()?;
+        let by = schedule
+            .length
+            .checked_mul(periods)
+            .filter(|by| !by.is_zero())?;
+        Some(match own > period {
+            true => WrongClock::Ahead(by),
+            false => WrongClock::Behind(by),
+        })
+    }
+
     /// Whether a server says that the time is what the machine's clock says, give or take `tolerance`.
     ///
     /// Rounding and delay only make its word earlier than its clock, so they excuse no later one.

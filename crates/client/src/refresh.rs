@@ -250,6 +250,9 @@ impl Client {
         let newest_named = named.max().filter(|named| Some(*named) > report.held);
         let newest = report.held.or(newest_named);
         let clock = (settings.clock).diagnose(&report.times, began, self.schedule(), newest);
+        // The path can replay an old introduction, so it counts only if no server has told the time.
+        let introduced_in = report.introduced_in.filter(|_| report.times.is_empty());
+        let clock = clock.or_else(|| settings.clock.differs_from(self.schedule(), introduced_in?));
         match directory {
             Ok(directory) => Ok(Refresh {
                 directory,
@@ -265,7 +268,7 @@ impl Client {
                 elsewhere: newest_named
                     .and_then(|period| self.schedule().check_usable(period, self.now()).err()),
                 faults: report.faults,
-                was_reached: report.times.iter().any(|it| it.is_sealed),
+                was_reached: introduced_in.is_some() || report.times.iter().any(|it| it.is_sealed),
                 from_network_file: settings.only.is_none(),
                 network_starts: Some(self.schedule().genesis).filter(|start| *start > self.now()),
             }))),

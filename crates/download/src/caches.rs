@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lanternway_format::{
-    Introduction, LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Seat, admission,
+    Handover, Introduction, LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Seat,
+    admission,
 };
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
@@ -36,8 +37,8 @@ pub struct Caches {
     aliases: HashMap<Endpoint, Endpoint>,
     /// The network file's key for each witness, which the list may have replaced.
     file_keys: HashMap<Endpoint, PublicKey>,
-    /// What introductions are checked against.
-    founding: Option<Arc<Network>>,
+    /// What introductions are checked against: the network file, and the newest document's hand-overs.
+    founding: Option<(Arc<Network>, Vec<Handover>)>,
     /// The period with whose list the guards drawn from these leave, in place of a guard's lifetime.
     pub(super) guards_until: Option<Period>,
     /// Decides which hinted addresses may be dialled. Without it, none.
@@ -51,10 +52,11 @@ impl Caches {
         let fallbacks = network.fallbacks().iter();
         let fallbacks = fallbacks.map(|url| (url, fallback_key(network, newest, url)));
         let witnesses = || fallbacks.clone().chain(authorities(network, newest));
+        let handovers = newest.map_or_else(Vec::new, |body| body.handovers.clone());
         let mut caches = Self {
             fallbacks: Table::of_urls(fallbacks.clone()),
             authorities: Table::of_urls(authorities(network, newest)),
-            founding: Some(network.clone()),
+            founding: Some((network.clone(), handovers)),
             network: Some(network.clone()),
             ..Self::default()
         };
@@ -110,7 +112,7 @@ impl Caches {
         }
     }
 
-    /// The authorities and no other, each asked as readily as a fallback.
+    /// The authorities and no other, each asked as readily as a fallback. None may introduce a key.
     #[must_use]
     pub fn authorities_only(&self) -> Self {
         Self {
@@ -155,11 +157,10 @@ impl Caches {
     pub(super) fn introduced_key(
         &self,
         server: &Endpoint,
-        bytes: &[u8],
-        now: Period,
+        introduction: &Introduction,
     ) -> Option<PublicKey> {
-        let introduction = Introduction::parse(bytes)?;
-        let (member, key) = introduction.verify(self.founding.as_ref()?, now)?;
+        let (network, recorded) = self.founding.as_ref()?;
+        let (member, key) = introduction.verify(network, recorded)?;
         (member.url.parse::<Endpoint>().ok()? == *server).then_some(key)
     }
 
@@ -309,7 +310,7 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use lanternway_format::testing::{self, TestNetwork};
-    use lanternway_format::{Epoch, Handover, NetworkFile, Role, Timestamp};
+    use lanternway_format::{Epoch, NetworkFile, Role, Timestamp};
 
     use super::*;
 

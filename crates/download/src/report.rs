@@ -40,6 +40,8 @@ pub struct Report {
     pub failed_witnesses: usize,
     /// What each server that was not hinted at said the time was.
     pub times: Vec<ServerTime>,
+    /// The period of an authority's introduction that was good, but too far from the wanted one to be used.
+    pub introduced_in: Option<Period>,
 }
 
 /// How a download ended.

@@ -11,7 +11,7 @@ use crate::{
 
 /// The hand-overs by which quorums gave a seat to an authority, and its signature on its sealing key.
 ///
-/// It proves itself to whoever has the network file, so the path can't use one to choose a client's key.
+/// Whoever has the network file can check it, so the path needs the keys of an approved member to make one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Introduction {
     /// From the first, up to the one that seated the signer.
@@ -55,13 +55,33 @@ impl Introduction {
         binary::open(bytes).ok()
     }
 
-    /// The authority and its sealing key, if all signatures are good and it was made about `now`.
+    /// The period in which it was made.
+    pub fn period(&self) -> Period {
+        self.period
+    }
+
+    /// Whether it was made about `now`. An older one could name a key that has since been stolen and replaced.
+    pub fn is_recent(&self, now: Period) -> bool {
+        self.period.0.abs_diff(now.0) <= STALE_PERIODS.into()
+    }
+
+    /// The authority and its sealing key, if all signatures are good and its hand-over has begun.
     ///
-    /// An older one could name a key that has since been stolen and replaced.
-    pub fn verify(&self, network: &Arc<Network>, now: Period) -> Option<(&Member, PublicKey)> {
+    /// Approvals don't show that a hand-over took place, or that its member is still there. So it must
+    /// agree with those that the reader's newest document has `recorded`.
+    pub fn verify(
+        &self,
+        network: &Arc<Network>,
+        recorded: &[Handover],
+    ) -> Option<(&Member, PublicKey)> {
         let seating = self.handovers.last()?;
-        let is_recent = self.period.0.abs_diff(now.0) <= STALE_PERIODS.into();
-        (is_recent && seating.seat == self.endorsement.seat).then_some(())?;
+        // A document comes out in the period before its own.
+        let has_begun = seating.from.0 <= self.period.0.saturating_add(1);
+        let agrees = (self.handovers.iter().zip(recorded)).all(|(a, b)| a.digest() == b.digest());
+        let mut later = recorded.iter().skip(self.handovers.len());
+        let has_left = later
+            .any(|it| it.seat == seating.seat && it.member.identity != seating.member.identity);
+        (has_begun && agrees && !has_left && seating.seat == self.endorsement.seat).then_some(())?;
         let trust = Trust::new(network.clone())
             .extended_as_recorded(&self.handovers)
             .ok()?;

@@ -128,7 +128,9 @@ impl<'a> Download<'a> {
         if let Event::Introduced(bytes) = &event {
             // A usable list has each authority's key, on a quorum's word.
             if !session.is_usable(session.report.held) {
-                (session.roster).handle_introduction(source, bytes, session.job.wanted);
+                let period =
+                    (session.roster).handle_introduction(source, bytes, session.job.wanted);
+                session.report.introduced_in = session.report.introduced_in.max(period);
             }
         } else if !self.questions.owns(id) {
             self.offers.handle_event(id, source, event, session);
@@ -157,7 +159,8 @@ impl<'a> Download<'a> {
         {
             let server = &session.roster[source].server.endpoint;
             let server = session.job.caches.name_of(server).clone();
-            let is_sealed = session.way_of(id) != Way::Plain;
+            let is_sealed =
+                session.way_of(id) != Way::Plain && !session.roster[source].is_introduced();
             let times = &mut session.report.times;
             times.retain(|other| other.server != server);
             times.push(ServerTime {

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use lanternway_format::{Period, PublicKey};
+use lanternway_format::{Introduction, Period, PublicKey};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::SeedableRng;
@@ -253,11 +253,22 @@ impl<'a> Roster<'a> {
         (0..self.sources.len()).map(SourceId)
     }
 
-    /// Notes the key of a source's introduction, if that is good.
-    pub fn handle_introduction(&mut self, id: SourceId, bytes: &[u8], now: Period) {
+    /// Notes the key of a source's introduction, if that is good. Returns its period if only that is wrong.
+    pub fn handle_introduction(
+        &mut self,
+        id: SourceId,
+        bytes: &[u8],
+        now: Period,
+    ) -> Option<Period> {
         let (caches, source) = (self.caches, &mut self[id]);
-        let verified = || caches.introduced_key(&source.server.endpoint, bytes, now);
-        source.introduced_key = source.introduced_key.or_else(verified);
+        source.introduced_key.is_none().then_some(())?;
+        let introduction = Introduction::parse(bytes)?;
+        let key = caches.introduced_key(&source.server.endpoint, &introduction)?;
+        if !introduction.is_recent(now) {
+            return Some(introduction.period());
+        }
+        source.introduced_key = Some(key);
+        None
     }
 
     /// Moves a source that can't read its key to the one that it has introduced, or else to the network
@@ -476,6 +487,12 @@ impl<'a> Roster<'a> {
 }
 
 impl Source {
+    /// Whether it has introduced a key. That may be a member's whose hand-over was withdrawn, so what comes
+    /// under it is no authority's word.
+    pub fn is_introduced(&self) -> bool {
+        self.introduced_key.is_some()
+    }
+
     pub fn is_absent(&self) -> bool {
         matches!(self.state, SourceState::Absent(_))
     }
