@@ -114,12 +114,13 @@ impl Driver {
                     let (prober, inbox) = (self.prober.clone(), self.state.inbox.clone());
                     let list = self.state.list.borrow().clone();
                     let listed = list.as_ref().and_then(|list| list.entry(&identity));
-                    let target = Target {
+                    let mut target = Target {
                         identity,
                         address,
                         probe_port,
                         onion_key: listed.map(|entry| entry.profile.onion_key),
                     };
+                    target.onion_key = self.state.knowledge.unlisted.next_onion_key(target);
                     self.prober_runtime.spawn(async move {
                         let reachable = prober.admit(cause, target).await;
                         let probed = Input::Probed {

@@ -276,6 +276,9 @@ impl lanternway_protocol::Judge for Judge {
     fn certified(&mut self, descriptor: &Descriptor) {
         self.knowledge.history().record_descriptor(descriptor);
         let list = self.knowledge.list.borrow().clone();
-        (self.knowledge.unlisted).add(&descriptor.profile, list.as_deref());
+        // An older revision, or a repeated certificate, says nothing of the key that the relay has now.
+        if (self.knowledge.unlisted).add(&descriptor.profile, list.as_deref()) {
+            (self.knowledge.findings).forget_disowning(&descriptor.profile);
+        }
     }
 }

@@ -193,6 +193,18 @@ impl Findings {
         disowned.is_some_and(|hash| hash == self.hasher.hash_one(profile.onion_key))
     }
 
+    /// Forgets that a relay has disowned the onion key of this profile, which it has signed since.
+    pub fn forget_disowning(&self, profile: &Profile) {
+        let Some(address) = profile.address() else {
+            return;
+        };
+        let asked: Asked = (profile.identity, address, Question::First);
+        let hash = self.hasher.hash_one(profile.onion_key);
+        if let Some(finding) = self.lock().latest.get_mut(&self.hasher.hash_one(asked)) {
+            finding.disowned.take_if(|it| *it == hash);
+        }
+    }
+
     /// Whether the key answered, and how long ago.
     pub fn latest(&self, asked: Asked) -> Option<(bool, Duration)> {
         let finding = *self.lock().latest.get(&self.hasher.hash_one(asked))?;

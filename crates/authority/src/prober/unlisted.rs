@@ -13,6 +13,9 @@ use lanternway_format::{Body, Entry, Profile, PublicKey};
 
 use super::Target;
 
+/// A certified upload is in the next list, or in the one after it if it came after the cut.
+const LISTS_TO_SHOW_AN_UPLOAD: u64 = 2;
+
 #[derive(Default)]
 pub struct Unlisted(Mutex<BTreeMap<PublicKey, Waiting>>);
 
@@ -32,12 +35,15 @@ fn is_swept(target: Target, list: &Body) -> bool {
 }
 
 impl Unlisted {
-    pub fn add(&self, profile: &Profile, list: Option<&Body>) {
+    /// Returns whether its revision is above all that are listed or wait.
+    pub fn add(&self, profile: &Profile, list: Option<&Body>) -> bool {
         let Some(target) = Target::of(profile) else {
-            return;
+            return false;
         };
         let (revision, mut all) = (profile.revision, self.lock());
-        if (all.get(&target.identity)).is_none_or(|known| known.revision <= revision) {
+        let listed = list.and_then(|it| Some(it.entry(&target.identity)?.profile.revision));
+        let known = all.get(&target.identity).map(|it| it.revision);
+        if known <= Some(revision) {
             let waiting = Waiting {
                 target,
                 revision,
@@ -46,6 +52,7 @@ impl Unlisted {
             };
             all.insert(target.identity, waiting);
         }
+        known.max(listed) < Some(revision)
     }
 
     /// Call once for each list. An upload that none has shown for long has expired.
@@ -59,14 +66,26 @@ impl Unlisted {
     }
 
     /// Where a listed key answers now. The next vote judges its upload, and its agent has left the old
-    /// probe port. It is asked about the listed onion key all the same, since the upload may go unlisted.
+    /// probe port. It is asked about [the onion key](Self::next_onion_key) of the next list.
     pub fn newest(&self, listed: Target) -> Target {
         let waiting = self.lock().get(&listed.identity).map(|it| it.target);
         let newest = (waiting.filter(|it| it.address == listed.address)).unwrap_or(listed);
         Target {
             probe_port: newest.probe_port,
+            onion_key: self.next_onion_key(listed),
             ..listed
         }
+    }
+
+    /// The onion key that the next list will show at a target's address: its upload's, unless that has gone
+    /// unlisted, and otherwise the target's own.
+    pub fn next_onion_key(&self, listed: Target) -> Option<PublicKey> {
+        let all = self.lock();
+        let is_due = |it: &&Waiting| {
+            it.target.address == listed.address && it.lists < LISTS_TO_SHOW_AN_UPLOAD
+        };
+        let due = all.get(&listed.identity).filter(is_due);
+        due.map_or(listed.onion_key, |it| it.target.onion_key)
     }
 
     pub fn count(&self) -> usize {
