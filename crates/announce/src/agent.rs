@@ -11,7 +11,7 @@ use lanternway_format::{
     Descriptor, Document, Network, Period, Schedule, SignedDescriptor, Standing, Timestamp, Trust,
     Word,
 };
-use lanternway_net::{Tcp, Transport, system_time};
+use lanternway_net::{SentFrom, Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -357,8 +357,10 @@ impl Agent {
     async fn try_each_authority(&self) -> Result<Acknowledgement, NoReceipt> {
         let mut authorities = upload_order(&self.trust, self.signed.profile());
         authorities.sort_by_key(|authority| Some(&authority.name) != self.first_choice.as_ref());
+        // Only an upload from the relay's own address gets a turn at its range's budget.
+        let own = self.signed.profile().address().map(|it| it.ip());
         upload_to_any(
-            &*self.transport,
+            &SentFrom(own, &*self.transport),
             &self.trust,
             &authorities,
             &self.signed,

@@ -25,4 +25,6 @@ pub use backoff::Backoff;
 pub use clock::{Clock, system_time};
 pub use endpoint::{Endpoint, EndpointError, Host};
 pub use socks::{ProxyError, Socks5};
-pub use transport::{Binding, Connecting, Datagrams, Moving, Opening, Stream, Tcp, Transport};
+pub use transport::{
+    Binding, Connecting, Datagrams, Moving, Opening, SentFrom, Stream, Tcp, Transport,
+};

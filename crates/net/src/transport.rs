@@ -15,6 +15,8 @@ use crate::{Endpoint, race};
 
 /// What each of a name's addresses gets before the next is tried too.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// What a connection from a chosen address gets before any other will do. Few round trips are longer.
+const OWN_HEAD_START: Duration = Duration::from_millis(500);
 /// Bounds the sockets that one name can take.
 const MAX_ADDRESSES: usize = 8;
 
@@ -25,6 +27,12 @@ pub trait Transport: Send + Sync {
     /// Connects to `server`. An error of the kind [`NotConnected`](io::ErrorKind::NotConnected)
     /// says that the transport itself is down, and nothing about the server.
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a>;
+
+    /// As [`connect`](Self::connect), but from the address `own` if that is this host's and leads to the server.
+    /// By default it is ignored.
+    fn connect_as<'a>(&'a self, _own: IpAddr, server: &'a Endpoint) -> Connecting<'a> {
+        self.connect(server)
+    }
 
     /// Whether datagrams may go straight to servers. By default they may not, so that nothing
     /// leaves by another way than a proxy or a circuit.
@@ -137,6 +145,20 @@ impl Transport for Tcp {
         })
     }
 
+    fn connect_as<'a>(&'a self, own: IpAddr, server: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(async move {
+            let addresses = resolve(server).await?;
+            let bound = addresses.iter().filter(|it| it.is_ipv4() == own.is_ipv4());
+            let bound = bound.map(|address| Self::connect_from(Some(own), *address));
+            // Behind NAT the address isn't this host's, and on some hosts it has no route out.
+            let attempts = [
+                Box::pin(race::first(Vec::from_iter(bound), HEAD_START)) as Connecting<'_>,
+                self.connect(server),
+            ];
+            race::first(attempts, OWN_HEAD_START).await
+        })
+    }
+
     fn carries_datagrams(&self) -> bool {
         true
     }
@@ -159,6 +181,18 @@ impl Transport for Tcp {
             }
             race::datagrams(sockets, HEAD_START)
         })
+    }
+}
+
+/// A transport whose streams [come from this address](Transport::connect_as) where they can.
+pub struct SentFrom<'a>(pub Option<IpAddr>, pub &'a dyn Transport);
+
+impl Transport for SentFrom<'_> {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        match self.0 {
+            Some(own) => self.1.connect_as(own, server),
+            None => self.1.connect(server),
+        }
     }
 }
 

@@ -205,3 +205,25 @@ async fn no_pause_lasts_until_a_genesis_that_is_decades_away_by_this_clock() {
         assert!(last_try.elapsed() <= longest);
     }
 }
+
+/// The address from which an agent at `own` comes to an authority on this host.
+async fn sender_of(own: [u8; 4]) -> std::net::IpAddr {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let test = TestNetwork::with(system_time(), Duration::from_secs(60), |file| {
+        (file.authorities.iter_mut()).for_each(|member| member.url = url.clone());
+    });
+    let mut descriptor = testing::descriptor(0, system_time());
+    descriptor.profile.ipv4 = Some(std::net::SocketAddrV4::new(own.into(), 9));
+    let agent = Agent::new(test.network, testing::key("relay", 0), descriptor);
+    tokio::select! {
+        accepted = listener.accept() => accepted.unwrap().1.ip(),
+        () = agent.run(|| None, |_| ControlFlow::Continue(())) => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn it_uploads_from_its_own_address_if_that_is_its_hosts() {
+    assert_eq!(sender_of([127, 1, 2, 3]).await.to_string(), "127.1.2.3");
+    assert_eq!(sender_of([192, 0, 2, 1]).await.to_string(), "127.0.0.1");
+}
