@@ -23,12 +23,15 @@ const LEAST_QUOTA: usize = 32_768;
 const RESERVED_FOR_AN_ENTRY: usize = 2;
 
 /// Retirements of unlisted keys that an origin takes. No budget pays for them, and each is remembered.
-pub(super) const UNLISTED_RETIREMENTS: usize = 16;
+const UNLISTED_RETIREMENTS: usize = 16;
 
 /// So many more are kept for ranges that have sent none for [`RETIREMENT_MEMORY`] documents. A flood uses
 /// up its ranges' turns, so it needs this many new ones for each document.
 const SPARE_RETIREMENTS: usize = 8;
 const RETIREMENT_MEMORY: u32 = 168;
+
+/// All that an origin takes between two documents.
+pub(super) const RETIREMENTS_WITH_SPARES: usize = UNLISTED_RETIREMENTS + SPARE_RETIREMENTS;
 
 /// The start of a digest. Whoever finds two that start alike gets one upload for nothing.
 type Mark = [u8; 8];
@@ -122,9 +125,11 @@ impl OwnQuota {
             Ok(Purse::Common)
         } else if retires {
             let is_new = (sender.range()).is_some_and(|it| !self.retiring_ranges.contains_key(&it));
-            let with_spares = UNLISTED_RETIREMENTS + SPARE_RETIREMENTS;
             let has_room = (self.unlisted_retirements).has_room(sender, UNLISTED_RETIREMENTS)
-                || is_new && self.unlisted_retirements.has_room(sender, with_spares);
+                || is_new
+                    && self
+                        .unlisted_retirements
+                        .has_room(sender, RETIREMENTS_WITH_SPARES);
             let refusal = UploadError::Share("retirements of unlisted keys");
             has_room.then_some(Purse::UnlistedRetirement).ok_or(refusal)
         } else {

@@ -11,7 +11,7 @@ use std::{
 
 use lanternway_format::{Fingerprint, Period, Seat, SignedDescriptor, Standing};
 
-use super::{Holdings, quota::UNLISTED_RETIREMENTS};
+use super::{Holdings, quota::RETIREMENTS_WITH_SPARES};
 use crate::{
     certified::{Date, Dated},
     context::Context,
@@ -19,7 +19,7 @@ use crate::{
 
 /// Retirements of unlisted keys that a peer may pass on between two documents. It is more than an
 /// honest one takes, as its documents don't come at the same moment as ours.
-const MAX_UNLISTED_RETIREMENTS: usize = 2 * UNLISTED_RETIREMENTS;
+const MAX_UNLISTED_RETIREMENTS: usize = 2 * RETIREMENTS_WITH_SPARES;
 
 #[derive(Default)]
 pub(super) struct Retirements {

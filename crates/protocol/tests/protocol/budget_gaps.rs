@@ -1,6 +1,6 @@
 //! Ways to block a range's budget, or to get round it.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 
 use lanternway_format::{Entry, ExitPolicy, SignedDescriptor, testing};
 use lanternway_protocol::{
@@ -98,7 +98,7 @@ fn it_denies_no_acceptance_of_its_own_even_after_a_restart() {
 }
 
 /// After each document a neighbour uploads new keys until it is refused. A newcomer at this address then tries.
-fn beside_a_busy_neighbour(address: Ipv4Addr) {
+fn beside_a_busy_neighbour(address: Ipv4Addr, sender: Option<IpAddr>) {
     let mut rig = Rig::with(|body| {
         list(body, [0]);
         set(body, "production-rules", 1);
@@ -111,7 +111,10 @@ fn beside_a_busy_neighbour(address: Ipv4Addr) {
             next += 1;
         }
         assert!(next > first);
-        match rig.upload(&newcomer) {
+        let neighbour = std::mem::replace(&mut rig.sender, sender);
+        let reply = rig.upload(&newcomer);
+        rig.sender = neighbour;
+        match reply {
             Ok(_) => return,
             Err(refusal) => refusals.push(refusal),
         }
@@ -122,12 +125,18 @@ fn beside_a_busy_neighbour(address: Ipv4Addr) {
 
 #[test]
 fn a_neighbour_that_always_comes_first_keeps_no_newcomer_out() {
-    beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255));
+    beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255), None);
+}
+
+#[test]
+#[should_panic(expected = "the newcomer is always refused")]
+fn a_neighbour_keeps_out_no_newcomer_whose_uploads_must_come_from_another_address() {
+    beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255), crate::senders::address(0, 1));
 }
 
 #[test]
 fn control_it_keeps_out_none_of_another_range() {
-    beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 1, 255));
+    beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 1, 255), None);
 }
 
 /// A range's budget has room for three newcomers, and each document brings two. Returns how many get in, so
@@ -219,9 +228,13 @@ fn has_room_after_a_borrowed_policy(is_gone: bool, restarts: bool) -> bool {
     rig.accepts(&rig.relay(2))
 }
 
+fn long_policy(first_port: u16) -> ExitPolicy {
+    let ports = Vec::from_iter((0..40).map(|at| (first_port + 7 * at).to_string()));
+    format!("accept:{}", ports.join(",")).parse().unwrap()
+}
+
 fn beside_a_long_policy() -> (Rig, SignedDescriptor) {
-    let ports = Vec::from_iter((0..40).map(|at| (1000 + 7 * at).to_string()));
-    let policy: ExitPolicy = format!("accept:{}", ports.join(",")).parse().unwrap();
+    let policy = long_policy(1000);
     let rig = Rig::with(|body| {
         list(body, [256]);
         body.entries[0].profile.policy = policy.clone();
@@ -252,4 +265,43 @@ fn control_an_upload_that_comes_later_brings_back_none() {
             .retain(|it| it.id() != testing::entry(256).id())
     });
     assert!(!rig.accepts(&upload));
+}
+
+/// A relay has a waiting revision for each of these two listed policies. Returns how many newcomers its range
+/// can afford less, if both policies then leave the list.
+fn arrears_in_newcomers(policies: &[usize]) -> usize {
+    let both = [1000, 2000].map(long_policy);
+    let room = |is_gone: bool| {
+        let mut rig = Rig::with(|body| {
+            list(body, [256, 257]);
+            for (entry, policy) in body.entries.iter_mut().zip(&both) {
+                entry.profile.policy = policy.clone();
+            }
+            list(body, [0]);
+            set(body, "narrow-burst-bytes", 60 * NEWCOMER_BYTES);
+            set(body, "narrow-rate-bytes", 1);
+        });
+        for (policy, revision) in policies.iter().zip(1..) {
+            let policy = both[*policy].clone();
+            let upload = rig.profile(1, |it| (it.revision, it.policy) = (revision, policy));
+            assert!(rig.accepts(&upload));
+        }
+        let stays = |it: &Entry| !is_gone || !both.contains(&it.profile.policy);
+        rig.publish(|body| body.entries.retain(stays));
+        rig.pass(1);
+        (2..100)
+            .take_while(|it| rig.upload(&rig.relay(*it)).is_ok())
+            .count()
+    };
+    room(false) - room(true)
+}
+
+#[test]
+fn waiting_revisions_pay_arrears_once_for_each_time_that_a_policy_could_come_back() {
+    let all = [&[0][..], &[0, 0, 0], &[0, 1, 0]].map(arrears_in_newcomers);
+    let [once, repeated, in_turn] = all;
+    assert!(
+        once > 1 && repeated <= once + 1 && in_turn > 2 * once,
+        "{all:?}"
+    );
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Digest, Fingerprint, Height, MAX_BATCH_LEAD, Profile, SignedDescriptor,
+    Digest, Fingerprint, Height, MAX_BATCH_LEAD, Profile, SignedDescriptor, Standing,
     admission::{Prefix, params::UNLIMITED},
 };
 use lanternway_merge::budget::{Change, Charge, Limits, OverBudget, Part};
@@ -142,8 +142,13 @@ impl Ledger {
             let owed = bytes(price.charge).saturating_sub(bytes(upload.charge));
             (owed > 0).then(|| (upload.clone(), owed))
         });
-        for (mut upload, prefix_bytes) in Vec::from_iter(arrears) {
-            let change = Change {
+        let mut previous: Option<(Profile, u32)> = None;
+        for (mut upload, owed) in Vec::from_iter(arrears) {
+            // Revisions in a row that have one policy can bring it back only once between them.
+            let shared = (previous.replace((upload.profile.clone(), owed)))
+                .filter(|(earlier, _)| is_continued_by(earlier, &upload.profile))
+                .map_or(0, |(_, owed)| owed);
+            let change = |prefix_bytes| Change {
                 listed: listed(cx, &upload.profile),
                 profile: &upload.profile,
                 charge: Charge {
@@ -151,9 +156,9 @@ impl Ledger {
                     allowance_bytes: 0,
                 },
             };
-            if self.limited(change).next().is_some() {
-                self.budgets.pay(change);
-                upload.charge.prefix_bytes += prefix_bytes;
+            if self.limited(change(owed)).next().is_some() {
+                self.budgets.pay(change(owed.saturating_sub(shared)));
+                upload.charge.prefix_bytes += owed;
                 self.waiting.add_paid(effects, &self.budgets, upload);
             }
         }
@@ -246,6 +251,14 @@ impl Ledger {
             upload.has_left = true;
         }
     }
+}
+
+/// Whether `next` is the very next revision of a relay that stays, with the same policy and in the same ranges.
+fn is_continued_by(earlier: &Profile, next: &Profile) -> bool {
+    (earlier.identity, &earlier.policy) == (next.identity, &next.policy)
+        && earlier.standing == Standing::Active
+        && earlier.revision.checked_add(1) == Some(next.revision)
+        && earlier.prefixes().eq(next.prefixes())
 }
 
 /// A refusal, with the time when the next document will have refilled the budget. Each relay has
