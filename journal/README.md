@@ -235,7 +235,13 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An outage blocked a range's budget for 15 documents](an-outage-blocked-a-ranges-budget.md).
 - [Floods from a few dozen ranges kept out new relays](small-floods-kept-out-new-relays.md).
 - [Four gaps in a range's budget](what-a-ranges-budget-cannot-stop.md).
+- [An agent on a host's second address never got a turn](a-second-address-got-no-turn.md).
+- [Split uploads blocked their range for longer than the manual said](split-uploads-block-for-eight-documents.md).
+- [A range paid arrears for each waiting revision](arrears-for-each-revision.md).
+- [A lagging peer refused an honest origin's retirements](a-lagging-peer-refused-retirements.md).
 - [A silent authority kept a relay `Running` with a replaced onion key](a-silent-authority-keeps-an-old-key-running.md).
+- [A relay that put its onion key back lost `Running`](an-onion-key-that-was-put-back.md).
+- [An onion key that was replaced before it was listed was `Running`](a-waiting-onion-key-was-replaced.md).
 - [A running agent was blind after a voiding](an-agent-was-blind-after-a-voiding.md).
 - [The agent began with the founders, whatever its folder held](an-agent-began-with-the-founders.md).
 - [An agent thought that no probes came](an-agent-missed-its-own-probes.md).
@@ -427,6 +433,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client over 3.6 s away was seen by witnesses](a-very-far-client-was-seen-by-witnesses.md).
 - [One or two prompt liars kept a client a period behind](prompt-denials-kept-a-client-a-period-behind.md).
 - [A new identity at an old URL locked new clients out](a-lost-sealing-key-locked-new-clients-out.md).
+- [A withdrawn member could introduce its sealing key](a-withdrawn-member-could-introduce-its-key.md).
+- [A wrong clock wasn't named at a newcomer's URL](a-wrong-clock-at-a-newcomers-url.md).
 - [A new client's question told its clock](a-cold-question-told-the-clock.md).
 - [A hinted cache that ignored ranges was blamed](a-cache-behind-nginx-was-blamed.md).
 - [A slow first download began again at the top of each period](a-snapshot-began-again-at-the-top.md).

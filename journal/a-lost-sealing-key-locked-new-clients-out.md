@@ -49,5 +49,5 @@ It knows only the network file that it is given, and not older ones that clients
 
 ## Cost
 
-Such a client needs one more connection. Whoever is on the path and has a signing key of a past or present holder of that URL can pose as it to a client with no usable list. If a founder or a fallback loses its
+Such a client needs one more connection. Whoever is on the path and has a signing key of a past or present holder of that URL can pose as it to a client with no usable list, and so can [the member of a withdrawn hand-over](a-withdrawn-member-could-introduce-its-key.md). If a founder or a fallback loses its
 sealing key, a new client still needs another of the file's servers, or a newer file.
