@@ -43,8 +43,7 @@ def play(case: Case, folder: Path, programs: Path, free: "queue.Queue[list[int]]
     words = [word.format(programs=programs, root=HERE.parent) for word in case.arguments]
     cores, began = free.get(), time.monotonic()
     command = ["timeout", "--signal=KILL", str(LIMIT_S), "taskset", "--cpu-list", ",".join(map(str, cores))]
-    # The shell stays process 1, or a script would take these namespaces for its own.
-    command += [*ALONE, "sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
+    command += [*ALONE, "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     command += [sys.executable, "-uB", str(folder / case.script), *words]
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
     free.put(cores)

@@ -1,39 +1,44 @@
-"""Usage: back_to_0_3_by_an_order.py PATH/TO/lanternway PATH/TO/RELEASE-0.3/lanternway
-All nine upgrade, see one document, and go back by the manual's steps while a relay holds a receipt.
-Exit 1 if `status` doesn't say that an order is needed, or if anything is lost; 0 if not; 2 if the set-up failed."""
+"""All nine upgrade, see one document, and go back by the manual's steps while a relay holds a receipt.
 
-from runbook_rig import *
+`status` must say that an order is needed, and nothing may be lost.
+"""
 
-OLD = sys.argv[2]
+import json
+import os
+
+from rig.network import Network
+from rig.operators import CURRENT, FOUNDERS, Operators, agent, keys
+from rig.processes import Processes
+from rig.script import arguments, begin, broken, verdict, wait
+
+parser = arguments(__doc__)
+parser.add_argument("old", type=os.path.abspath, help="the path of release 0.3's lanternway")
+options = begin(parser)
+processes = Processes(options.old)
+operators = Operators(processes, Network(period_s=6))
 
 
-def restart_all(binary):
-    for name in NAMES:
-        PROCS[name].terminate()
-    for name in NAMES:
-        stop(name)
-    Net.binary = binary
-    for name in NAMES:
-        authority(name)
+def restart_all(program: str) -> None:
+    processes.stop(*FOUNDERS)
+    processes.program = program
+    operators.start(*FOUNDERS)
 
 
-Net.binary = OLD
-found(period=6)
-documents(2)
-restart_all(BIN)
-planned = wait("plan to move", lambda: lines(text := documents(), "merge-plan") and text)
-if lines(planned, "merge") != [["3"]]:
+operators.found()
+operators.documents(2)
+restart_all(options.program)
+planned = wait("plan to move", lambda: new if (new := operators.documents()).lines("merge-plan") else None)
+if planned.lines("merge") != [["3"]]:
     broken("the version has moved already")
-if "from merge version 3 to 4" not in look("status")[1]:
+if "from merge version 3 to 4" not in operators.look("status")[1]:
     verdict(["`status` doesn't say that the next document has version 4"])
-run("merge-order", "draft", *CURRENT, "--merge", 3, "--out", "draft")
-for name in NAMES[:6]:
-    identity = f"{name}/offline/identity.key"
-    run("merge-order", "approve", *CURRENT, "--identity", identity, "--out", f"{name}-approves", "draft")
-for name in NAMES[:4]:
-    run("merge-order", "install", *CURRENT, "--keys", f"{name}/keys", *P(".").glob("*-approves"))
-wait("order", lambda: [words[0] for words in lines(documents(), "merge-plan")] == ["3"])
-receipt = upload("relay", 9500)
-restart_all(OLD)
-listed = [words[0] for words in lines(documents(2, must=False), "relay")]
-verdict([] if receipt["id"] in listed else ["release 0.3 has published no list with the relay"])
+processes.run("merge-order", "draft", *CURRENT, "--merge", 3, "--out", "draft")
+approvals = operators.approve("merge-order", FOUNDERS[:6])
+for name in FOUNDERS[:4]:
+    processes.run("merge-order", "install", *CURRENT, *keys(name), *approvals)
+wait("order", lambda: operators.documents().values("merge-plan") == ["3"])
+receipt = json.loads(processes.run(*agent("relay", 9500), "--nickname", "relay", "--once", "--json"))
+restart_all(options.old)
+document = operators.documents_if_any(2)
+is_listed = document and receipt["id"] in document.values("relay")
+verdict([] if is_listed else ["release 0.3 has published no list with the relay"])

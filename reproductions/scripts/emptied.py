@@ -1,23 +1,27 @@
-"""A running authority whose data folder is emptied neither exits nor goes on. It blames its disk until someone restarts it.
+"""An authority whose data folder is emptied must exit or go on, and not blame its disk until a restart.
 
-Usage: emptied.py PATH/TO/lanternway [--control]
-  --control  the folder itself is removed, which a mount point doesn't allow
 The script restarts an authority that exits, as a supervisor would.
-Prints FAULT and exits 1 while the fault is there, 0 once it is gone, 2 if the set-up failed.
 """
 
-from operators_rig import *
+import re
 
-found(period=4)
-documents("a1", 2)
-subprocess.run("rm -r a0/data" if CONTROL else "rm -r a0/data/*", shell=True, check=True)
-exited = wait("exit", lambda: PROCS["a0"].poll() is not None, 14, must=False)
-if exited:
-    authority("a0")
-documents("a1", 5)
-say([line for line in log("a0").splitlines() if "silent" in line][-1:])
-verdict(
-    []
-    if newest("a0") >= newest("a1") - 1
-    else [f"it still runs, at period {newest('a0')} of {newest('a1')}, and /health says {health('a0')}"]
-)
+from rig.hosts import HERE
+from rig.network import Network
+from rig.operators import Operators
+from rig.processes import Processes
+from rig.script import arguments, begin, poll, verdict
+
+options = begin(arguments(__doc__, control="the folder itself is removed, which a mount point doesn't allow"))
+processes, network = Processes(options.program), Network(period_s=4)
+operators = Operators(processes, network, spare_periods=8)
+operators.found()
+operators.documents(2)
+HERE.sh("rm -r alpha/data" if options.control else "rm -r alpha/data/*")
+if poll(lambda: processes.has_exited("alpha"), 14):
+    operators.start("alpha")
+operators.documents(5)
+network.say(re.findall(".*silent.*", processes.log("alpha"))[-1:])
+its, newest = network.newest("alpha"), operators.newest()
+if its < newest - 1:
+    verdict([f"it still runs, at period {its} of {newest}, and /health says {network.health('alpha')}"])
+verdict([])

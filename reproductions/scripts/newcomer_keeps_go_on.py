@@ -1,49 +1,50 @@
-"""Usage: newcomer_keeps_go_on.py PATH/TO/lanternway [--control]
+"""A dead authority's seat is handed over, and three more go down once that is released.
 
-A dead authority's seat is handed over, and three more go down once that is released, so the newcomer will have five peers.
-Its operator runs `go-on --accept-loss` when the newcomer has started, which holds "until the authority next stops".
-With --control the same order is given just after the cut at which it is seated. Exits with 1 if publication stops.
+So the newcomer will have five peers. Its operator runs `go-on --accept-loss` when it has started, which holds
+"until the authority next stops". Publication must not stop.
 """
 
-from runbook_rig import *
+import time
 
-found(period=8)
-documents(2)
-stop("zeta")
-operator("kappa", 9300)
-first = open_round() + 4
-handover("h", "zeta", "kappa.toml", first, install_at=NAMES[:8] + ["kappa"])
-authority("kappa")
+from rig.network import Network
+from rig.operators import FOUNDERS, Operators, keys
+from rig.processes import Processes
+from rig.script import arguments, begin, broken, poll, until, verdict, wait
+
+options = begin(arguments(__doc__, control="the order is given just after the cut at which it is seated"))
+processes, network = Processes(options.program), Network(period_s=8)
+operators = Operators(processes, network)
 
 
-def order():
-    done = run("go-on", "--keys", "kappa/keys", "--accept-loss", must=False)
+def order() -> None:
+    done = processes.attempt("go-on", *keys("kappa"), "--accept-loss")
     print("go-on exits with", done.returncode, (done.stdout + done.stderr)[:110])
     if done.returncode and "unrecognized subcommand" not in done.stderr:
         broken("the order was not taken")
 
 
+operators.found()
+operators.documents(2)
+processes.stop("zeta")
+operators.add("kappa", 9300)
+first = network.open_round() + 4
+operators.hand_over("zeta", "kappa", first, install_at=[*FOUNDERS[:8], "kappa"])
+operators.start("kappa")
 time.sleep(3)
-if not CONTROL:
+if not options.control:
     order()
-wait("the last old document", lambda: newest() >= first - 1)
-until(cut(first) - 1.5)
-for name in NAMES[5:8]:
-    stop(name)
-until(cut(first) + 1)
-if CONTROL:
+wait("the last old document", lambda: operators.newest() >= first - 1)
+until(network.cut(first) - 1.5)
+for name in FOUNDERS[5:8]:
+    processes.stop(name)
+until(network.cut(first) + 1)
+if options.control:
     order()
-until(top(first + 4))
-got = newest()
-print(
-    f"the hand-over starts at {first}; in period {first + 4} the newest document is {got}; kappa:",
-    get("kappa", "/health")[1][:300],
-)
-faults = []
-if got < first:
+until(network.top(first + 4))
+newest, health = operators.newest(), network.get("kappa", "/health")[1][:300]
+network.say(f"the hand-over starts at {first}; the newest document is {newest}; kappa: {health}")
+if newest < first:
     order()
-    print(
-        "after a second order, publication resumes:", bool(wait("", lambda: newest() >= first, 24, must=False))
-    )
-    faults = ["the newcomer forgot its operator's go-on, and five periods got no document"]
-verdict(faults)
+    print("after a second order, publication resumes:", bool(poll(lambda: operators.newest() >= first, 24)))
+    verdict(["the newcomer forgot its operator's go-on, and five periods got no document"])
+verdict([])

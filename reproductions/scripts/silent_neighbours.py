@@ -1,75 +1,80 @@
-"""silent_neighbours.py BINARY
+"""Probes come from addresses in the cache's own subnet that don't answer ARP, as forged ones wouldn't.
 
-Probes of 16 bytes come from addresses in the cache's own subnet that don't answer ARP, as forged
-ones wouldn't. The kernel holds each reply for 3 s and charges it to the socket, and the cache must
-still answer others. In the control the same probes come from another subnet.
+The kernel holds each reply for 3 s and charges it to the socket, and the cache must still answer others. In the
+control the same probes come from another subnet.
 """
 
-import ctypes
+import itertools
+import multiprocessing
+import socket
+import time
+from contextlib import suppress
 
-from port_rig import *
+from rig import caches, datagrams
+from rig.hosts import HERE, Host
+from rig.processes import Processes
+from rig.script import arguments, begin, broken, until, verdict
 
-PER_S, SECONDS, P = 11_000, 12, 9300
-far = subprocess.Popen(["unshare", "-n", "sleep", "400"])
-children.append(far)
-time.sleep(0.3)
+PROBES_PER_S, PROBING_S, PORT = 11_000, 16, 9300
+NEAR_MAC, FAR_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 
-
-def sh(pid, commands):
-    subprocess.run(["nsenter", "-t", str(pid), "-n", "sh", "-ec", commands], check=True)
-
-
-HERE, THERE = "02:00:00:00:00:01", "02:00:00:00:00:02"
-sh(
-    os.getpid(),
-    f"ip link add wan address {HERE} type veth peer name wan address {THERE} netns {far.pid}; ip addr add 10.0.0.1/24 dev wan; ip link set wan up; "
-    f"ip neigh add 10.0.0.2 lladdr {THERE} dev wan; ip route add 10.1.0.0/16 via 10.0.0.2",
-)
-sh(
-    far.pid,
-    f"ip link set lo up; ip addr add 10.0.0.2/24 dev wan; ip link set wan up; echo 8 > /proc/sys/net/ipv4/conf/all/arp_ignore; ip neigh add 10.0.0.1 lladdr {HERE} dev wan; "
-    "ip route add local 10.1.0.0/16 dev lo; ip route add local 10.0.0.128/25 dev lo",
-)
-net = Net(10, 500, until=2)
-cache = net.cache(P, host="0.0.0.0")
-assert ctypes.CDLL(None).setns(os.open(f"/proc/{far.pid}/ns/net", os.O_RDONLY), 0) == 0
+processes = Processes(begin(arguments(__doc__)).program)
+far = Host.new()
+HERE.sh(f"""ip link add wan address {NEAR_MAC} type veth peer name wan address {FAR_MAC} netns {far.pid}
+    ip addr add 10.0.0.1/24 dev wan; ip link set wan up
+    ip neigh add 10.0.0.2 lladdr {FAR_MAC} dev wan; ip route add 10.1.0.0/16 via 10.0.0.2""")
+far.sh(f"""ip link set lo up; ip addr add 10.0.0.2/24 dev wan; ip link set wan up
+    echo 8 > /proc/sys/net/ipv4/conf/all/arp_ignore; ip neigh add 10.0.0.1 lladdr {NEAR_MAC} dev wan
+    ip route add local 10.1.0.0/16 dev lo; ip route add local 10.0.0.128/25 dev lo""")
+network = caches.up(processes, period_s=10, relays=500)
+key = datagrams.sealing_key(caches.start_cache(processes, network, PORT))
+far.enter()
 
 
-def to_cache(source):
-    s = socket.socket(type=socket.SOCK_DGRAM)
-    s.bind((source, 0))
-    s.connect(("10.0.0.1", P))
-    return s
+def to_cache(source: str) -> socket.socket:
+    link = socket.socket(type=socket.SOCK_DGRAM)
+    link.bind((source, 0))
+    link.connect(("10.0.0.1", PORT))
+    return link
 
 
-def probes(subnet):
-    sockets, turn = [to_cache(f"{subnet}.{130 + n % 120}") for n in range(960)], iter(range(1 << 60))
-    paced(PER_S, SECONDS + 4, lambda: sockets[next(turn) % len(sockets)].send(b"\2" + bytes(15)))
+def probe(subnet: str) -> None:
+    links = itertools.cycle([to_cache(f"{subnet}.{130 + n % 120}") for n in range(960)])
+    began, sent = time.time(), 0.0
+    while (passed := time.time() - began) < PROBING_S:
+        if sent > passed * PROBES_PER_S:
+            time.sleep(0.0005)
+            continue
+        # After a pause, no more than 50 ms are made up for.
+        sent = max(sent, (passed - 0.05) * PROBES_PER_S) + 1
+        with suppress(OSError):
+            next(links).send(datagrams.PROBE)
 
 
-def trial(subnet):
+def answered_beside_probes_from(subnet: str) -> int:
+    """How many of 100 questions from proved addresses are answered."""
     honest = [to_cache(f"10.1.{n}.7") for n in range(100)]
-    tokens = [token_of(s) for s in honest]
-    worker(probes, subnet)
+    tokens = [datagrams.fetch_token(link) for link in honest]
+    prober = multiprocessing.get_context("fork").Process(target=probe, args=(subnet,))
+    prober.start()
     time.sleep(3)
     answered = 0
-    for s, token in zip(honest, tokens):
+    for link, token in zip(honest, tokens):
         began = time.time()
-        s.settimeout(0.1)
-        s.send(datagram(question(cache.key, net.now() - 1), 0, token))
-        try:
-            answered += s.recv(2000)[0] == 0x81
-        except TimeoutError:
-            pass
-        time.sleep(max(0, began + 0.1 - time.time()))
-    stop_workers()
-    return (
-        answered,
-        f"{answered} of 100 proved questions were answered, beside {PER_S * 58 // 1000} kB/s of probes to a cache of 12500",
+        link.settimeout(0.1)
+        link.send(datagrams.question(key, network.now() - 1, token))
+        with suppress(TimeoutError):
+            answered += link.recv(2000)[0] == datagrams.ANSWER
+        until(began + 0.1)
+    prober.kill()
+    prober.join()
+    print(
+        f"{answered} of 100 were answered, beside {PROBES_PER_S * 58 // 1000} kB/s of probes from {subnet}.0/24"
     )
+    return answered
 
 
-answered, text = trial("10.1.200")
-control(answered >= 95, text)
-answered, text = trial("10.0.0")
-verdict(answered < 80, text)
+if answered_beside_probes_from("10.1.200") < 95:
+    broken("the control's questions were not answered")
+answered = answered_beside_probes_from("10.0.0")
+verdict([f"{answered} of 100 proved questions were answered"] if answered < 80 else [])

@@ -1,135 +1,113 @@
 """Receipts that are given between two documents that are later voided must be kept, a retirement among them.
 
-Usage: void_receipts.py PATH/TO/lanternway [--control] [--late]
-  --control  the same receipts are given just before the clocks go wrong
-  --late     clocks are 7 periods ahead and operators act after 8, so they void only what is still in the future
-Prints FAULT and exits 1 while the fault is there, 0 once it is gone, 2 if the set-up failed. Needs libfaketime.
-A refused upload is no fault.
+A refused upload is no fault. Needs libfaketime.
 """
 
-from operators_rig import *
+import json
+import os
+import re
+import signal
+import time
+from dataclasses import dataclass
 
-LATE = "--late" in sys.argv
-found(period=4)
-stolen = agent("stolen", 9601)
-documents("a1", 2)
-stop("stolen")
+from rig.network import Network
+from rig.operators import FOUNDERS, NETWORK, WITNESS, Operators, agent
+from rig.processes import Processes, clock_ahead
+from rig.script import arguments, begin, poll, until, verdict, wait
+
+parser = arguments(__doc__, control="the same receipts are given just before the clocks go wrong")
+parser.add_argument(
+    "--late",
+    action="store_true",
+    help="clocks are 7 periods ahead and operators act after 8, so they void only what is still in the future",
+)
+options = begin(parser)
+processes, network = Processes(options.program), Network(period_s=4)
+operators = Operators(processes, network, spare_periods=8)
 
 
-def promise():
-    global once, retired, running
-    once = upload("10s")
-    start("running", "relay", "--network", "network.toml", "--dir", "running", "--listen", "127.0.0.1:9602")
-    running = wait("receipt", lambda: re.search(r"Relay (\S+) is listed", log("running")), 5, must=False)
-    retired = run(
-        "relay",
-        "--network",
-        "network.toml",
-        "--dir",
-        "owner",
-        "--identity-key",
-        "stolen/identity.key",
-        "--retire",
-        stolen,
-        must=False,
+@dataclass(frozen=True)
+class Receipts:
+    # The ids of a relay that uploaded once and of one whose agent runs on, if they got receipts.
+    once: str | None
+    running: str | None
+    is_retired: bool
+
+
+def listed_id(name: str) -> str | None:
+    found = re.search(r"Relay (\S+) is listed", processes.log(name))
+    return found[1] if found else None
+
+
+def get_receipts(stolen: str) -> Receipts:
+    once = processes.attempt(*agent("once", 20000), "--once", "--json", "--timeout", "10s")
+    processes.start("running", *agent("running", 9602))
+    running = poll(lambda: listed_id("running"), 5)
+    retirement = ["--identity-key", "stolen/identity.key", "--retire", stolen]
+    retired = processes.attempt("relay", *NETWORK, "--dir", "owner", *retirement)
+    network.say(once.stdout.strip(), retired.stdout.strip())
+    return Receipts(
+        None if once.returncode else json.loads(once.stdout)["id"], running, retired.returncode == 0
     )
-    say(once, retired.stdout.strip())
 
 
-if CONTROL:
-    promise()
-last_true, six = newest("a1"), NAMES[:6]
-stop(*six, how=signal.SIGTERM)
-for n in six:
-    authority(n, env=ahead(28 if LATE else 1200))
-first = wait("future document", lambda: (p := newest("a1")) > last_true + 4 and p)
-if LATE:
-    wait("later", lambda: open_round() > first)
-    documents("a1")
-if not CONTROL:
-    promise()
-documents("a1", 2)
-stop(*six, how=signal.SIGTERM)
-for n in six:
-    authority(n)
+operators.found()
+processes.start("stolen", *agent("stolen", 9601), "--nickname", "stolen")
+stolen = wait("receipt", lambda: listed_id("stolen"))
+operators.documents(2)
+processes.stop("stolen", how=signal.SIGKILL)
+if options.control:
+    receipts = get_receipts(stolen)
+
+last_true, six = operators.newest(), FOUNDERS[:6]
+processes.stop(*six)
+operators.start(*six, env=clock_ahead(28 if options.late else 1200))
+first = wait("future document", lambda: period if (period := operators.newest()) > last_true + 4 else None)
+if options.late:
+    wait("later", lambda: network.open_round() > first)
+    operators.documents()
+if not options.control:
+    receipts = get_receipts(stolen)
+operators.documents(2)
+processes.stop(*six)
+operators.start(*six)
 time.sleep(2)
-say(health("a1"))
-last = max(a["used_through"] or 0 for a in json.loads(look("status", "--json")[1])["answers"])
-if LATE:
-    first = int((time.time() - NET["genesis"]) / NET["period"]) + 2
-say("void", first, last)
-run("network", "void", "--first", first, "--last", last, "--out", "new.toml", "network.toml")
+network.say(network.health(WITNESS))
+
+last = max(
+    answer["used_through"] or 0 for answer in json.loads(operators.look("status", "--json")[1])["answers"]
+)
+if options.late:
+    first = network.now() + 1
+network.say("void", first, last)
+processes.run("network", "void", "--first", first, "--last", last, "--out", "new.toml", "network.toml")
 os.replace("new.toml", "network.toml")
-stop(*NAMES, how=signal.SIGTERM)
-for n in NAMES:
-    authority(n)
-if LATE:
-    until(top(first + 3) + 1)
-    say("/health", health("a1"), "/v1/document", get("a1", "/v1/document")[0])
-wait("true document", lambda: newest("a1") > last if LATE else last_true < newest("a1") < first)
-text, faults = documents("a1", 3), []
-for folder in ([once["dir"]] if once else []) + ["owner"]:
-    say("audit receipt", folder, look("audit", "receipt", folder))
-if once and f"relay {once['id']} " not in text:
-    faults.append(
-        f"a relay with a receipt from period {once['listed_from']} is not listed in period {field(text, 'period')}"
-    )
-if running and f"relay {running[1]} " not in text:
-    faults.append(
-        "a running agent with a receipt is not listed and doesn't upload again; it says: "
-        + log("running").splitlines()[-1]
-    )
-thief = run(
-    "relay",
-    "--network",
-    "network.toml",
-    "--dir",
-    "stolen",
-    "--nickname",
-    "thief",
-    "--listen",
-    "127.0.0.1:9601",
-    "--once",
-    "--timeout",
-    "8s",
-    must=False,
+processes.stop(*FOUNDERS)
+operators.start(*FOUNDERS)
+if options.late:
+    until(network.top(first + 3) + 1)
+    network.say("/health", network.health(WITNESS), "/v1/document", network.get(WITNESS, "/v1/document")[0])
+wait(
+    "true document",
+    lambda: operators.newest() > last if options.late else last_true < operators.newest() < first,
 )
-say("thief:", thief.returncode, (thief.stdout + thief.stderr).strip()[-200:])
-if retired.returncode == 0 and thief.returncode == 0:
-    start(
-        "stolen",
-        "relay",
-        "--network",
-        "network.toml",
-        "--dir",
-        "stolen",
-        "--nickname",
-        "thief",
-        "--listen",
-        "127.0.0.1:9601",
-    )
-    line = re.search(rf"(?m)^relay {re.escape(stolen)} .*", documents("a1", 3))
-    faults.append(f"the key that was 'retired for good' gets a new receipt, and is listed: {line and line[0]}")
-say([look("audit", "chain"), look("audit", "merge")])
-say(
-    "new uploads:",
-    [
-        run(
-            "relay",
-            "--network",
-            "network.toml",
-            "--dir",
-            f"x{n}",
-            "--listen",
-            "127.0.0.1:0",
-            "--once",
-            "--authority",
-            n,
-            must=False,
-        )
-        .stdout.split(": ")[-1]
-        .strip()
-        for n in NAMES
-    ],
-)
+
+document, faults = operators.documents(3), []
+for folder in ["once", "owner"] if receipts.once else ["owner"]:
+    network.say("audit receipt", folder, operators.look("audit", "receipt", folder))
+if receipts.once and receipts.once not in document.values("relay"):
+    faults.append(f"a relay with a receipt is not listed in period {document.period}")
+if receipts.running and receipts.running not in document.values("relay"):
+    said = processes.log("running").splitlines()[-1]
+    faults.append(f"a running agent with a receipt is not listed and doesn't upload again; it says: {said}")
+thief = [*agent("stolen", 9601), "--nickname", "thief"]
+theft = processes.attempt(*thief, "--once", "--timeout", "8s")
+network.say("thief:", theft.returncode, (theft.stdout + theft.stderr).strip()[-200:])
+if receipts.is_retired and theft.returncode == 0:
+    processes.start("stolen", *thief)
+    is_listed = stolen in operators.documents(3).values("relay")
+    faults.append(f"the key that was 'retired for good' gets a new receipt; it is listed: {is_listed}")
+network.say([operators.look("audit", "chain"), operators.look("audit", "merge")])
+uploads = [processes.attempt(*agent(f"x{name}", 0), "--once", "--authority", name) for name in FOUNDERS]
+network.say("new uploads:", [upload.stdout.split(": ")[-1].strip() for upload in uploads])
 verdict(faults)
