@@ -242,6 +242,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A silent authority kept a relay `Running` with a replaced onion key](a-silent-authority-keeps-an-old-key-running.md).
 - [A relay that put its onion key back lost `Running`](an-onion-key-that-was-put-back.md).
 - [An onion key that was replaced before it was listed was `Running`](a-waiting-onion-key-was-replaced.md).
+- [A farewell gave up though authorities asked for a higher revision](a-farewell-gave-up-before-its-revision.md).
 - [A running agent was blind after a voiding](an-agent-was-blind-after-a-voiding.md).
 - [The agent began with the founders, whatever its folder held](an-agent-began-with-the-founders.md).
 - [An agent thought that no probes came](an-agent-missed-its-own-probes.md).

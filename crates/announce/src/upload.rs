@@ -257,7 +257,8 @@ impl NoReceipt {
         said.count() >= trust.committee().quorum()
     }
 
-    /// Whether so many refused the descriptor that the rest are no quorum.
+    /// Whether so many refused the descriptor that the rest are no quorum, and no honest authority asks for
+    /// a higher revision. One that does knows of an upload that the others missed, and may get the next a receipt.
     pub fn is_refusal(&self, trust: &Trust) -> bool {
         let committee = trust.committee();
         let refusals = self
@@ -265,6 +266,7 @@ impl NoReceipt {
             .iter()
             .filter(|(_, error)| matches!(error, UploadError::Refused(_) | UploadError::Retired));
         refusals.count() > committee.members().len() - committee.quorum()
+            && self.conflicts().len() <= committee.liars()
     }
 }
 

@@ -227,3 +227,15 @@ async fn it_uploads_from_its_own_address_if_that_is_its_hosts() {
     assert_eq!(sender_of([127, 1, 2, 3]).await.to_string(), "127.1.2.3");
     assert_eq!(sender_of([192, 0, 2, 1]).await.to_string(), "127.0.0.1");
 }
+
+/// Those that never saw a relay's return refuse its farewell, and those that did would take a higher revision.
+#[tokio::test(start_paused = true)]
+async fn refusals_are_not_final_while_an_honest_authority_asks_for_a_higher_revision() {
+    let authorities = Authorities::new(|seat, revision| match (seat, revision) {
+        (_, 1) => Answer::Conflict(2),
+        (0..6, _) => Answer::Status(422, "the relay did not answer a probe"),
+        _ => Answer::Conflict(3),
+    });
+    let (cause, is_refusal) = authorities.first_outcome().await.unwrap_err();
+    assert!(cause.contains("probe") && !is_refusal, "{cause}");
+}
