@@ -2,8 +2,12 @@
 
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::Mutex;
 
 use serde_json::Value;
+
+/// Networks have deadlines, so only one runs at a time.
+static CORES: Mutex<()> = Mutex::new(());
 
 fn lab(arguments: &[&str]) -> (Output, Value) {
     let output = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"))
@@ -19,6 +23,7 @@ fn lab(arguments: &[&str]) -> (Output, Value) {
 #[test]
 #[ignore = "needs Python with cryptography, for the checker"]
 fn the_quick_scenario_keeps_every_promise_through_its_faults() {
+    let _cores = CORES.lock();
     let (output, report) = lab(&["run", "scenarios/quick.toml"]);
     assert!(
         output.status.success(),
@@ -50,6 +55,7 @@ fn the_quick_scenario_keeps_every_promise_through_its_faults() {
 #[test]
 #[ignore = "needs Python with cryptography, for the checker"]
 fn ports_that_are_too_thin_for_a_text_are_still_judged() {
+    let _cores = CORES.lock();
     let (_, report) = lab(&["run", "scenarios/thin-ports.toml"]);
     for promise in 0..4 {
         assert_eq!(report["promises"][promise]["verdict"], "pass", "{report:#}");

@@ -121,6 +121,24 @@ impl Nine {
         self.servers[server].serve(wire::STATUS_PATH, serde_json::to_vec(&status).unwrap());
     }
 
+    /// What convicts this founder.
+    fn two_votes(&self, seat: u8) -> Equivocation {
+        let [first, second] = [&b"one"[..], b"another"].map(|subject| {
+            let claim = Claim {
+                topic: Topic::Vote { parent: Period(3) },
+                epoch: Epoch(0),
+                period: Period(4),
+                subject: Digest::of(subject),
+            };
+            claim.sign(
+                &self.net.network,
+                &self.net.signers[usize::from(seat)],
+                Seat(seat),
+            )
+        });
+        Equivocation { first, second }
+    }
+
     fn status(&self) -> String {
         let outcome = run(self.folder.path(), STATUS);
         assert_eq!(outcome.code, Some(0), "{outcome:#?}");
@@ -166,17 +184,7 @@ fn two_liars_in_the_first_seats_neither_hide_an_alert_nor_invent_one() {
 #[test]
 fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_handover() {
     let nine = Nine::new();
-    let vote = |subject: &[u8]| {
-        let claim = Claim {
-            topic: Topic::Vote { parent: Period(3) },
-            epoch: Epoch(0),
-            period: Period(4),
-            subject: Digest::of(subject),
-        };
-        claim.sign(&nine.net.network, &nine.net.signers[0], Seat(0))
-    };
-    let (first, second) = (vote(b"one"), vote(b"another"));
-    let proof = Equivocation { first, second };
+    let proof = nine.two_votes(0);
     let listed = |accused: &str| Proof {
         id: Digest::of_value(&proof),
         accused: accused.parse().unwrap(),
@@ -264,20 +272,9 @@ fn authorities_that_run_by_other_void_periods_are_named() {
 #[test]
 fn a_successor_that_keeps_a_liars_name_is_not_accused() {
     let nine = Nine::new();
-    let [first, second] = [&b"one"[..], b"another"].map(|subject| {
-        let claim = Claim {
-            topic: Topic::Vote { parent: Period(3) },
-            epoch: Epoch(0),
-            period: Period(4),
-            subject: Digest::of(subject),
-        };
-        claim.sign(&nine.net.network, &nine.net.signers[8], Seat(8))
-    });
-    let swapped = Equivocation {
-        first: second,
-        second: first,
-    };
-    let proofs = [Equivocation { first, second }, swapped];
+    let proof = nine.two_votes(8);
+    let (second, first) = (proof.first, proof.second);
+    let proofs = [proof, Equivocation { first, second }];
     let handover = [nine.handover(1, 9, &nine.servers[8].url)];
     for seat in 0..9 {
         let proof = &proofs[seat % 2];
