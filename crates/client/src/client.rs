@@ -127,13 +127,18 @@ impl Client {
     }
 
     /// The list in use at this instant. It is cheap, so call it for each path. The first call after
-    /// a switch may wait for the state folder.
+    /// a switch may wait for the state folder, for up to four seconds.
     pub fn directory(&self) -> Result<Directory, Unusable> {
         let mut held = self.held();
-        // Guards are to be drawn here only when a clock that was ahead has been set right.
-        while held.shown.current_period() != held.saved_in_use
-            || self.list_to_draw_from(&held.shown, held.guarded).is_some()
-        {
+        while held.shown.current_period() != held.saved_in_use {
+            let in_use = held.shown.current_period();
+            drop(held);
+            self.save_or_give_up();
+            held = self.held();
+            held.saved_in_use = in_use;
+        }
+        // Only when a clock that was ahead has been set right.
+        if self.list_to_draw_from(&held.shown, held.guarded).is_some() {
             drop(held);
             let _ = self.save_here(&|_| {});
             held = self.held();

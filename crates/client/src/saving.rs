@@ -8,7 +8,9 @@
 //! short of room may empty it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::PoisonError;
+use std::sync::{PoisonError, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use lanternway_download::Guards;
 use lanternway_files::Lock;
@@ -19,6 +21,9 @@ use crate::Client;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
 use crate::store::Store;
+
+/// A little longer than another client can keep the folder's lock.
+const SWITCH_PATIENCE: Duration = Duration::from_secs(4);
 
 /// What this client knows of the folder.
 #[derive(Default)]
@@ -57,6 +62,19 @@ impl Client {
                     Err(_) => std::future::pending().await, // The runtime is shutting down.
                 },
             }
+        }
+    }
+
+    /// The same for a list that is stored already, and only comes into use. A disk that stalls must not
+    /// keep the program from that list, so this blocks only for a time, and the save then goes on without it.
+    pub(crate) fn save_or_give_up(&self) {
+        let (client, (ended, end)) = (self.clone(), mpsc::channel());
+        let save = move || drop(ended.send(client.save_here(&|_| {})));
+        let has_folder = self.0.settings.store.is_some();
+        if has_folder && thread::Builder::new().spawn(save).is_ok() {
+            let _ = end.recv_timeout(SWITCH_PATIENCE);
+        } else {
+            let _ = self.save_here(&|_| {});
         }
     }
 

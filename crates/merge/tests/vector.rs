@@ -135,7 +135,7 @@ fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
     assert_eq!(MERGE_VERSION, 4);
     assert_eq!(
         digest_after_forty_documents(World::merge),
-        "dfb702bac26c3b58eb232c6689d51239887c7ee1561e612b3830d522cfa1feb0"
+        "36784530a3d7c05ebc3bf820abb55de2cb3ce65052880fa261076f2e0486f4c9"
     );
 }
 

@@ -428,3 +428,26 @@ async fn a_void_or_damaged_list_of_the_future_does_not_keep_an_old_period_named(
         assert_eq!(state.path().join("document-900").exists(), !is_void);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_state_folder_that_stalls_does_not_keep_the_next_list_from_use() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let start = || stage.client().state_dir(state.path());
+    let holding = |period| start().holding(stage.list(period, &[], 0..9)).build();
+    stage.sleep_until(stage.top_of(101) - 6 * SECOND).await;
+    let client = [100, 101].map(|period| holding(period).unwrap())[1].clone();
+    // A pipe without a writer blocks whoever opens it.
+    let guards = state.path().join("guards");
+    let _ = fs::remove_file(&guards);
+    assert!(
+        std::process::Command::new("mkfifo")
+            .arg(&guards)
+            .status()
+            .unwrap()
+            .success()
+    );
+    stage.sleep_until(stage.top_of(101)).await;
+    assert_eq!(client.directory().unwrap().period(), Period(101));
+    // This blocks unless the save is still waiting, and then lets it end.
+    fs::write(guards, "").unwrap();
+}
