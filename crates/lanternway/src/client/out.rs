@@ -43,6 +43,7 @@ impl Out<'_> {
         let mut pipe = open_if_pipe(self.path).await?;
         let annex = annex_beside(self.path);
         let (mut draft, mut removal) = (None::<(Digest, Draft)>, None::<Removal>);
+        let (mut lacks_room, mut has_made_room) = (false, false);
         loop {
             draft.take_if(|(_, draft)| draft.is_cancelled());
             let turn = self.take_turn([
@@ -62,20 +63,28 @@ impl Out<'_> {
             // That it is there already matters on a full disk.
             let is_there = written.is_some_and(|it| it.text() == document.text());
             let is_drafted = draft.as_ref().is_some_and(|it| it.0 == document.digest());
-            if !is_there
-                && !is_drafted
+            let has_old_annex = self.has_annex && annex.is_file() && !self.has_annex_of(document);
+            if !(is_there || is_drafted || lacks_room && has_old_annex)
                 && let Some(file) = plain_file(self.path)?
             {
                 // A slow disk must not cost the turn.
                 drop(turn);
-                draft = Some((document.digest(), Draft::write(&file, document.text())?));
+                match Draft::write(&file, document.text()) {
+                    // That annex must go anyway, and its room may be enough.
+                    Err(_) if has_old_annex && !has_made_room => lacks_room = true,
+                    written => draft = Some((document.digest(), written?)),
+                }
                 continue;
             }
-            if self.has_annex && annex.is_file() && !self.has_annex_of(document) {
+            if has_old_annex {
                 let is_removed = removal.take().map(Removal::commit).transpose()?;
                 if is_removed != Some(true) {
                     drop(turn);
                     removal = Some(Removal::prepare(&annex));
+                    continue;
+                }
+                if lacks_room {
+                    (lacks_room, has_made_room) = (false, true);
                     continue;
                 }
             }

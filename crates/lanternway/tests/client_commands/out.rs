@@ -343,3 +343,28 @@ fn no_room_for_the_annex_ends_neither_fetch_nor_follow() {
     sleep(Duration::from_millis(200));
     assert!(follow.0.try_wait().unwrap().is_none());
 }
+
+#[test]
+#[ignore = "needs unshare"]
+fn an_outdated_annex_gives_up_its_room_to_the_next_list() {
+    let site = Site::new(HOUR);
+    let list = site.publish(10, 5);
+    let fetch = FETCH.replace("list.txt", "small/list.txt");
+    let script = format!(
+        "mkdir small && mount -t tmpfs -o size=64k none small || exit 2
+        cat /dev/zero > small/list.txt.annex
+        \"$0\" {fetch} --annex && cp small/list.txt list.txt"
+    );
+    let mut command = Command::new("unshare");
+    command.args([
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-c",
+        &script,
+        crate::support::PROGRAM,
+    ]);
+    let outcome = command.current_dir(site.folder.path()).output().unwrap();
+    assert!(outcome.status.success(), "{outcome:?}");
+    assert!(site.list() == list.text()[..]);
+}

@@ -3,7 +3,10 @@
 //! Any document may have been signed ahead of time, by clocks that nobody knew to be wrong. If operators then
 //! void it, the list goes on from an earlier one, and all that it made us drop is owed again.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use lanternway_format::{
     Digest, Fingerprint, Height, Network, Period,
@@ -12,7 +15,7 @@ use lanternway_format::{
 
 use super::{Ground, Holdings, RECOVERED, stamper::is_too_far_ahead};
 use crate::{
-    Certified, Evidence, Stored,
+    Certified, Evidence, Stored, Topic,
     certified::Date,
     context::Context,
     effects::Effects,
@@ -129,19 +132,22 @@ pub fn reserve_void_evidence(
     periods: impl Iterator<Item = Period>,
     read: impl Fn(Period) -> Option<Evidence>,
 ) -> Result<(), StartError> {
-    let voided =
-        Vec::from_iter(records::periods_used(stored)?.filter_map(|it| network.void_around(it)));
-    let is_voided = |period: &Period| {
-        network
-            .void_around(*period)
-            .is_some_and(|it| voided.contains(&it))
-    };
-    for Evidence {
-        period,
-        certificates,
-        ..
-    } in periods.filter(is_voided).filter_map(read)
-    {
+    let used = records::periods_used(stored)?;
+    let mut voided = Vec::from_iter(used.filter_map(|it| network.void_around(it)));
+    for period in BTreeSet::from_iter(periods).into_iter().rev() {
+        let is_voided = (network.void_around(period)).is_some_and(|it| voided.contains(&it));
+        let Some(Evidence {
+            votes,
+            certificates,
+            ..
+        }) = is_voided.then(|| read(period)).flatten()
+        else {
+            continue;
+        };
+        // The clocks may have been wrong twice, and these documents then build on those of another run.
+        if let Some(Topic::Vote { parent }) = votes.first().map(|it| it.signed.claim.topic) {
+            voided.extend(network.void_around(parent));
+        }
         for certificate in certificates {
             let name = record_of(period, &certificate).into_name();
             let reserved: Reserved = (period, Height::ZERO, certificate);
