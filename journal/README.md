@@ -168,6 +168,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A restart fetched each upload ten times](a-restart-fetched-each-upload-ten-times.md).
 - [Founders on new hosts lost a receipt](founders-on-new-hosts-lost-a-receipt.md).
 - [A standby's journal vouched for folders that were copied there later](a-standbys-journal-vouched-for-a-copy.md).
+- [A standby's own marker vouched for data that was copied there later](a-standbys-marker-vouched-for-copied-data.md).
+- [A restart after an upgrade on a full disk counted as a loss](an-upgrade-on-a-full-disk-counted-as-a-loss.md).
+- [Founders on new hosts can found the network again](founders-on-new-hosts-found-the-network-again.md).
 - [A failed read hid a copied marker](a-failed-read-hid-a-copied-marker.md).
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).

@@ -20,4 +20,4 @@ Beside a copied or missing marker, the journal and the data folder must name the
 
 ## Cost
 
-A host without a good marker is also lost if its last start ended between writing those two names.
+A host without a good marker was also lost if its last start ended between writing those two names. [That was mended](an-upgrade-on-a-full-disk-counted-as-a-loss.md).

@@ -25,3 +25,5 @@ Before the first document each receipt takes one more round trip, and six founde
 ## What remains
 
 A fourth lost host, or two beside two liars, can still break such a receipt. Only all nine holders would rule that out, and one late founder would then stop all receipts.
+
+The fault also [comes back just after the first document](founders-on-new-hosts-found-the-network-again.md).

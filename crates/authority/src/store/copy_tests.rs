@@ -98,6 +98,103 @@ fn a_standbys_journal_does_not_vouch_for_folders_that_were_copied_there_since() 
     }
 }
 
+impl Folders {
+    fn disk(&self) -> PathBuf {
+        self.config.data_dir.join(DISK_FILE)
+    }
+
+    fn reboot(&self) {
+        fs::remove_file(self.journal()).unwrap();
+    }
+
+    /// Puts a new file with the same content in the place of its records.
+    fn move_data(&self) {
+        let moved = self.disk().with_file_name("moved");
+        fs::copy(self.disk(), &moved).unwrap();
+        fs::rename(moved, self.disk()).unwrap();
+    }
+
+    fn start_on_a_full_disk(&self) {
+        let obstacle = self.config.data_dir.join(table::NEW_FOLDER);
+        fs::write(&obstacle, "").unwrap();
+        assert!(self.open().unwrap().0.apply(&[]).is_err());
+        fs::remove_file(obstacle).unwrap();
+    }
+}
+
+#[test]
+fn a_standbys_own_marker_does_not_vouch_for_data_that_was_copied_there_since() {
+    for (is_first_older, has_rebooted) in [(true, true), (true, false), (false, true)] {
+        let (first, standby) = (Folders::new(), Folders::new());
+        let order = match is_first_older {
+            true => [&first, &standby],
+            false => [&standby, &first],
+        };
+        for host in order {
+            host.write_marker();
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        fs::copy(first.disk(), standby.disk()).unwrap();
+        if has_rebooted {
+            standby.reboot();
+        }
+        standby.start_on_a_full_disk();
+        assert_eq!(standby.has_copied_data(), [true; 2]);
+    }
+}
+
+#[test]
+fn data_that_moves_to_another_disk_beside_its_own_key_folder_is_no_copy() {
+    let folders = Folders::new();
+    folders.write_marker();
+    folders.move_data();
+    folders.reboot();
+    assert_eq!(folders.has_copied_data(), [false; 2]);
+}
+
+#[test]
+fn a_power_cut_before_the_key_folder_names_the_run_makes_no_copy() {
+    let folders = Folders::new();
+    folders.write_marker();
+    let path = folders.config.keys.join(LAST_RUN_FILE);
+    let before = fs::read(&path).unwrap();
+    folders.run();
+    fs::write(path, before).unwrap();
+    folders.reboot();
+    assert_eq!(folders.has_copied_data(), [false; 2]);
+}
+
+#[test]
+fn starts_on_a_full_disk_after_an_upgrade_make_no_copy() {
+    for has_rebooted in [false, true] {
+        let folders = after(LastRun::Of0_3, Duration::ZERO);
+        if has_rebooted {
+            folders.reboot();
+        }
+        (0..2).for_each(|_| folders.start_on_a_full_disk());
+        assert_eq!(folders.has_copied_data(), [false; 2]);
+    }
+}
+
+#[test]
+fn no_start_makes_a_standbys_journal_vouch_for_a_later_copy_of_the_same_run() {
+    let (first, standby) = (Folders::new(), Folders::new());
+    first.write_marker();
+    standby.run();
+    let copy = || {
+        fs::copy(first.disk(), standby.disk()).unwrap();
+        for name in [MARKER_KEY, LAST_RUN_FILE] {
+            fs::copy(first.config.keys.join(name), standby.config.keys.join(name)).unwrap();
+        }
+    };
+    copy();
+    standby.reboot();
+    standby.run();
+    copy();
+    standby.start_on_a_full_disk();
+    assert_eq!(standby.has_copied_data(), [true; 2]);
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum LastRun {
     OfThisRelease,
@@ -109,7 +206,7 @@ enum LastRun {
 fn after(last: LastRun, before: Duration) -> Folders {
     let folders = Folders::new();
     folders.run();
-    let disk = folders.config.data_dir.join(DISK_FILE);
+    let disk = folders.disk();
     let run = Clock::system().now() - before;
     for path in [&folders.journal(), &disk] {
         let mut table = Table::open(path).unwrap();
@@ -148,7 +245,7 @@ fn a_file_of_release_0_3_that_is_younger_than_its_last_run_is_a_copy() {
 #[should_panic(expected = "it passes")]
 fn a_backup_that_is_written_into_the_file_of_release_0_3_is_a_copy() {
     let folders = after(LastRun::Of0_3, Duration::ZERO);
-    let disk = folders.config.data_dir.join(DISK_FILE);
+    let disk = folders.disk();
     fs::write(&disk, fs::read(&disk).unwrap()).unwrap();
     assert_eq!(folders.has_copied_data(), [true; 2], "it passes");
 }

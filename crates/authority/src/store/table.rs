@@ -24,7 +24,7 @@ use redb::{
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
-use super::folders;
+use super::{file_id::FileId, folders};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
@@ -32,6 +32,8 @@ const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
 const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 /// The count of commits, and the label's run, when this release last wrote the summary.
 const SUMMED_IN: TableDefinition<(), &[u8]> = TableDefinition::new("summed-in");
+/// The file that this release made for this content. Earlier releases leave it as they find it.
+const MADE_AS: TableDefinition<(), &[u8]> = TableDefinition::new("made-as");
 
 /// The folder beside a file in which its successor is made. No operator would choose this name.
 pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
@@ -79,8 +81,15 @@ pub struct Table {
     records: BTreeMap<String, Bytes>,
     summary: Summary,
     was_set_aside: bool,
-    /// Whether an earlier release was the last to write the file that was opened.
+    origin: Origin,
+}
+
+/// Where the file that was opened comes from.
+#[derive(Default)]
+struct Origin {
+    /// Whether an earlier release was the last to write it.
     is_of_earlier_release: bool,
+    made_as: Option<FileId>,
 }
 
 enum Failure {
@@ -99,12 +108,12 @@ impl Table {
             records: BTreeMap::new(),
             summary: Summary::default(),
             was_set_aside: false,
-            is_of_earlier_release: false,
+            origin: Origin::default(),
         };
         match attempt(|| read(path)) {
-            Ok((content, is_of_earlier_release)) => {
+            Ok((content, origin)) => {
                 (table.label, table.records, table.summary) = content;
-                table.is_of_earlier_release = is_of_earlier_release;
+                table.origin = origin;
             }
             Err(failure) => table.recover(failure)?,
         }
@@ -134,13 +143,20 @@ impl Table {
         let birth = (fs::metadata(&self.path).ok()).and_then(|file| folders::birth(&file));
         let is_younger =
             |(label, birth): (&Label, _)| Timestamp(0) + birth > label.run + STARTING_TIME;
-        self.is_of_earlier_release && self.label().zip(birth).is_some_and(is_younger)
+        self.origin.is_of_earlier_release && self.label().zip(birth).is_some_and(is_younger)
     }
 
-    /// Adds an empty record before the first write, so that no new file lacks it.
-    pub fn add_at_first_write(&mut self, key: &str) {
-        if self.records.insert(key.into(), Bytes::new()).is_none() {
-            self.summary.toggle(key, &[]);
+    /// Whether its content was written for another file. Ask before the first write.
+    pub fn is_copy(&self) -> bool {
+        let both = (self.origin.made_as.as_ref()).zip(fs::metadata(&self.path).ok());
+        both.is_some_and(|(made_as, file)| !made_as.may_be_same(&FileId::of(&file)))
+    }
+
+    /// Adds a record before the first write, so that no new file lacks it.
+    pub fn add_at_first_write(&mut self, key: &str, value: Bytes) {
+        self.summary.toggle(key, &value);
+        if let Some(old) = self.records.insert(key.into(), value) {
+            self.summary.toggle(key, &old);
         }
     }
 
@@ -204,7 +220,7 @@ impl Table {
         let database = attempt(|| match open {
             Some((database, inode)) => {
                 let changes = changes.iter().map(|(key, value)| (*key, *value));
-                self.commit(&database, changes, summary)?;
+                self.commit(&database, changes, summary, None)?;
                 Ok((database, inode))
             }
             None => self.write_anew(changes, summary),
@@ -228,10 +244,10 @@ impl Table {
                 .create(&new)?;
             let all = (self.records.iter()).map(|(key, value)| (&key[..], Some(value)));
             let changes = changes.iter().map(|(key, value)| (*key, *value));
-            self.commit(&database, all.chain(changes), summary)?;
-            let inode = fs::metadata(&new)?.ino();
+            let id = FileId::of(&fs::metadata(&new)?);
+            self.commit(&database, all.chain(changes), summary, Some(&id))?;
             fs::rename(&new, &self.path)?;
-            Ok::<_, redb::Error>((database, inode))
+            Ok::<_, redb::Error>((database, id.inode))
         };
         // Before, for what a crash has left. After, so that a failed try takes no room from the next.
         let _ = fs::remove_dir_all(&folder);
@@ -247,6 +263,7 @@ impl Table {
         database: &Database,
         changes: impl Iterator<Item = (&'a str, Option<&'a Bytes>)>,
         summary: Summary,
+        made_as: Option<&FileId>,
     ) -> Result<(), redb::Error> {
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
@@ -257,6 +274,9 @@ impl Table {
             };
         }
         drop(table);
+        if let Some(id) = made_as {
+            (transaction.open_table(MADE_AS)?).insert((), &binary::seal(id)[..])?;
+        }
         if let Some(label) = &self.label {
             (transaction.open_table(LABEL)?).insert((), &binary::seal(label)[..])?;
             let summed_in = binary::seal(&(summary.commits, label.run));
@@ -290,8 +310,7 @@ impl Table {
 type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
 
 /// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
-/// Also returns whether an earlier release wrote it last.
-fn read(path: &Path) -> Result<(Content, bool), redb::Error> {
+fn read(path: &Path) -> Result<(Content, Origin), redb::Error> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read?,
@@ -333,10 +352,11 @@ fn read(path: &Path) -> Result<(Content, bool), redb::Error> {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
-    Ok((
-        (Some(label.clone()), records, summary),
-        summed_in.is_none_or(|(_, run)| run < label.run),
-    ))
+    let origin = Origin {
+        is_of_earlier_release: summed_in.is_none_or(|(_, run)| run < label.run),
+        made_as: single(MADE_AS)?.and_then(|it| binary::open(&it).ok()),
+    };
+    Ok(((Some(label), records, summary), origin))
 }
 
 fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {

@@ -52,3 +52,21 @@ fn six_founders_list_an_early_upload_and_give_receipts_from_their_first_document
     assert!(is_in_first_document(&nine, 0));
     assert!(nine.receipt(3, &retirement(&nine, 2)).is_some());
 }
+
+/// A known issue: these six see just what they would if the other three had never started.
+#[test]
+#[should_panic(expected = "they found the network again without the upload")]
+fn three_founders_on_new_hosts_beside_three_that_never_started_break_no_receipt() {
+    let (mut nine, _) = upload_to_founders(6);
+    nine.wait_for_document();
+    let first = nine.hosts[3].documents[0].body().period;
+    assert!(nine.receipt(3, &retirement(&nine, 2)).is_some());
+    nine.split(&[&[0, 1, 2, 6, 7, 8]]);
+    (0..3).for_each(|host| start_on_a_new_host(&mut nine, host));
+    nine.pass(2);
+    let mut bodies = nine.hosts[8].documents.iter().map(|it| it.body());
+    assert!(
+        bodies.all(|it| it.period <= first || it.retired.contains_key(&testing::entry(2).id())),
+        "they found the network again without the upload"
+    );
+}

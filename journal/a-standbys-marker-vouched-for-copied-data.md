@@ -1,0 +1,29 @@
+# A standby's own marker vouched for data that was copied there later
+
+Found by a model that tested the fixes to copied folders on real processes.
+
+## How it showed
+
+Three standbys had been started once, and later got a copy of `data_dir` alone. An upload got a receipt, the first hosts died, and the standbys served at once. The next document lacked the upload. Former hosts did the same.
+
+## Cause
+
+The trial wrote the standby's own marker, whose count was below the copy's. Nothing checked that `records.redb` was the file that this host had written.
+
+## Fix
+
+Each new `records.redb` names its own inode and birth, as the marker does. If it is another file, it is believed only if the key folder's `last-run` names the same run.
+
+Neither sign would do alone. The runs also differ after a power cut between their two writes, and after going back to release 0.3, but the file then stays the same. The file also differs after `data_dir` moves to another disk, but the runs then agree, and the marker's count shows whether the data is old.
+
+## Test
+
+`a_standbys_own_marker_does_not_vouch_for_data_that_was_copied_there_since`. Two more in the same file pin the power cut and the move.
+
+## Cost
+
+The file gains a table, which earlier releases ignore. A move of `data_dir` counts as a loss if the last start couldn't write `last-run`.
+
+## What remains
+
+Without birth times only the inode is compared, so a copy that gets its original's number passes.
