@@ -254,6 +254,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A machine with a slow clock could not retire a key](a-slow-clock-could-not-retire.md).
 - [A kill left the draft of a key behind](a-kill-left-a-keys-draft.md).
 - [An agent with a clock before the genesis slept for decades](an-agent-slept-until-the-genesis.md).
+- [An agent whose clock is fast is blind after a voiding](a-fast-agent-is-blind-after-a-voiding.md).
 
 ### Keys and committees
 
@@ -410,6 +411,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Five small faults of `fetch`](small-faults-of-fetch.md).
 - [A silent fallback delayed a stale list](a-silent-fallback-delayed-a-stale-list.md).
 - [A test failed when its client drew the right witnesses](a-test-that-drew-honest-witnesses.md).
+- [A stalled state folder stopped the whole client](a-stalled-folder-stopped-the-client.md).
+- [An outdated annex kept the next list out of `--out`](an-old-annex-kept-the-list-out.md).
 
 ### Downloads
 

@@ -20,4 +20,4 @@ The switch was made in memory, and only a client that was awake stored it. Even 
 
 ## Cost
 
-One call of `directory` in each period may wait for the state folder: up to three seconds, if a paused client has its lock.
+One call of `directory` in each period may wait for the state folder: up to three seconds if a paused client has its lock, and [four if the disk stalls](a-stalled-folder-stopped-the-client.md).

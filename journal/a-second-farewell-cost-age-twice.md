@@ -17,3 +17,5 @@ Only the part of the spell that is no longer counted as idle comes off at once.
 ## Test
 
 `a_second_farewell_costs_no_more_age_than_the_first`.
+
+The digest of merge version 4's vector changed with this. I had left that test out of my run, so it failed on the main branch for an hour. With only this fix undone, the old digest comes back.

@@ -19,3 +19,5 @@ It does keep the evidence of its last 48 documents, with a certificate for each 
 `the_start_that_voids_a_document_takes_its_uploads_from_its_evidence`.
 
 The finder proposed a sentence in the manual. My first idea was to read the evidence of every void period at every start. Evidence of future periods stays on the disk until their date, so that would have brought back dropped relays for as long. Uploads from before the last 48 documents of 0.3 exist nowhere, and no fix can restore them.
+
+A model that tested this fix had the clocks go wrong twice, and voided both runs at one restart. Only the later run's uploads came back. The start now also takes each void run that those documents build on, and the test has that case.

@@ -1,0 +1,19 @@
+# A stalled state folder stopped the whole client
+
+Found by a model that tested the fixes to the client and the agent.
+
+## How it showed
+
+The state folder's disk was frozen between the fetch and the top. `follow` didn't switch to the list that it had stored, left an expired list in `--out`, and a relay's agent answered no probes.
+
+## Cause
+
+The [fix for a dormant app](a-dormant-app-went-back.md) stored each switch on the caller's thread, with no limit.
+
+## Fix
+
+That save runs on a thread of its own, and the caller waits for four seconds at most. If the disk stalls for longer and the program is then killed, a clock that is set back can bring the earlier list back, as after any failed write.
+
+## Test
+
+`a_state_folder_that_stalls_does_not_keep_the_next_list_from_use`.
