@@ -187,8 +187,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A newcomer that was seated only in void periods didn't catch up for its true seat](a-newcomer-seated-only-in-void-periods.md).
 - [A reboot in a void period cost the journal at the next restart](a-reboot-in-a-void-period-cost-the-journal.md).
 - [A newcomer forgot its operator's `go-on`](a-newcomer-forgot-go-on.md).
-- [An emptied runtime folder goes unnoticed (open)](an-emptied-runtime-folder-goes-unnoticed.md).
-- [A kill leaves a draft of `uptime` for good (open)](a-draft-of-uptime-stays.md).
 - [Without birth times, every second restore passed for a reboot](a-marker-without-a-birth.md).
 - [A full key disk froze the marker, and an old data folder went unnoticed](a-full-key-disk-froze-the-marker.md).
 - [A newcomer that was restored from before its seat passed for new](a-restored-newcomer-passed-for-new.md).
