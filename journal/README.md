@@ -194,6 +194,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A backup that was copied back onto a full key disk passed for a reboot](a-backup-onto-a-full-key-disk.md).
 - [A clone of the whole disk kept its original's number](a-clone-kept-its-originals-number.md).
 - [Voiding documents that release 0.3 had made lost uploads](voiding-documents-of-0-3-lost-uploads.md).
+- [A copied `last-run` vouched for the data that came with it](a-copied-last-run-vouched-for-a-copy.md).
+- [A data folder that moved while release 0.3 was back counted as lost](a-move-under-0-3-counted-as-a-loss.md).
+- [An upgrade after 0.3 failed to start on a full disk counts as a loss](a-failed-start-of-0-3-counts-as-a-loss.md).
+- [Two leavers of void hand-overs wait for each other](two-void-leavers-wait-for-each-other.md).
+- [After a second voiding a leaver no longer counts its newcomer](a-second-voiding-makes-a-leaver-lost.md).
 
 ### Uploads and relays
 

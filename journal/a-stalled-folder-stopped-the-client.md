@@ -17,3 +17,7 @@ That save runs on a thread of its own, and the caller waits for four seconds at 
 ## Test
 
 `a_state_folder_that_stalls_does_not_keep_the_next_list_from_use`.
+
+## What remains
+
+A model that tested this fix reran the finder's script, which still fails. The agent keeps `Running`, and the expired `--out` is removed. But the switch is late by that wait. And no list that is fetched during the stall comes into use, since a list is stored before it is used.

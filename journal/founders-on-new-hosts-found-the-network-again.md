@@ -21,3 +21,5 @@ Run a fallback from the start, or back up the key folders again after the first 
 ## Test
 
 `three_founders_on_new_hosts_beside_three_that_never_started_break_no_receipt` is expected to fail.
+
+A model that read this entry found no listed promise of a receipt while three are down. So the rule with a seventh holder is possible, and leaving it out puts availability before data. It is the fix to try next.

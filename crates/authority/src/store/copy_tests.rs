@@ -249,3 +249,40 @@ fn a_backup_that_is_written_into_the_file_of_release_0_3_is_a_copy() {
     fs::write(&disk, fs::read(&disk).unwrap()).unwrap();
     assert_eq!(folders.has_copied_data(), [true; 2], "it passes");
 }
+
+#[test]
+fn data_that_moved_while_release_0_3_was_back_is_no_copy() {
+    let folders = after(LastRun::Of0_3AfterGoingBack, Duration::ZERO);
+    folders.move_data();
+    assert_eq!(folders.has_copied_data(), [false; 2]);
+}
+
+#[test]
+fn a_last_run_that_was_copied_to_a_standby_does_not_vouch_for_the_data_that_came_with_it() {
+    let (first, standby) = (Folders::new(), Folders::new());
+    for host in [&standby, &first] {
+        host.write_marker();
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    fs::copy(first.disk(), standby.disk()).unwrap();
+    let [from, to] = [&first, &standby].map(|it| it.config.keys.join(LAST_RUN_FILE));
+    fs::copy(from, to).unwrap();
+    assert_eq!(standby.has_copied_data(), [true; 2]);
+}
+
+/// A known issue: its journal then names a later run than its data folder, as a standby's does.
+#[test]
+#[should_panic(expected = "it is taken for a copy")]
+fn an_upgrade_after_release_0_3_failed_to_start_on_a_full_disk_makes_no_copy() {
+    let folders = after(LastRun::Of0_3, Duration::ZERO);
+    let mut journal = Table::open(&folders.journal()).unwrap();
+    let label = journal.label().unwrap().clone();
+    let run = label.run + Duration::from_millis(1);
+    journal.set_label(&Label { run, ..label }).unwrap();
+    drop(journal);
+    assert_eq!(
+        folders.has_copied_data(),
+        [false; 2],
+        "it is taken for a copy"
+    );
+}

@@ -171,3 +171,51 @@ fn two_liars_break_no_receipt_that_four_void_newcomers_stamped() {
     void_from(&mut nine, first);
     assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 5, 6, 7, 8], 9);
 }
+
+/// These hosts are all that are left after void documents have handed so many seats over.
+fn publish_after_void_handovers(seats: u8, hosts: &[usize]) {
+    let mut nine = after_a_document();
+    let first = go_ahead(&mut nine, 60);
+    hand_over(&mut nine, seats);
+    nine.split(&[hosts]);
+    void_from(&mut nine, first);
+    next_document(&mut nine, 3);
+}
+
+/// A known issue: each leaver counts its own newcomer, and takes the other leaver for lost.
+#[test]
+#[should_panic(expected = "no document follows")]
+fn two_void_leavers_and_their_newcomers_publish_while_three_others_are_down() {
+    publish_after_void_handovers(2, &[0, 1, 2, 3, 7, 8, 9, 10]);
+}
+
+#[test]
+fn control_they_publish_while_two_others_are_down() {
+    publish_after_void_handovers(2, &[0, 1, 2, 3, 4, 7, 8, 9, 10]);
+}
+
+/// The clocks are still wrong at the first voiding, so a second follows. Only these hosts are up for that.
+fn publish_after_two_voidings(hosts: &[usize]) {
+    let mut nine = after_a_document();
+    let first = go_ahead(&mut nine, 60);
+    hand_over(&mut nine, 1);
+    void_from(&mut nine, first);
+    nine.split(&[&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]]);
+    nine.restart_ahead(100);
+    let first = next_document(&mut nine, 3);
+    nine.split(&[hosts]);
+    void_from(&mut nine, first.previous());
+    next_document(&mut nine, 3);
+}
+
+/// A known issue: the leaver doesn't remember that it lacked only its newcomer's stamps.
+#[test]
+#[should_panic(expected = "no document follows")]
+fn a_void_newcomer_is_its_leavers_sixth_after_a_second_voiding() {
+    publish_after_two_voidings(&[0, 1, 2, 3, 4, 8, 9]);
+}
+
+#[test]
+fn control_they_publish_after_a_second_voiding_while_two_others_are_down() {
+    publish_after_two_voidings(&[0, 1, 2, 3, 4, 5, 8, 9]);
+}
