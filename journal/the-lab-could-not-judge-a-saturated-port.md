@@ -19,3 +19,5 @@ It starts from the last document that the lab built beforehand. Once a node has 
 `ports_that_are_too_thin_for_a_text_are_still_judged`. The old lab gives that scenario no verdict.
 
 My first form tried the text for a second at every look. Those abandoned replies used up the share that the next delta needed, and the lab then reported lateness that it had caused. With ports of 5 kB/s even a head waited 2 s behind one range of a snapshot, so the scenario has 11 kB/s and no watchers.
+
+At full size on 32 idle cores, all three loads then got their verdicts, and none failed. `largest` judged 240,003 refreshes. The rush of slow clients was not run again.
