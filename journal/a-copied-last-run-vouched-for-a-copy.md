@@ -17,3 +17,7 @@ A copied `last-run` no longer vouches beside the host's own marker. If both are 
 ## Test
 
 `a_last_run_that_was_copied_to_a_standby_does_not_vouch_for_the_data_that_came_with_it`.
+
+## Cost
+
+A model that tested this fix found its cost. Without birth times, [a change of owner or mode](a-marker-without-a-birth.md#what-remains) makes `last-run` look copied until the next start. If `data_dir` is moved at that start, it counts as lost. The fix stays, since the fault that it ends lost data.

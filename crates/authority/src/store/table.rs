@@ -146,13 +146,10 @@ impl Table {
         self.origin.is_of_earlier_release && self.label().zip(birth).is_some_and(is_younger)
     }
 
-    /// Whether this release wrote its content for another file. Ask before the first write.
-    ///
-    /// An earlier release leaves that note as it finds it, so in its files the note says nothing.
+    /// Whether its content was written for another file. Ask before the first write.
     pub fn is_copy(&self) -> bool {
         let both = (self.origin.made_as.as_ref()).zip(fs::metadata(&self.path).ok());
-        !self.origin.is_of_earlier_release
-            && both.is_some_and(|(made_as, file)| !made_as.may_be_same(&FileId::of(&file)))
+        both.is_some_and(|(made_as, file)| !made_as.may_be_same(&FileId::of(&file)))
     }
 
     /// Adds a record before the first write, so that no new file lacks it.
