@@ -1,192 +1,6 @@
-use std::net::Ipv4Addr;
+//! What a greedy party can take from the others.
 
 use super::*;
-
-const CAPACITY_KB_S: u32 = 12_500;
-const SNAPSHOT_BYTES: usize = 460_000;
-const DELTA_BYTES: usize = 4500;
-
-/// A scheduler in virtual time, whose readers all keep up.
-struct Link {
-    scheduler: Scheduler<usize>,
-    now: Duration,
-    replies: Vec<Reply>,
-    /// Those that have had a turn, and have yet to ask for another.
-    returning: Vec<usize>,
-    strangers: u32,
-}
-
-struct Reply {
-    ticket: Ticket,
-    bytes: usize,
-    left_bytes: usize,
-    asked: Duration,
-    took_s: Option<f64>,
-}
-
-fn client(address: [u8; 4]) -> Party {
-    Party::Client(address.into())
-}
-
-impl Link {
-    fn new() -> Self {
-        Self {
-            scheduler: Scheduler::new(CAPACITY_KB_S),
-            now: Duration::ZERO,
-            replies: Vec::new(),
-            returning: Vec::new(),
-            strangers: 0,
-        }
-    }
-
-    /// A client that shares its /16 with few others.
-    fn stranger(&mut self) -> Party {
-        self.strangers += 1;
-        let number = self.strangers;
-        let address = Ipv4Addr::from_bits((0x2000 + number % 0x8000) << 16 | number >> 15);
-        Party::Client(address.into())
-    }
-
-    fn ask(&mut self, party: Party, class: Class, bytes: usize) -> Result<usize, Refusal> {
-        let ticket = self.scheduler.admit(self.now, party, class)?;
-        self.replies.push(Reply {
-            ticket,
-            bytes,
-            left_bytes: bytes,
-            asked: self.now,
-            took_s: None,
-        });
-        self.returning.push(self.replies.len() - 1);
-        self.ask_again();
-        Ok(self.replies.len() - 1)
-    }
-
-    fn ask_as_stranger(&mut self, class: Class, bytes: usize) -> Result<usize, Refusal> {
-        let party = self.stranger();
-        self.ask(party, class, bytes)
-    }
-
-    fn fill_with_snapshots(&mut self) -> Vec<usize> {
-        std::iter::from_fn(|| self.ask_as_stranger(Class::Large, SNAPSHOT_BYTES).ok()).collect()
-    }
-
-    fn request(&mut self, index: usize) {
-        let Reply {
-            ticket, left_bytes, ..
-        } = &mut self.replies[index];
-        if let Some(bytes) = self.scheduler.request(self.now, ticket, *left_bytes, index) {
-            self.send(index, bytes);
-        }
-    }
-
-    fn send(&mut self, index: usize, bytes: usize) {
-        let reply = &mut self.replies[index];
-        reply.left_bytes -= bytes;
-        match reply.left_bytes {
-            0 => reply.took_s = Some((self.now - reply.asked).as_secs_f64()),
-            _ => self.returning.push(index),
-        }
-    }
-
-    /// Runs for `ms` milliseconds, and calls `arrive` with the number of each.
-    fn run(&mut self, ms: usize, mut arrive: impl FnMut(&mut Self, usize)) {
-        for tick in 0..ms {
-            arrive(self, tick);
-            self.now += TICK;
-            while let Some((index, bytes)) = self.scheduler.poll(self.now) {
-                self.send(index, bytes);
-            }
-            self.ask_again();
-        }
-    }
-
-    fn ask_again(&mut self) {
-        while let Some(index) = self.returning.pop() {
-            self.request(index);
-        }
-    }
-
-    fn idle(&mut self, ms: usize) {
-        self.run(ms, |_, _| {});
-    }
-
-    fn took_s(&self, index: usize) -> f64 {
-        self.replies[index].took_s.unwrap_or(f64::INFINITY)
-    }
-
-    /// The seconds of the link that these replies have had.
-    fn sent_s(&self, is_counted: impl Fn(&Ticket) -> bool) -> f64 {
-        let counted = self
-            .replies
-            .iter()
-            .filter(|reply| is_counted(&reply.ticket));
-        let bytes: usize = counted.map(|reply| reply.bytes - reply.left_bytes).sum();
-        bytes as f64 / self.scheduler.bytes_per_s
-    }
-
-    /// Five seconds of clients that need all of the link, while `flood` runs. Gives the longest
-    /// wait of a warm client and of a cold one.
-    fn wave(
-        &mut self,
-        who: impl Fn(&mut Self, usize) -> Party,
-        mut flood: impl FnMut(&mut Self, usize),
-    ) -> [f64; 2] {
-        let mut asked = [Vec::new(), Vec::new()];
-        self.run(5000, |link, tick| {
-            flood(link, tick);
-            let party = who(link, tick);
-            asked[0].push(link.ask(party, Class::Small, DELTA_BYTES));
-            if tick % 9 == 0 {
-                let party = who(link, tick / 9);
-                asked[1].push(link.ask(party, Class::Large, SNAPSHOT_BYTES / 6));
-            }
-        });
-        self.run(3000, flood);
-        let took_s = |index: Result<usize, _>| index.map_or(f64::INFINITY, |at| self.took_s(at));
-        asked.map(|asked| asked.into_iter().map(took_s).fold(0.0, f64::max))
-    }
-}
-
-fn anyone(link: &mut Link, _: usize) -> Party {
-    link.stranger()
-}
-
-#[test]
-fn a_minute_of_large_replies_is_admitted_and_each_finishes_when_promised() {
-    let mut link = Link::new();
-    let admitted = link.fill_with_snapshots();
-    let one_s = SNAPSHOT_BYTES as f64 / link.scheduler.bytes_per_s;
-    assert!((60.0..60.1).contains(&(admitted.len() as f64 * one_s)));
-    link.idle(61_000);
-    for index in admitted {
-        let promised_s = link.replies[index].ticket.expected_wait.as_secs_f64();
-        assert!((link.took_s(index) - promised_s - one_s).abs() < 0.02);
-    }
-}
-
-#[test]
-fn a_small_reply_passes_a_full_queue_at_once() {
-    let mut link = Link::new();
-    link.fill_with_snapshots();
-    link.idle(10);
-    let delta = link.ask_as_stranger(Class::Small, DELTA_BYTES).unwrap();
-    assert_eq!(link.took_s(delta), 0.0);
-}
-
-#[test]
-fn three_times_too_many_small_replies_wait_little_and_leave_large_ones_an_eighth() {
-    let mut link = Link::new();
-    link.fill_with_snapshots();
-    let mut admitted = Vec::new();
-    link.run(2000, |link, _| {
-        admitted.extend((0..8).flat_map(|_| link.ask_as_stranger(Class::Small, DELTA_BYTES)));
-    });
-    let large_s = link.sent_s(|ticket| ticket.class == Class::Large);
-    assert!((0.24..0.28).contains(&large_s), "{large_s}");
-    assert!((1.99..2.03).contains(&link.sent_s(|_| true)));
-    link.idle(50);
-    assert!(admitted.into_iter().all(|index| link.took_s(index) < 0.04));
-}
 
 #[test]
 fn a_lasting_flood_of_small_replies_shortens_the_queue_of_large_ones() {
@@ -197,78 +11,6 @@ fn a_lasting_flood_of_small_replies_shortens_the_queue_of_large_ones() {
     let queued_bytes = link.fill_with_snapshots().len() * SNAPSHOT_BYTES;
     let queued_s = queued_bytes as f64 / (link.scheduler.bytes_per_s / 8.0);
     assert!((60.0..61.0).contains(&queued_s), "{queued_s}");
-}
-
-#[test]
-fn long_deltas_pass_snapshots_which_keep_their_share_and_all_finish_when_promised() {
-    let mut link = Link::new();
-    let mut ask = |class, bytes| link.ask_as_stranger(class, bytes).unwrap();
-    (0..100).for_each(|_| _ = ask(Class::Large, SNAPSHOT_BYTES));
-    let mut asked: Vec<_> = (0..200).map(|_| ask(Class::Medium, 130_000)).collect();
-    asked.push(ask(Class::Large, SNAPSHOT_BYTES));
-    link.idle(2000);
-    let large_s = link.sent_s(|ticket| ticket.class == Class::Large);
-    assert!((0.24..0.28).contains(&large_s), "{large_s}");
-    link.idle(5000);
-    for index in asked {
-        let promised_s = link.replies[index].ticket.expected_wait.as_secs_f64();
-        assert!((promised_s..promised_s * 1.2 + 0.05).contains(&link.took_s(index)));
-    }
-}
-
-#[test]
-fn a_reply_that_is_abandoned_costs_nothing() {
-    let (mut link, party) = (Link::new(), client([10, 0, 0, 1]));
-    link.fill_with_snapshots()
-        .into_iter()
-        .skip(100)
-        .for_each(|index| {
-            link.scheduler
-                .cancel(&mut link.replies[index].ticket)
-                .unwrap();
-        });
-    let backlog_bytes = link.scheduler.backlog_bytes();
-    for _ in 0..1000 {
-        let index = link.ask(party, Class::Large, SNAPSHOT_BYTES).unwrap();
-        link.scheduler
-            .cancel(&mut link.replies[index].ticket)
-            .unwrap();
-    }
-    assert_eq!(link.scheduler.backlog_bytes(), backlog_bytes);
-    assert_eq!(link.scheduler.place(party, Class::Large, 0, None), None);
-}
-
-#[test]
-fn one_address_can_have_all_of_an_idle_link_and_its_small_replies_still_go_first() {
-    let (mut link, proxy) = (Link::new(), client([10, 0, 0, 1]));
-    let alone = link.wave(|_, _| proxy, |_, _| {});
-    let calm = Link::new().wave(anyone, |_, _| {});
-    assert!(
-        alone[0] < 0.03 && alone[1] < calm[1] * 1.1,
-        "{alone:?} {calm:?}"
-    );
-}
-
-#[test]
-fn one_address_is_not_refused_because_of_its_own_first_burst() {
-    let (mut link, proxy) = (Link::new(), client([10, 0, 0, 1]));
-    link.run(100, |link, _| {
-        (0..12).for_each(|_| _ = link.ask(proxy, Class::Large, SNAPSHOT_BYTES).unwrap());
-    });
-}
-
-#[test]
-fn half_of_the_clients_behind_ten_addresses_wait_little_longer() {
-    let calm = Link::new().wave(anyone, |_, _| {});
-    let half = |link: &mut Link, number: usize| match number % 2 {
-        0 => client([10, (number / 2 % 10) as u8, 0, 1]),
-        _ => link.stranger(),
-    };
-    let shared = Link::new().wave(half, |_, _| {});
-    assert!(
-        shared[0] < 0.1 && shared[1] < calm[1] + 0.6,
-        "{shared:?} {calm:?}"
-    );
 }
 
 #[test]
@@ -369,18 +111,6 @@ fn the_lighter_of_two_greedy_ranges_has_the_spare_link_first() {
 }
 
 #[test]
-fn one_long_download_is_not_put_aside_halfway() {
-    let mut link = Link::new();
-    let long = link
-        .ask_as_stranger(Class::Large, 10 * SNAPSHOT_BYTES)
-        .unwrap();
-    link.run(500, |link, _| {
-        _ = link.ask_as_stranger(Class::Large, 20_000)
-    });
-    assert!(link.took_s(long) < 0.41, "{}", link.took_s(long));
-}
-
-#[test]
 fn forged_datagrams_starve_no_stream_and_are_told_to_use_one() {
     let mut link = Link::new();
     link.fill_with_snapshots();
@@ -405,41 +135,12 @@ fn forged_datagrams_starve_no_stream_and_are_told_to_use_one() {
 }
 
 #[test]
-fn a_proved_question_may_wait_two_seconds_where_an_unproved_one_is_refused() {
-    let mut link = Link::new();
-    let ask = |link: &mut Link| link.ask_as_stranger(Class::Datagram, DELTA_BYTES).ok();
-    let last = std::iter::from_fn(|| ask(&mut link)).last().unwrap();
-    assert!(link.ask(Party::Unproved, Class::Datagram, 100).is_err());
-    // A cold client can still measure its line.
-    let flight = link.ask(Party::Unproved, Class::FirstFlight, 3648).unwrap();
-    link.idle(2100);
-    assert!(link.took_s(flight) < 0.01);
-    assert!((1.98..2.02).contains(&link.took_s(last)));
-}
-
-#[test]
 fn one_range_cannot_fill_the_queue_of_proved_questions() {
     let (mut link, greedy) = (Link::new(), client([10, 0, 0, 1]));
     while link.ask(greedy, Class::Datagram, DELTA_BYTES).is_ok() {}
     let other = link.ask_as_stranger(Class::Datagram, DELTA_BYTES).unwrap();
     link.idle(200);
     assert!(link.took_s(other) < 0.15, "{}", link.took_s(other));
-}
-
-#[test]
-fn a_near_client_lets_a_far_one_pass_only_by_what_its_round_trips_cost() {
-    let mut link = Link::new();
-    link.ask_as_stranger(Class::Large, 40 * SNAPSHOT_BYTES)
-        .unwrap();
-    let mut ask = |round_trip_ms, then_ms| {
-        let party = link.stranger();
-        let mut ticket = (link.scheduler.admit(link.now, party, Class::Large)).unwrap();
-        ticket.give_way(Duration::from_millis(round_trip_ms));
-        link.idle(then_ms);
-        ticket.order
-    };
-    let [near, far, later] = [ask(50, 550), ask(250, 100), ask(1000, 0)];
-    assert!(far < near && near < later);
 }
 
 #[test]
@@ -464,16 +165,6 @@ fn a_flood_of_handshakes_leaves_half_of_the_link() {
         (0..100).for_each(|_| _ = link.scheduler.charge(link.now, Unqueued::Handshake, 300));
     });
     assert!((0.98..1.03).contains(&link.sent_s(|_| true)));
-}
-
-#[test]
-fn a_flood_of_probes_leaves_room_to_refuse_three_times_what_the_link_serves() {
-    Link::new().run(1000, |link, _| {
-        while (link.scheduler).charge(link.now, Unqueued::Wait, datagram_cost(11)) {}
-        for _ in 0..20 {
-            assert!((link.scheduler).charge(link.now, Unqueued::Refusal, datagram_cost(9)));
-        }
-    });
 }
 
 /// A pull of one byte weighs 50, so a host's share lets it have any number of places in the common line.

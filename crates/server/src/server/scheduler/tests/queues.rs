@@ -1,0 +1,163 @@
+//! The order and the waits of honest replies.
+
+use super::*;
+
+#[test]
+fn a_minute_of_large_replies_is_admitted_and_each_finishes_when_promised() {
+    let mut link = Link::new();
+    let admitted = link.fill_with_snapshots();
+    let one_s = SNAPSHOT_BYTES as f64 / link.scheduler.bytes_per_s;
+    assert!((60.0..60.1).contains(&(admitted.len() as f64 * one_s)));
+    link.idle(61_000);
+    for index in admitted {
+        let promised_s = link.replies[index].ticket.expected_wait.as_secs_f64();
+        assert!((link.took_s(index) - promised_s - one_s).abs() < 0.02);
+    }
+}
+
+#[test]
+fn a_small_reply_passes_a_full_queue_at_once() {
+    let mut link = Link::new();
+    link.fill_with_snapshots();
+    link.idle(10);
+    let delta = link.ask_as_stranger(Class::Small, DELTA_BYTES).unwrap();
+    assert_eq!(link.took_s(delta), 0.0);
+}
+
+#[test]
+fn three_times_too_many_small_replies_wait_little_and_leave_large_ones_an_eighth() {
+    let mut link = Link::new();
+    link.fill_with_snapshots();
+    let mut admitted = Vec::new();
+    link.run(2000, |link, _| {
+        admitted.extend((0..8).flat_map(|_| link.ask_as_stranger(Class::Small, DELTA_BYTES)));
+    });
+    let large_s = link.sent_s(|ticket| ticket.class == Class::Large);
+    assert!((0.24..0.28).contains(&large_s), "{large_s}");
+    assert!((1.99..2.03).contains(&link.sent_s(|_| true)));
+    link.idle(50);
+    assert!(admitted.into_iter().all(|index| link.took_s(index) < 0.04));
+}
+
+#[test]
+fn long_deltas_pass_snapshots_which_keep_their_share_and_all_finish_when_promised() {
+    let mut link = Link::new();
+    let mut ask = |class, bytes| link.ask_as_stranger(class, bytes).unwrap();
+    (0..100).for_each(|_| _ = ask(Class::Large, SNAPSHOT_BYTES));
+    let mut asked: Vec<_> = (0..200).map(|_| ask(Class::Medium, 130_000)).collect();
+    asked.push(ask(Class::Large, SNAPSHOT_BYTES));
+    link.idle(2000);
+    let large_s = link.sent_s(|ticket| ticket.class == Class::Large);
+    assert!((0.24..0.28).contains(&large_s), "{large_s}");
+    link.idle(5000);
+    for index in asked {
+        let promised_s = link.replies[index].ticket.expected_wait.as_secs_f64();
+        assert!((promised_s..promised_s * 1.2 + 0.05).contains(&link.took_s(index)));
+    }
+}
+
+#[test]
+fn a_reply_that_is_abandoned_costs_nothing() {
+    let (mut link, party) = (Link::new(), client([10, 0, 0, 1]));
+    link.fill_with_snapshots()
+        .into_iter()
+        .skip(100)
+        .for_each(|index| {
+            link.scheduler
+                .cancel(&mut link.replies[index].ticket)
+                .unwrap();
+        });
+    let backlog_bytes = link.scheduler.backlog_bytes();
+    for _ in 0..1000 {
+        let index = link.ask(party, Class::Large, SNAPSHOT_BYTES).unwrap();
+        link.scheduler
+            .cancel(&mut link.replies[index].ticket)
+            .unwrap();
+    }
+    assert_eq!(link.scheduler.backlog_bytes(), backlog_bytes);
+    assert_eq!(link.scheduler.place(party, Class::Large, 0, None), None);
+}
+
+#[test]
+fn one_address_can_have_all_of_an_idle_link_and_its_small_replies_still_go_first() {
+    let (mut link, proxy) = (Link::new(), client([10, 0, 0, 1]));
+    let alone = link.wave(|_, _| proxy, |_, _| {});
+    let calm = Link::new().wave(anyone, |_, _| {});
+    assert!(
+        alone[0] < 0.03 && alone[1] < calm[1] * 1.1,
+        "{alone:?} {calm:?}"
+    );
+}
+
+#[test]
+fn one_address_is_not_refused_because_of_its_own_first_burst() {
+    let (mut link, proxy) = (Link::new(), client([10, 0, 0, 1]));
+    link.run(100, |link, _| {
+        (0..12).for_each(|_| _ = link.ask(proxy, Class::Large, SNAPSHOT_BYTES).unwrap());
+    });
+}
+
+#[test]
+fn half_of_the_clients_behind_ten_addresses_wait_little_longer() {
+    let calm = Link::new().wave(anyone, |_, _| {});
+    let half = |link: &mut Link, number: usize| match number % 2 {
+        0 => client([10, (number / 2 % 10) as u8, 0, 1]),
+        _ => link.stranger(),
+    };
+    let shared = Link::new().wave(half, |_, _| {});
+    assert!(
+        shared[0] < 0.1 && shared[1] < calm[1] + 0.6,
+        "{shared:?} {calm:?}"
+    );
+}
+
+#[test]
+fn one_long_download_is_not_put_aside_halfway() {
+    let mut link = Link::new();
+    let long = link
+        .ask_as_stranger(Class::Large, 10 * SNAPSHOT_BYTES)
+        .unwrap();
+    link.run(500, |link, _| {
+        _ = link.ask_as_stranger(Class::Large, 20_000)
+    });
+    assert!(link.took_s(long) < 0.41, "{}", link.took_s(long));
+}
+
+#[test]
+fn a_proved_question_may_wait_two_seconds_where_an_unproved_one_is_refused() {
+    let mut link = Link::new();
+    let ask = |link: &mut Link| link.ask_as_stranger(Class::Datagram, DELTA_BYTES).ok();
+    let last = std::iter::from_fn(|| ask(&mut link)).last().unwrap();
+    assert!(link.ask(Party::Unproved, Class::Datagram, 100).is_err());
+    // A cold client can still measure its line.
+    let flight = link.ask(Party::Unproved, Class::FirstFlight, 3648).unwrap();
+    link.idle(2100);
+    assert!(link.took_s(flight) < 0.01);
+    assert!((1.98..2.02).contains(&link.took_s(last)));
+}
+
+#[test]
+fn a_near_client_lets_a_far_one_pass_only_by_what_its_round_trips_cost() {
+    let mut link = Link::new();
+    link.ask_as_stranger(Class::Large, 40 * SNAPSHOT_BYTES)
+        .unwrap();
+    let mut ask = |round_trip_ms, then_ms| {
+        let party = link.stranger();
+        let mut ticket = (link.scheduler.admit(link.now, party, Class::Large)).unwrap();
+        ticket.give_way(Duration::from_millis(round_trip_ms));
+        link.idle(then_ms);
+        ticket.order
+    };
+    let [near, far, later] = [ask(50, 550), ask(250, 100), ask(1000, 0)];
+    assert!(far < near && near < later);
+}
+
+#[test]
+fn a_flood_of_probes_leaves_room_to_refuse_three_times_what_the_link_serves() {
+    Link::new().run(1000, |link, _| {
+        while (link.scheduler).charge(link.now, Unqueued::Wait, datagram_cost(11)) {}
+        for _ in 0..20 {
+            assert!((link.scheduler).charge(link.now, Unqueued::Refusal, datagram_cost(9)));
+        }
+    });
+}
