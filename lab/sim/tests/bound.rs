@@ -2,7 +2,10 @@
 //! 280 ms, two liars and one authority down. A run also fails if any of the six serves a document after
 //! its deadline. Seat 2 leads the first round, and seat 3 the second.
 
+mod moves;
+
 use lanternway_sim::search::Script;
+use moves::*;
 
 /// The rows of the bound, in milliseconds.
 const SIX_VOTES: u64 = 2600;
@@ -12,48 +15,17 @@ const GOOD_VIEW: u64 = 1100;
 const SERVING: u64 = 3400;
 const _: () = assert!(SIX_VOTES + BAD_VIEWS + GOOD_VIEW + SERVING < 15_000);
 
-/// Every listed relay uploads before the second round, and 64 ranges post as many new ones as are taken.
-const ALL_UPLOAD: &str = "
-    [[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1000\npace_ms = 10\nis_split = true\nspan.from_ms = 20000
-    [[moves]]\nmove = 'upload'\nopen = 500\nis_split = true\nranges = 64\nspan.from_ms = 15000\n";
-
 fn lie(name: &str) -> String {
     format!("[[moves]]\nmove = 'lie'\nlie = '{name}'\n")
 }
 
-/// The liars keep these kinds of message from all but these seats.
-fn withhold(kinds: &[&str], spares: &[u8]) -> String {
-    let rule = |kind| format!("[[moves]]\nmove = 'send'\nkind = '{kind}'\nspares = {spares:?}\n");
-    kinds.iter().map(rule).collect()
-}
-
-/// The liars fill the lanes of these kinds of message, to all but these seats.
-fn junk(kinds: &[&str], spares: &[u8], from_ms: i64) -> String {
-    let edits = "edits = [{ path = '', change = 'set', by = [200000, 1, 0] }]";
-    let rule = |kind| {
-        let when = format!("span.from_ms = {from_ms}\non.every = 500\nspares = {spares:?}");
-        format!("[[moves]]\nmove = 'send'\nkind = '{kind}'\n{when}\ncopies = 5\n{edits}\n")
-    };
-    kinds.iter().map(rule).collect()
-}
-
-const EVERY_LANE: &[&str] = &["Ping", "Told", "Holdings"];
-
 /// The liars vote early, and not to seats 7 and 8, and tell leaders that they hold every vote. They
 /// take no other part, and fill those two's links.
 fn two_left_out() -> String {
-    let steps = [
-        "Propose",
-        "ClaimP",
-        "ClaimC",
-        "ClaimD",
-        "ViewChange",
-        "Published",
-        "Part",
-    ];
-    let moves = withhold(&["Vote", "ClaimVote"], &[0, 1, 2, 3, 6]) + &withhold(&steps, &[]);
+    let moves = withhold(&["Vote", "ClaimVote"], &[0, 1, 2, 3, 6]) + &withhold(&STEPS, &[]);
     format!(
-        "liars_ahead_ms = 1900\n{ALL_UPLOAD}{moves}{}",
+        "liars_ahead_ms = 1900\n{}{moves}{}",
+        all_upload(0),
         junk(EVERY_LANE, &[0, 1, 2, 3, 6], 52_000)
     )
 }

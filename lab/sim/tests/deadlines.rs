@@ -1,30 +1,13 @@
 //! Rounds that six connected honest authorities must finish on time, at 8,000 relays, 10 Mbit/s and round
 //! trips of up to 280 ms. Each `control_…` leaves one fault out. Seat 3 leads the second round.
 
+mod moves;
+
 use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_sim::{Fault, Hosts, LinkFault, Plan, schedule, search::Script, time_of};
-
-/// The liars keep these kinds of message from all but these seats.
-fn withhold(kinds: &[&str], spares: &[u8]) -> String {
-    let rule = |kind| format!("[[moves]]\nmove = 'send'\nkind = '{kind}'\nspares = {spares:?}\n");
-    kinds.iter().map(rule).collect()
-}
-
-/// The liars fill every lane to all but these seats, from this long after the first cut.
-fn junk(spares: &[u8], from_ms: u64) -> String {
-    let edits = "edits = [{ path = '', change = 'set', by = [200000, 1, 0] }]";
-    let when = format!("span.from_ms = {from_ms}\non.every = 500\nspares = {spares:?}");
-    let rule =
-        |kind| format!("[[moves]]\nmove = 'send'\nkind = '{kind}'\n{when}\ncopies = 5\n{edits}\n");
-    ["Ping", "Told", "Holdings"].map(rule).concat()
-}
-
-/// Every listed relay uploads before the second round, and 64 ranges post as many new ones as are taken.
-const ALL_UPLOAD: &str = "
-    [[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1000\npace_ms = 10\nis_split = true\nspan.from_ms = 20000
-    [[moves]]\nmove = 'upload'\nopen = 500\nis_split = true\nranges = 64\nspan.from_ms = 15000\n";
+use moves::*;
 
 fn plan(more: &str) -> Plan {
     let script = format!("relays = 8000\nrounds = 2\nlatency_ms = 140\n{more}");
@@ -102,20 +85,11 @@ fn control_a_seventh_that_is_cut_off_both_ways_costs_none() {
 
 /// The worst round of `bound.rs`. 9 s into it, the connections between seat 7 and these seats are reset once.
 fn reset(peers: &[usize]) -> Plan {
-    let steps = [
-        "Propose",
-        "ClaimP",
-        "ClaimC",
-        "ClaimD",
-        "ViewChange",
-        "Published",
-        "Part",
-    ];
     let holders = [0, 1, 2, 3, 6];
-    let withheld = withhold(&["Vote", "ClaimVote"], &holders) + &withhold(&steps, &[]);
+    let withheld = withhold(&["Vote", "ClaimVote"], &holders) + &withhold(&STEPS, &[]);
     let seats = "liars = [3, 4]\ndown = [5]\nliars_ahead_ms = 1900";
-    let junk = junk(&holders, 52_000);
-    let mut plan = plan(&format!("{seats}{ALL_UPLOAD}{withheld}{junk}"));
+    let junk = junk(EVERY_LANE, &holders, 52_000);
+    let mut plan = plan(&format!("{seats}{}{withheld}{junk}", all_upload(0)));
     let (at, every) = (
         second_cut() + Duration::from_secs(9),
         Duration::from_secs(60),
@@ -141,7 +115,7 @@ fn control_the_same_round_with_no_reset_is_on_time() {
 /// Seats 3 and 5 lie, and give their votes to these seats alone. Seat 4 is cut off 2 s into the round. Seat 5
 /// proposes every vote late in the third view, and the liars then fill the others' links.
 fn lone_holder(holders: &[u8]) -> Plan {
-    lone_holder_after(&format!("{ALL_UPLOAD}ports = 130"), holders)
+    lone_holder_after(&(all_upload(0) + "ports = 130"), holders)
 }
 
 fn lone_holder_after(uploads: &str, holders: &[u8]) -> Plan {
@@ -159,7 +133,7 @@ fn lone_holder_after(uploads: &str, holders: &[u8]) -> Plan {
         "Body",
     ];
     let withheld = withhold(&["Vote"], holders) + &withhold(&steps, &[]);
-    let junk = junk(holders, 69_000);
+    let junk = junk(EVERY_LANE, holders, 69_000);
     let mut plan = plan(&format!("liars = [3, 5]{uploads}{moves}{withheld}{junk}"));
     let (six, at) = ([0, 1, 2, 6, 7, 8], second_cut() + Duration::from_secs(2));
     cut(&mut plan, at, &six, &[4]);
@@ -181,6 +155,6 @@ fn control_one_that_four_hold_is() {
 #[test]
 #[should_panic(expected = "{0, 1, 2, 7, 8} don't serve period 3")]
 fn a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_time() {
-    let uploads = ALL_UPLOAD.replace("is_split", "ports = 160\nis_split");
+    let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");
     play(&lone_holder_after(&uploads, &[4, 6]));
 }
