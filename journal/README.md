@@ -183,6 +183,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A void vote that only the journal held barred every true round](a-void-vote-in-the-journal-barred-voting.md).
 - [Two liars could break a receipt that a void newcomer stamped](a-void-newcomers-stamp-is-lost.md).
 - [Four void hand-overs could lose an upload that had a receipt](four-void-hand-overs-lost-a-receipt.md).
+- [After four void hand-overs, one lost disk lost an upload that had a receipt](a-void-leaver-with-a-lost-disk-lost-a-receipt.md).
 - [Voiding undid a revocation whose owner was away](voiding-undid-a-revocation.md).
 - [A newcomer that was seated only in void periods didn't catch up for its true seat](a-newcomer-seated-only-in-void-periods.md).
 - [A reboot in a void period cost the journal at the next restart](a-reboot-in-a-void-period-cost-the-journal.md).

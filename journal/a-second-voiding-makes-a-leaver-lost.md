@@ -12,8 +12,10 @@ The leaver had made up for its newcomer in a round that the second voiding cover
 
 ## Fix
 
-Open, and not yet attempted. The plan is to store that with the round in which it recovered.
+The record keeps the round in which it made up for its newcomer apart from the round in which it made up for a loss. If only the first is voided, it falls behind again, and keeps its own stamps.
+
+The first plan was one more flag beside the one round. But the later recovery overwrites that round, so a voiding that also reached back to a lost disk would have gone unseen.
 
 ## Test
 
-`a_void_newcomer_is_its_leavers_sixth_after_a_second_voiding` is expected to fail, and has a control.
+`a_void_newcomer_is_its_leavers_sixth_after_a_second_voiding`. `a_leaver_whose_recovery_from_a_lost_disk_is_voided_later_needs_six_members` guards against the first plan.

@@ -16,7 +16,7 @@ If four or more seats changed hands, all eight do for a leaver only [together wi
 
 ## Cost
 
-If the newcomers are all gone, the list waits until operators accept the loss with `go-on`. A leaver that has also lost its disk still goes on with all eight, as when all holders are lost.
+If the newcomers are all gone, the list waits until operators accept the loss with `go-on`.
 
 ## Test
 

@@ -259,9 +259,11 @@ impl Authority {
 
     pub(super) fn begin_catch_up(&mut self) {
         let mut catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
-        if self.memory.recall() == Recall::Lost && self.memory.has_own_stamps() {
+        if self.memory.recall() == Recall::Lost {
             let (cx, undone) = (&self.cx, &self.held.undone);
-            catch_up.take_seat_back(undone.only_newcomer(cx, cx.identity), undone.are_many(cx));
+            let newcomer = undone.only_newcomer(cx, cx.identity);
+            let newcomer = newcomer.filter(|_| self.memory.has_own_stamps());
+            catch_up.take_seat_back(newcomer, undone.are_many(cx));
         }
         self.replace_catch_up(catch_up);
         self.sign_tenure();

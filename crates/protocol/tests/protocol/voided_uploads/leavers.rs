@@ -160,16 +160,26 @@ fn a_void_newcomer_that_never_took_its_seat_is_its_leavers_sixth() {
     next_document(&mut nine, 3);
 }
 
-/// The four newcomers are the only honest stampers.
-#[test]
-fn two_liars_break_no_receipt_that_four_void_newcomers_stamped() {
+/// The four newcomers are the only honest stampers. These hosts lose their disks at the voiding.
+fn four_void_newcomers_stamp(wiped: &[usize]) {
     let mut nine = after_a_document();
     let last_true = nine.newest(0);
     let first = go_ahead(&mut nine, 60);
     hand_over(&mut nine, 4);
     retire_among(&mut nine, &[3, 4, 9, 10, 11, 12]);
     void_from(&mut nine, first);
+    wiped.iter().for_each(|host| nine.wipe(*host));
     assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 5, 6, 7, 8], 9);
+}
+
+#[test]
+fn two_liars_break_no_receipt_that_four_void_newcomers_stamped() {
+    four_void_newcomers_stamp(&[]);
+}
+
+#[test]
+fn nor_do_they_if_a_leaver_has_lost_its_disk_too() {
+    four_void_newcomers_stamp(&[5]);
 }
 
 /// These hosts are all that are left after void documents have handed so many seats over.
@@ -208,9 +218,7 @@ fn publish_after_two_voidings(hosts: &[usize]) {
     next_document(&mut nine, 3);
 }
 
-/// A known issue: the leaver doesn't remember that it lacked only its newcomer's stamps.
 #[test]
-#[should_panic(expected = "no document follows")]
 fn a_void_newcomer_is_its_leavers_sixth_after_a_second_voiding() {
     publish_after_two_voidings(&[0, 1, 2, 3, 4, 8, 9]);
 }
@@ -218,4 +226,26 @@ fn a_void_newcomer_is_its_leavers_sixth_after_a_second_voiding() {
 #[test]
 fn control_they_publish_after_a_second_voiding_while_two_others_are_down() {
     publish_after_two_voidings(&[0, 1, 2, 3, 4, 5, 8, 9]);
+}
+
+/// Its peers left out what was final when it made up for the disk, and the second voiding reaches back to that.
+#[test]
+fn a_leaver_whose_recovery_from_a_lost_disk_is_voided_later_needs_six_members() {
+    let mut nine = after_a_document();
+    let before_the_loss = nine.newest(0).period();
+    nine.pass(1);
+    nine.wipe(8);
+    nine.pass(2);
+    let first = go_ahead(&mut nine, 60);
+    hand_over(&mut nine, 1);
+    void_from(&mut nine, first);
+    nine.split(&[&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]]);
+    next_document(&mut nine, 3);
+    nine.split(&[&[0, 1, 2, 3, 4, 8, 9]]);
+    void_from(&mut nine, before_the_loss.next());
+    nine.pass(3);
+    assert_eq!(nine.hosts[8].awaited, Some(1));
+    assert_eq!(nine.newest(0).period(), before_the_loss);
+    nine.split(&[&[0, 1, 2, 3, 4, 5, 8, 9]]);
+    next_document(&mut nine, 3);
 }
