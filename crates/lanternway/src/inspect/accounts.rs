@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use lanternway_authority::monitoring::Status;
-use lanternway_format::{Committee, Epoch, Member, Trust};
-use lanternway_net::{Endpoint, wire::STATUS_PATH};
+use lanternway_format::{Committee, Epoch, Member, Span, Trust};
+use lanternway_net::{Endpoint, system_time, wire::STATUS_PATH};
 
 use super::{
     source::{Servers, report},
@@ -23,6 +23,8 @@ pub struct Account {
     pub trust: Trust,
     /// The committee of its newest document.
     pub sitting: Committee,
+    /// How far its clock is ahead of this machine's, at the least. It is negative if it is behind.
+    clock_ahead: Span,
 }
 
 /// Each server that was asked. At least one has answered.
@@ -77,6 +79,13 @@ impl Accounts {
         (self.0.iter()).filter_map(|(server, answer)| Some((server, answer.as_ref().ok()?)))
     }
 
+    /// How far the authorities' clocks are ahead of this machine's. It is the median, so that liars don't choose it.
+    pub fn clock_ahead(&self) -> Span {
+        let mut offsets_ms = Vec::from_iter(self.answered().map(|(_, it)| it.clock_ahead.0));
+        offsets_ms.sort();
+        Span(offsets_ms[offsets_ms.len() / 2])
+    }
+
     /// One that was cut off blames everybody, and a liar anybody. So this is the account that differs
     /// least from the others in its news, and then the one whose verdicts on the rounds are shared most.
     pub fn most_agreed(&self) -> (&Endpoint, &Account) {
@@ -121,7 +130,9 @@ fn is_at(member: &Member, server: &Endpoint) -> bool {
 }
 
 async fn ask(server: &Endpoint, founding: &Trust) -> anyhow::Result<Account> {
+    let asked = system_time();
     let status: Status = report(server, STATUS_PATH).await?;
+    let nearest = status.now.max(asked).min(system_time());
     ensure!(
         status.format == Status::FORMAT,
         "its status has format {}, which this release doesn't read",
@@ -137,6 +148,7 @@ async fn ask(server: &Endpoint, founding: &Trust) -> anyhow::Result<Account> {
     let sitting = trust.committee_at(epoch).context("it names no committee")?;
     Ok(Account {
         sitting: Committee::clone(sitting),
+        clock_ahead: Span::between(nearest, status.now),
         status,
         trust,
     })

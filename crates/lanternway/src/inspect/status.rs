@@ -36,6 +36,8 @@ struct Report<'a> {
     answers: Vec<Answer<'a>>,
     /// The servers that can't open the network file's sealing key for them.
     wrong_sealing_keys: Vec<String>,
+    /// How far the authorities' clocks are ahead of this machine's, if that is enough to matter.
+    clocks_ahead_ms: Option<i64>,
 }
 
 /// What one authority said of itself.
@@ -85,8 +87,15 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         Some(_) => Vec::new(),
         None => super::sealing::locked_out(agreed.trust.network(), &agreed.sitting).await,
     };
+    // Authorities whose clocks are wrong together notice nothing. This machine's clock needn't be as good as
+    // theirs, so it counts only from the offset at which a list that they call on time would be late.
+    let (schedule, not_first) = (agreed.trust.network().schedule(), Period(2));
+    let slack = (schedule.valid_after(not_first)).since(schedule.deadline(not_first));
+    let clocks_ahead_ms = Some(accounts.clock_ahead().0)
+        .filter(|ms| u128::from(ms.unsigned_abs()) > slack.as_millis());
     let report = Report {
         wrong_sealing_keys,
+        clocks_ahead_ms,
         source,
         status: &with_all_proofs(agreed.status.clone(), &accounts).await,
         answers: answers.collect(),
@@ -237,8 +246,18 @@ impl Report<'_> {
             );
             (Level::Warning, text)
         }));
+        alerts.extend(self.clocks_ahead_ms.map(|ms| {
+            let direction = if ms > 0 { "ahead of" } else { "behind" };
+            let text = format!(
+                "the authorities' clocks are {} {direction} this machine's, and this report goes by theirs; if this machine is right, see \"Clocks\" in the manual",
+                Span(ms.saturating_abs())
+            );
+            (Level::Warning, text)
+        }));
         alerts.sort_by_key(|(level, _)| *level);
-        if alerts.is_empty() && self.status.outlook.level().is_none() {
+        // A notice asks for nothing, and some last for good, as that of a former member's lie does.
+        let are_notices = alerts.iter().all(|(level, _)| *level == Level::Notice);
+        if are_notices && self.status.outlook.level().is_none() {
             writeln!(f, "Nothing needs attention")?;
         }
         for (level, text) in alerts {

@@ -15,8 +15,9 @@ use crate::support::{run, succeed};
 const STATUS: &str = "status --network network.toml";
 const PROOFS: &str = "audit proof --network network.toml";
 const WELL: &str = "Nothing needs attention";
+const HOUR: Duration = Duration::from_secs(3600);
 
-/// Nine founders, and a server to spare.
+/// Nine founders at the start of period 5, and a server to spare.
 struct Nine {
     net: TestNetwork,
     servers: Vec<StandIn>,
@@ -26,7 +27,7 @@ struct Nine {
 impl Nine {
     fn new() -> Self {
         let nine = Self {
-            net: TestNetwork::new(system_time(), Duration::from_secs(60)),
+            net: TestNetwork::new(system_time() - HOUR * 4, HOUR),
             servers: (0..10).map(|_| StandIn::start(5, 404)).collect(),
             folder: tempfile::tempdir().unwrap(),
         };
@@ -297,4 +298,43 @@ fn a_successor_that_keeps_a_liars_name_is_not_accused() {
         audit["proofs"][0]["identity"],
         nine.net.signers[8].identity.to_string()
     );
+}
+
+#[test]
+fn authorities_whose_clocks_are_wrong_together_are_not_called_well() {
+    let nine = Nine::new();
+    let tell = |wrong: usize, now| {
+        (0..wrong).for_each(|seat| nine.tell(seat, &[], 0, |it| it.now = now));
+        (wrong..9).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
+        nine.status()
+    };
+    for (now, words) in [
+        (system_time() - HOUR * 20, "20 hours behind this machine's"),
+        (
+            system_time() + HOUR * 20,
+            "20 hours ahead of this machine's",
+        ),
+    ] {
+        let text = tell(9, now);
+        assert!(text.contains(words) && !text.contains(WELL), "{text}");
+        let text = tell(2, now);
+        assert!(text.contains(WELL), "two liars raised it: {text}");
+    }
+    assert!(tell(9, system_time() + HOUR / 12).contains(WELL));
+    assert!(!tell(9, system_time() + HOUR / 4).contains(WELL));
+}
+
+#[test]
+fn a_proof_needs_attention_until_its_signer_has_lost_the_seat() {
+    let nine = Nine::new();
+    let proof = Proof::of(&nine.net.trust(), &nine.two_votes(8));
+    let handover = [nine.handover(1, 9, &nine.servers[8].url)];
+    for epoch in [0, 1] {
+        for seat in 0..9 {
+            nine.tell(seat, &handover, epoch, |it| it.proofs.extend(proof.clone()));
+        }
+        let text = nine.status();
+        assert!(text.contains("authority8 signed two"), "{text}");
+        assert_eq!(text.contains(WELL), epoch == 1, "{text}");
+    }
 }
