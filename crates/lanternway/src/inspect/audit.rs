@@ -119,15 +119,26 @@ async fn chain(
         documents += 1;
         oldest = parent;
     }
-    let (is_first, oldest) = (oldest.body().parent.is_none(), oldest.period());
+    let unseen = oldest.body().parent.map(|parent| parent.period);
+    let (is_first, oldest) = (unseen.is_none(), oldest.period());
+    let is_cut_short = to.is_none_or(|to| oldest > to);
+    let unseen = unseen.filter(|_| is_cut_short);
+    // Servers set a void document aside, so it would pass for one that they no longer keep.
+    if let Some(void) = unseen.filter(|period| source.network.is_void(*period)) {
+        bail!(
+            "period {oldest} builds on period {void}, which the network file declares void; a voiding must cover every document that follows from a void one"
+        );
+    }
     ensure!(
-        is_first || to.is_none_or(|to| oldest <= to),
+        unseen.is_none() || to.is_none(),
         "the chain holds back to period {oldest}, whose parent is not to be had"
     );
     let mut text =
         format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
     if is_first {
         text += "\nThe oldest is the network's first";
+    } else if let Some(parent) = unseen {
+        text += &format!("\nThe oldest's parent, of period {parent}, is no longer kept");
     }
     for (first, last) in &gaps {
         text += &format!("\nNo document from period {first} to {last}");

@@ -13,7 +13,7 @@ use lanternway_protocol::Evidence;
 
 use crate::saved::{PARENT, SAVED, Saved};
 use crate::stand_in::StandIn;
-use crate::support::{fail, succeed};
+use crate::support::{fail, run, succeed};
 
 /// A round that lists relay 1.
 fn listing() -> Saved {
@@ -315,4 +315,19 @@ fn a_saved_folder_repeats_the_audit_of_a_receipt_without_the_relays_folder() {
     succeed(saved.dir(), &format!("{audit} --save kept ."));
     let again = succeed(saved.dir(), &format!("{audit} --saved kept kept"));
     assert_eq!(again["verdict"], "honoured");
+}
+
+#[test]
+fn a_chain_that_builds_on_a_void_period_fails_its_audit() {
+    let (saved, line) = (listing(), "audit chain --network network.toml");
+    serve(&saved, 0);
+    let text = run(saved.dir(), line).stdout;
+    assert!(text.contains("period 100, is no longer kept"), "{text}");
+
+    let network = lanternway_files::read_network(&saved.dir().join("network.toml")).unwrap();
+    let (mut file, first, last) = (network.file().clone(), Period(PARENT), Period(PARENT));
+    file.void.push(VoidPeriods { first, last });
+    saved.write("network.toml", file.to_toml());
+    let cause = "period 101 builds on period 100, which the network file declares void";
+    fail(saved.dir(), line, 1, cause);
 }
