@@ -142,12 +142,7 @@ impl Config {
                     .into(),
             );
         }
-        if real_path(&self.keys).starts_with(real_path(&self.data_dir)) {
-            return Err(
-                "`keys` must be outside `data_dir`, so that it outlives a lost or restored disk"
-                    .into(),
-            );
-        }
+        config::check_keys_apart(&self.keys, &self.data_dir)?;
         if !self.settings().fit() {
             let most = Settings::MAX_NAMES;
             return Err(format!(
@@ -225,20 +220,6 @@ impl Config {
         };
         fixed(self) != fixed(newer)
     }
-}
-
-/// Where a path leads, or will once its missing folders are made.
-fn real_path(path: &Path) -> PathBuf {
-    let mut real = Path::new(".").canonicalize().unwrap_or_default();
-    for part in path.components() {
-        match part {
-            std::path::Component::ParentDir => drop(real.pop()),
-            std::path::Component::CurDir => {}
-            _ => real.push(part),
-        }
-        real = real.canonicalize().unwrap_or(real);
-    }
-    real
 }
 
 /// Asks [`Config`] itself, so that no second list of its keys can fall behind.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
-    /// The folder for the cache's identity and sealing keys, which are made if they are missing.
+    /// The folder for the cache's identity and sealing keys, which are made if they are missing. It must be outside `data_dir`.
     pub keys: PathBuf,
     /// The folder for documents. It may be deleted while the cache is stopped.
     pub data_dir: PathBuf,
@@ -40,6 +40,8 @@ impl Config {
             ("data_dir", Some(&mut config.data_dir)),
         ];
         config::resolve_paths(path, paths)?;
+        config::check_keys_apart(&config.keys, &config.data_dir)
+            .map_err(|cause| FileError::new(path, cause))?;
         Ok(config)
     }
 }

@@ -531,3 +531,16 @@ async fn a_cache_that_holds_a_list_of_the_future_says_so_and_counts_as_behind() 
     })
     .await;
 }
+
+#[test]
+fn keys_inside_the_data_folder_are_refused() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("cache.toml");
+    for (keys, is_inside) in [("d", true), ("./k/../d/keys", true), ("d-keys", false)] {
+        let text = format!("network = 'n'\nkeys = '{keys}'\ndata_dir = 'd'\nlisten = '[::]:80'\n");
+        fs::write(&path, text).unwrap();
+        let refusal = Config::load(&path).err().map(|error| error.cause);
+        let is_refused = refusal.is_some_and(|it| it.contains("must be outside `data_dir`"));
+        assert_eq!(is_refused, is_inside, "{keys}");
+    }
+}

@@ -83,6 +83,30 @@ pub fn resolve_paths<'a>(
     Ok(())
 }
 
+/// Refuses a key folder that would go with the data folder, which operators may delete or restore.
+pub fn check_keys_apart(keys: &Path, data_dir: &Path) -> Result<(), &'static str> {
+    match real_path(keys).starts_with(real_path(data_dir)) {
+        true => {
+            Err("`keys` must be outside `data_dir`, so that it outlives a lost or restored disk")
+        }
+        false => Ok(()),
+    }
+}
+
+/// Where a path leads, or will once its missing folders are made.
+fn real_path(path: &Path) -> PathBuf {
+    let mut real = Path::new(".").canonicalize().unwrap_or_default();
+    for part in path.components() {
+        match part {
+            std::path::Component::ParentDir => drop(real.pop()),
+            std::path::Component::CurDir => {}
+            _ => real.push(part),
+        }
+        real = real.canonicalize().unwrap_or(real);
+    }
+    real
+}
+
 /// What a web page or a word processor left in a line that looks right.
 fn pasting_fault(line: &str) -> Option<String> {
     if line.starts_with("```") {
