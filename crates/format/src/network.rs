@@ -167,6 +167,35 @@ impl Network {
         })
     }
 
+    /// The names in `sealing_keys` that no server of this file has. They are misspelt, or left over, or those of
+    /// authorities that came by a hand-over.
+    pub fn unmatched_sealing_keys(&self) -> Vec<&str> {
+        let is_matched = |name: &&str| {
+            let is_fallback = |url| self.fallbacks().iter().any(|it| same_url(it, url));
+            let is_founder = |url| {
+                self.file
+                    .authorities
+                    .iter()
+                    .any(|it| same_url(&it.url, url))
+            };
+            match name.strip_suffix(IDENTITY_SUFFIX) {
+                Some(url) => is_fallback(url),
+                None => is_fallback(name) || is_founder(name),
+            }
+        };
+        let names = self.file.sealing_keys.keys().map(String::as_str);
+        names.filter(|name| !is_matched(name)).collect()
+    }
+
+    /// Refuses a name in `sealing_keys` that no server could have. Readers pass such a line over, as earlier
+    /// releases did, so this is for whoever edits the file.
+    pub fn check_sealing_names(&self) -> Result<(), NetworkError> {
+        self.file.sealing_keys.keys().try_for_each(|name| {
+            check_url(name.strip_suffix(IDENTITY_SUFFIX).unwrap_or(name))
+                .map_err(|_| NetworkError::SealingName(name.clone()))
+        })
+    }
+
     /// Whether the period has no document, whatever was signed for it. Operators declare so of
     /// periods that authorities with wrong clocks used up ahead of time.
     pub fn is_void(&self, period: Period) -> bool {
@@ -339,6 +368,10 @@ pub enum NetworkError {
     Void(VoidPeriods),
     #[error("`sealing_keys` gives one server two keys, as {0:?} and as {1:?}")]
     TwoKeys(String, String),
+    #[error(
+        "`sealing_keys` has {0:?}, which is neither \"http://HOST:PORT\" nor \"http://HOST:PORT identity\""
+    )]
+    SealingName(String),
     #[error("{0} is a private address, which the rest of a real network can't reach")]
     Private(String),
     #[error(transparent)]

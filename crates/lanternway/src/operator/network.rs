@@ -116,7 +116,12 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     let network = match command {
         Command::Assemble(assemble) => assemble.run()?,
         Command::Void(void) => void.run()?,
-        Command::Fingerprint { file } => lanternway_files::read_network(&file)?,
+        Command::Fingerprint { file } => {
+            let network = lanternway_files::read_network(&file)?;
+            (network.check_sealing_names())
+                .map_err(|error| config::FileError::new(&file, error))?;
+            network
+        }
     };
     if let Err(error) = network.check_all_reachable() {
         tracing::warn!("{error}");
@@ -191,6 +196,13 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             plain.join(" ")
         )?;
     }
+    let unmatched = network.unmatched_sealing_keys();
+    for name in &unmatched {
+        writeln!(
+            text,
+            "No server of this file matches {name:?} in `sealing_keys`; unless it came by a hand-over, check the spelling"
+        )?;
+    }
     writeln!(text, "Identity    {}", network.id())?;
     write!(text, "Fingerprint {}", network.fingerprint())?;
     let object = json!({
@@ -200,6 +212,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         "liars": liars,
         "authorities": authorities,
         "without_sealing_key": plain,
+        "unmatched_sealing_keys": unmatched,
     });
     output.report(&object, text)
 }

@@ -401,3 +401,44 @@ fn a_key_is_renewed_into_a_folder_whose_name_is_not_utf8() {
     let ended = revoke.arg(std::ffi::OsStr::from_bytes(b"caf\xe9")).output();
     assert_eq!(ended.unwrap().status.code(), Some(0));
 }
+
+#[test]
+fn a_misspelt_name_among_the_sealing_keys_is_named() {
+    let folder = tempdir().unwrap();
+    let (dir, line) = (folder.path(), "network fingerprint edited.toml");
+    found(dir);
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let add = |name: &str| {
+        let mut file = network.file().clone();
+        file.fallbacks = vec!["http://cache.example.org:9030".into()];
+        (file.sealing_keys).insert(name.into(), file.authorities[0].identity);
+        fs::write(dir.join("edited.toml"), file.to_toml()).unwrap();
+    };
+    for name in [
+        "http://cache.example.org:9030 identiy",
+        "http://cache.example.org:9030  identity",
+        "cache.example.org:9030",
+        "a",
+    ] {
+        add(name);
+        fail(dir, line, 1, &format!("`sealing_keys` has {name:?}"));
+    }
+    // A newcomer's URL is only in the documents.
+    for name in [
+        "http://cahce.example.org:9030",
+        "http://cahce.example.org:9030 identity",
+        "http://a.example.org:9030 identity",
+    ] {
+        add(name);
+        assert_eq!(succeed(dir, line)["unmatched_sealing_keys"][0], name);
+        assert!(run(dir, line).stdout.contains(name));
+    }
+    for name in [
+        "http://CACHE.example.org:9030/",
+        "http://cache.example.org:9030 identity",
+    ] {
+        add(name);
+        let unmatched = &succeed(dir, line)["unmatched_sealing_keys"];
+        assert_eq!(unmatched, &serde_json::json!([]));
+    }
+}
