@@ -8,19 +8,24 @@ use super::{Level, Outcome, Peer, Reboot, Status};
 use crate::{link::Links, state::State};
 
 pub fn render(status: &Status, state: &State, links: &Links) -> String {
-    let families = Families(Registry::new());
+    let families = Families::default();
     families.of_network(status);
     families.of_peers(status);
     families.of_work(state);
     families.of_links(links);
-    TextEncoder::new()
-        .encode_to_string(&families.0.gather())
-        .expect("named, non-empty families")
+    families.text()
 }
 
-struct Families(Registry);
+#[derive(Default)]
+pub(super) struct Families(Registry);
 
 impl Families {
+    pub(super) fn text(&self) -> String {
+        TextEncoder::new()
+            .encode_to_string(&self.0.gather())
+            .expect("named, non-empty families")
+    }
+
     fn of_network(&self, status: &Status) {
         let gauge = |name, help, value: Option<f64>| {
             let family = self.gauges(name, help, &[]);
@@ -138,7 +143,7 @@ impl Families {
         }
     }
 
-    fn of_peers(&self, status: &Status) {
+    pub(super) fn of_peers(&self, status: &Status) {
         let gauge = |name, help, value: &dyn Fn(&Peer) -> Option<f64>| {
             let family = self.gauges(name, help, &["authority"]);
             for peer in &status.authorities {

@@ -357,8 +357,11 @@ impl Round {
         let missing = self.lapses().filter(|(_, lapse)| lapse.missing);
         let names: Vec<_> = missing.map(|(name, _)| name.as_str()).collect();
         self.stalled_at.map_or_else(String::new, |step| {
-            let (noun, names) = (step_noun(step), names.join(", "));
-            format!(", for lack of a quorum of {noun}s; missing: {names}")
+            let lack = format!(", for lack of a quorum of {}s", step_noun(step));
+            match names.is_empty() {
+                true => lack,
+                false => format!("{lack}; missing: {}", names.join(", ")),
+            }
         })
     }
 }

@@ -9,13 +9,14 @@ use lanternway_format::{
 use lanternway_net::Clock;
 use lanternway_protocol::{Claim, Equivocation, Event, Topic};
 
-use super::{CacheReading, Freshness, Refusal, Status, causes, gather, page, results};
+use super::{CacheReading, Freshness, Refusal, Status, causes, gather, metrics, page, results};
 use crate::{Config, judge::Thresholds, prober::Question, state::State};
 
 mod present;
 
 const PERIOD: Period = Period(7);
 const WELL: &str = "Nothing needs attention";
+const KEY_EXPIRY: &str = "lanternway_peer_key_expiry_timestamp_seconds";
 
 /// The first authority, just after the start of a period whose round went well.
 struct Scene {
@@ -149,6 +150,29 @@ fn a_signing_key_is_named_for_its_last_30_days_and_after() {
         "critical",
         "This authority: its signing key is not certified",
     );
+}
+
+#[test]
+fn the_metric_of_a_keys_expiry_follows_the_key_that_is_in_use() {
+    let scene = Scene::new();
+    let expiry_of = |name: &str| -> u64 {
+        let families = metrics::Families::default();
+        families.of_peers(&scene.status());
+        let text = families.text();
+        let series = format!(r#"{KEY_EXPIRY}{{authority="{name}"}} "#);
+        let value = text.lines().find_map(|line| line.strip_prefix(&series));
+        value.expect(&text).parse().unwrap()
+    };
+    let listed = |seat: usize| scene.net.signers[seat].certificate.until;
+    assert_eq!(expiry_of("authority0"), listed(0));
+    // A restored key, and then a renewed one. The document still names the first.
+    for until in [scene.now.as_secs() + 7200, listed(0) + 86_400] {
+        (scene.state.signer).send_modify(|signer| signer.certificate.until = until);
+        assert_eq!(expiry_of("authority0"), until);
+        assert_eq!(expiry_of("authority3"), listed(3));
+    }
+    let rules = include_str!("../../../../packaging/alerts.yml");
+    assert!(rules.contains(&format!("min by (authority) ({KEY_EXPIRY}) - time()")));
 }
 
 #[test]

@@ -189,3 +189,11 @@ fn an_authority_that_restarts_during_an_outage_names_the_peers_that_are_away() {
         "{hindrance}"
     );
 }
+
+#[test]
+fn a_round_in_which_nobody_is_missing_gives_no_empty_list_of_names() {
+    let mut seen = Seen::new();
+    seen.step(Step::Vote, 0..9, 10);
+    let hindrance = round(&seen.1, PERIOD, seen.at(20_000)).hindrance();
+    assert_eq!(hindrance, ", for lack of a quorum of prepares");
+}
