@@ -12,8 +12,14 @@ The agent corrects its clock by the servers, and so followed them ahead. Its cli
 
 ## Fix
 
-Open, and not yet attempted. The finder's plan is to ask the witnesses about the proven time whenever the servers' times fall short of it. That should also end the case of a client whose clock is over two periods slow.
+As the finder planned, the client asks its witnesses about the proven time when most servers of a download fall short of it. Once they deny it, the servers' times count again, the agent corrects its clock, and the void lists go.
+
+The dispute is heard only while a list is overdue, so that a cache can't make one late by a poll that waits for a silent witness. It is heard once a period.
 
 ## Test
 
-`fast_agent_after_a_voiding.py` is expected to fail, and its control passes.
+`a_client_whose_clock_followed_the_authorities_ahead_gets_the_true_list_after_a_voiding` and `servers_that_dispute_a_true_time_cost_each_authority_one_question_a_period`. The finder's script failed before the fix and passed after it, on real processes. It took two minutes, and these tests replace it.
+
+## Cost
+
+While a list is overdue, lying servers can make a client ask its witnesses the time once a period. If some of those lie too, it asks the authorities as well. The agent may need two periods to recover.

@@ -51,8 +51,8 @@ pub(crate) struct Held {
     pub next_reach: Reach,
     /// Until then the witnesses aren't asked again about the time.
     pub next_doubt: Option<Instant>,
-    /// The periods of such lists that were given up.
-    forsaken: Vec<Period>,
+    /// The latest period of which a list was given up.
+    latest_forsaken: Option<Period>,
     /// The documents after this period have been given up, and their files are still to be removed.
     pub forsaken_after: Option<Period>,
     /// The newest list whose parent the servers were asked for in vain.
@@ -108,7 +108,7 @@ impl Client {
             next_reach: reach.clone(),
             reach,
             next_doubt: None,
-            forsaken: Vec::new(),
+            latest_forsaken: None,
             forsaken_after: None,
             parent_sought_of: None,
         });
@@ -171,11 +171,11 @@ impl Client {
 
     /// Gives up the documents after `last`, and all that was learnt from them.
     pub(crate) fn forsake_after(&self, last: Period) {
-        let Settings { network, clock, .. } = &self.0.settings;
+        let network = &self.0.settings.network;
         let held = &mut *self.held();
         held.name_newest();
-        clock.forget_proven_time();
-        held.forsaken.extend(held.lists.forsake_after(last));
+        held.latest_forsaken = held.latest_forsaken.max(held.lists.newest_period());
+        held.lists.forsake_after(last);
         (held.trust, held.forsaken_after) = (Trust::new(network.clone()), Some(last));
         for kept in held.lists.current.iter().chain(&held.lists.next) {
             held.trust.learn(kept);
@@ -258,8 +258,9 @@ impl Held {
         (self.memory.base, self.earlier_base) = (Base::Newest, None);
     }
 
-    /// Whether the list of period `in_use` has taken the place of that of `other`.
+    /// Whether the list of period `in_use` has taken the place of that of `other`. The program may
+    /// still have any list that came before one which was given up.
     pub fn succeeds(&self, in_use: Period, other: Option<Period>) -> bool {
-        other.is_none_or(|other| in_use > other || in_use < other && self.forsaken.contains(&other))
+        Some(in_use) > other || Some(in_use) < other && other <= self.latest_forsaken
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use lanternway_download::ServerTime;
 
 /// `Date` headers have whole seconds and take time to arrive, so smaller differences mean nothing.
-const DATE_TOLERANCE: Duration = Duration::from_secs(5);
+pub(crate) const DATE_TOLERANCE: Duration = Duration::from_secs(5);
 
 /// The machine's clock, but never earlier than signed documents prove the time to be.
 #[derive(Clone)]
@@ -59,7 +59,7 @@ impl Clock {
     pub fn diagnose(
         &self,
         said: &[ServerTime],
-        asked: std::time::Instant,
+        asked: Instant,
         schedule: &Schedule,
         newest: Option<Period>,
     ) -> Option<WrongClock> {
@@ -67,8 +67,8 @@ impl Clock {
 
         let mut times: Vec<_> = said
             .iter()
+            .filter(|it| !self.is_disputed_by(it))
             .map(brought_forward)
-            .filter(|time| *time + DATE_TOLERANCE >= proven)
             .collect();
         times.sort_unstable();
         let is_current = |time| newest == Some(schedule.period_at(time));
@@ -86,7 +86,7 @@ impl Clock {
         );
         let unheard = said
             .iter()
-            .map(|it| it.heard.saturating_duration_since(asked));
+            .map(|it| it.heard.saturating_duration_since(asked.into_std()));
         let unheard = unheard.max().unwrap_or_default();
         match (late, early) {
             (Some(late), _) if late > machine + DATE_TOLERANCE => {
@@ -114,13 +114,9 @@ impl Clock {
         })
     }
 
-    /// Whether a server says that the time is what the machine's clock says, give or take `tolerance`.
-    ///
-    /// Rounding and delay only make its word earlier than its clock, so they excuse no later one.
-    pub fn agrees_with(&self, said: &ServerTime, tolerance: Duration) -> bool {
-        let (now, time) = (self.machine_time(), brought_forward(said));
-        time.since(now) <= tolerance.saturating_sub(Duration::from_secs(1))
-            && now.since(time) <= tolerance + DATE_TOLERANCE
+    /// Whether a server gives a time that the proven one rules out.
+    pub fn is_disputed_by(&self, said: &ServerTime) -> bool {
+        brought_forward(said) + DATE_TOLERANCE < self.proven()
     }
 
     /// How far the proven time is ahead of the machine's clock.
@@ -132,10 +128,10 @@ impl Clock {
         (self.machine)()
     }
 
-    /// Forgets what documents have proved.
-    pub fn forget_proven_time(&self) {
-        *self.proven.lock().unwrap_or_else(PoisonError::into_inner) =
-            (Timestamp(0), Instant::now());
+    /// Takes back whatever documents have proved beyond `time`.
+    pub fn limit_proven_time(&self, time: Timestamp) {
+        let mut proven = self.proven.lock().unwrap_or_else(PoisonError::into_inner);
+        *proven = (time.min(proven.0 + proven.1.elapsed()), Instant::now());
     }
 
     pub fn proven(&self) -> Timestamp {
@@ -149,8 +145,9 @@ pub(crate) fn is_short_of(said: &ServerTime, time: Timestamp) -> bool {
     time.since(Timestamp::from(said.time)) >= Duration::from_secs(1)
 }
 
-fn brought_forward(said: &ServerTime) -> Timestamp {
-    Timestamp::from(said.time) + said.heard.elapsed()
+/// What a server's clock says by now.
+pub(crate) fn brought_forward(said: &ServerTime) -> Timestamp {
+    Timestamp::from(said.time) + Instant::from_std(said.heard).elapsed()
 }
 
 impl fmt::Display for WrongClock {
@@ -187,11 +184,11 @@ mod tests {
             genesis: Timestamp::from_secs(60),
             length: Duration::from_secs(60),
         };
-        let heard = std::time::Instant::now();
+        let heard = Instant::now();
         let said = ServerTime {
             server: "127.0.0.1:1".parse().unwrap(),
             time: std::time::UNIX_EPOCH + (now - pause).since(Timestamp(0)),
-            heard,
+            heard: heard.into_std(),
             is_sealed: true,
         };
         let (clock, said) = (Clock::new(Arc::new(move || now)), [said.clone(), said]);

@@ -113,7 +113,7 @@ impl Client {
 
     /// Waits until a list of a later period than `period` is in use; with `None`, any list.
     ///
-    /// If `period` was of the far future and has been given up, an earlier list does too.
+    /// If a list of `period` or a later one has been given up, an earlier list does too.
     /// It fetches nothing, so something else must [`follow`](Self::follow).
     pub async fn directory_after(&self, period: Option<Period>) -> Directory {
         loop {

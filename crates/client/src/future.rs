@@ -5,7 +5,10 @@
 //! which it is, so the witnesses are asked for the time.
 //!
 //! The time that a list proves is in the same doubt while it is ahead of the machine's clock, however
-//! little. It runs on with that clock, so a false one would outlast its list.
+//! little, or of the servers' clocks. It runs on, so a false one would outlast its list.
+//!
+//! The machine's clock may be wrong as well. So the witnesses are never asked whether it is right, but
+//! whether a time has come, and the client goes back no further than to theirs.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -15,11 +18,11 @@ use lanternway_format::{LeanDocument, Period, Timestamp};
 use tokio::time::Instant;
 
 use crate::assembler::MAX_PERIODS_AHEAD;
-use crate::builder::Settings;
-use crate::clock::is_short_of;
+use crate::clock::{DATE_TOLERANCE, brought_forward, is_short_of};
 use crate::{Client, Endpoint, Via};
 use lanternway_download::{
     self as download, Caches, Job, Offence, Outcome, Policy, Receiver, Rejection, Report,
+    ServerTime,
 };
 
 /// To a client that names this, every server answers only with its time. It tells nothing of the client.
@@ -27,28 +30,32 @@ const LAST_PERIOD: Period = Period(u32::MAX as u64);
 /// How soon the witnesses are asked again, if none answered.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// What witnesses can bear out, against a signed list.
-#[derive(Clone, Copy)]
-enum Claim {
-    /// The machine's clock is right, give or take a period.
-    ClockIsRight,
-    /// This time, which was the proven one before they were asked, has not come yet.
-    NotYet(Timestamp),
-}
-
-/// What the witnesses say of a [`Claim`].
-#[derive(Default)]
+/// What the witnesses say of a time that signed lists show to have come.
 struct Poll {
+    doubted: Timestamp,
     asked: HashSet<Endpoint>,
-    /// Whether each that answered agrees with it.
-    answers: HashMap<Endpoint, bool>,
-    /// Those that agree under their keys.
-    vouchers: HashSet<Endpoint>,
+    answers: HashMap<Endpoint, ServerTime>,
 }
 
 impl Poll {
-    fn count(&self, agreeing: bool) -> usize {
-        self.answers.values().filter(|it| **it == agreeing).count()
+    fn new(doubted: Timestamp) -> Self {
+        Self {
+            doubted,
+            asked: HashSet::new(),
+            answers: HashMap::new(),
+        }
+    }
+
+    /// The answers by which `time` has not come.
+    fn denials(&self, time: Timestamp) -> impl Iterator<Item = &ServerTime> {
+        (self.answers.values()).filter(move |said| is_short_of(said, time))
+    }
+
+    /// The clocks of those that deny the doubted time, earliest first.
+    fn earlier_times(&self) -> Vec<Timestamp> {
+        let mut times = Vec::from_iter(self.denials(self.doubted).map(brought_forward));
+        times.sort_unstable();
+        times
     }
 }
 
@@ -68,13 +75,15 @@ impl Client {
         report: &mut Report,
     ) -> Option<Via> {
         let is_far = |document: &LeanDocument| self.is_far_ahead(document.period(), wanted);
-        if documents.iter().any(|(document, _)| is_far(document)) {
-            let poll = self.poll_witnesses(Claim::ClockIsRight).await;
-            let is_clock_right = match poll.answers.len() {
+        let signable = |document: &LeanDocument| self.earliest_signing(document.period());
+        let far = documents.iter().map(|it| &it.0).filter(|it| is_far(it));
+        if let Some(doubted) = far.map(signable).max() {
+            let poll = self.poll_witnesses(doubted).await;
+            let is_denied = |document: &LeanDocument| match poll.answers.len() {
                 0 => report.outcome == Outcome::Current,
-                answered => poll.count(true) > answered / 2,
+                answered => poll.denials(signable(document)).count() > answered / 2,
             };
-            documents.retain(|(document, _)| !(is_clock_right && is_far(document)));
+            documents.retain(|(document, _)| !(is_far(document) && is_denied(document)));
         }
         documents.sort_by_key(|(document, _)| document.period());
         let via = documents.last().map(|(_, via)| *via);
@@ -97,65 +106,98 @@ impl Client {
 
     /// Whether a list is at odds with the machine's clock, and the witnesses may be asked about that.
     pub(crate) fn doubts_time(&self) -> bool {
-        self.open_claim().is_some()
+        self.is_at_odds_with_clock() && self.may_poll()
     }
 
-    /// A client that talks to one server has none: that server could otherwise set it back.
-    fn open_claim(&self) -> Option<Claim> {
-        let (held, Settings { clock, only, .. }) = (self.held(), &self.0.settings);
-        if only.is_some() || held.next_doubt.is_some_and(|time| time > Instant::now()) {
-            None
-        } else if held.lists.newest_period() > Some(self.last_sound_period()) {
-            Some(Claim::ClockIsRight)
-        } else {
-            (clock.lead() > self.schedule().skew()).then(|| Claim::NotYet(clock.proven()))
+    fn is_at_odds_with_clock(&self) -> bool {
+        let clock = &self.0.settings.clock;
+        clock.lead() > self.schedule().skew() || self.time_shown() > self.now()
+    }
+
+    /// A client that talks to one server has no witnesses: that server could otherwise set it back.
+    fn may_poll(&self) -> bool {
+        let is_due = (self.held().next_doubt).is_none_or(|time| time <= Instant::now());
+        is_due && self.0.settings.only.is_none()
+    }
+
+    /// The time that has come, unless wrong clocks signed a list.
+    fn time_shown(&self) -> Timestamp {
+        let newest = self.held().lists.newest_period().unwrap_or_default();
+        (self.0.settings.clock.proven()).max(self.earliest_signing(newest))
+    }
+
+    /// Before this time, a list of `period` is of the far future.
+    fn earliest_signing(&self, period: Period) -> Timestamp {
+        match period.0.saturating_sub(MAX_PERIODS_AHEAD) {
+            0 => Timestamp(0),
+            present => self.schedule().valid_after(Period(present)),
         }
     }
 
-    /// Gives up the lists of the far future, or the time that a list which was signed early has proved.
-    ///
-    /// It is the one way back to an earlier period or time, so silent witnesses count against it, and
-    /// more must agree than can be liars.
+    /// Asks the witnesses, if a list is at odds with the machine's clock.
     pub(crate) async fn reconsider_time(&self) {
         let _downloading = self.0.downloading.lock().await;
-        let Some(claim) = self.open_claim() else {
-            return;
-        };
-        let poll = self.poll_witnesses(claim).await;
-        let interval = match (poll.answers.len(), self.schedule().length) {
-            (0, length) => length.min(RETRY_INTERVAL),
-            (_, length) => length,
+        if self.doubts_time() && self.go_back_if_denied().await && !self.is_at_odds_with_clock() {
+            // Only another list can raise this doubt again, and it may be as early.
+            self.held().next_doubt = None;
+        }
+    }
+
+    /// Asks them too if most servers of a download fell short of the proven time, since the machine's
+    /// clock may be as fast as the authorities' were. That waits until a list is overdue, so that no
+    /// cache can make one late by it.
+    pub(crate) async fn hear_dispute(&self, report: &Report) {
+        let clock = &self.0.settings.clock;
+        let disputing = report.times.iter().filter(|it| clock.is_disputed_by(it));
+        let is_overdue = report.held < Some(self.schedule().period_at(self.now()));
+        if disputing.count() > report.times.len() / 2 && is_overdue && self.may_poll() {
+            self.go_back_if_denied().await;
+        }
+    }
+
+    /// Gives up the time that a list which was signed early has proved, and the lists of the far future.
+    /// Returns whether the witnesses bore that out.
+    ///
+    /// It is the one way back to an earlier period or time, so silent witnesses count against it, and
+    /// more must agree than can be liars. The latest clock among those that it takes says how far.
+    async fn go_back_if_denied(&self) -> bool {
+        let (clock, schedule) = (&self.0.settings.clock, self.schedule());
+        let poll = self.poll_witnesses(self.time_shown()).await;
+        let interval = match poll.answers.len() {
+            0 => schedule.length.min(RETRY_INTERVAL),
+            _ => schedule.length,
         };
         self.held().next_doubt = Some(Instant::now() + interval);
-        if poll.count(true) <= self.liars().max(1).max(poll.asked.len() / 2)
-            || !self.is_beyond_forgery(claim, &poll).await
-        {
-            return;
+        let too_few = self.liars().max(1).max(poll.asked.len() / 2);
+        let Some(&said) = poll.earlier_times().get(too_few) else {
+            return false;
+        };
+        let heard = Instant::now();
+        let time = || said + heard.elapsed();
+        if !self.is_beyond_forgery(&poll, time).await {
+            return false;
         }
-        match claim {
-            Claim::ClockIsRight => {
-                tracing::warn!(
-                    "giving up a list of the far future: the servers agree with this clock"
-                );
-                self.forsake_after(self.last_sound_period());
-                // The download that follows reports any failure.
-                let _ = self.save().await;
-            }
-            Claim::NotYet(_) => {
-                tracing::warn!(
-                    "going by this clock again: the servers say a list was signed early"
-                );
-                self.0.settings.clock.forget_proven_time();
-                // Only another list can raise the doubt again, and it may be as early.
-                self.held().next_doubt = None;
-            }
+        tracing::warn!("the servers say that a list was signed early, so it proves no time");
+        clock.limit_proven_time(time() - schedule.skew());
+        let present = schedule.period_at(time().max(clock.machine_time()));
+        let last = Period(present.0 + MAX_PERIODS_AHEAD);
+        if self.held().lists.newest_period() > Some(last) {
+            tracing::warn!("giving up a list of the far future");
+            self.forsake_after(last);
+            // The next save reports any failure.
+            let _ = self.save().await;
         }
+        true
     }
 
     /// The path can write any answer in plain text. So where the network file or the list has keys for
-    /// the authorities, more than can be liars must agree under seal.
-    async fn is_beyond_forgery(&self, claim: Claim, poll: &Poll) -> bool {
-        let is_enough = |poll: &Poll| poll.vouchers.len() > self.liars();
+    /// the authorities, more than can be liars must say under seal that it is no later than `time`.
+    async fn is_beyond_forgery(&self, poll: &Poll, time: impl Fn() -> Timestamp) -> bool {
+        let is_enough = |poll: &Poll| {
+            let latest = time() + self.spread();
+            let vouches = |it: &&ServerTime| it.is_sealed && brought_forward(it) <= latest;
+            poll.denials(poll.doubted).filter(vouches).count() > self.liars()
+        };
         if is_enough(poll) {
             return true;
         }
@@ -163,9 +205,8 @@ impl Client {
         let known = [self.caches(None), self.caches(newest.as_ref())];
         for caches in known.iter().filter(|it| it.has_sealed_authority()) {
             // Apart, or one that has moved would count twice.
-            let mut poll = Poll::default();
-            self.ask_the_time(claim, &caches.authorities_only(), &mut poll)
-                .await;
+            let mut poll = Poll::new(poll.doubted);
+            (self.ask_the_time(&caches.authorities_only(), &mut poll)).await;
             if is_enough(&poll) {
                 return true;
             }
@@ -173,28 +214,32 @@ impl Client {
         !(self.0.settings.policy.sealed && known.iter().any(Caches::has_sealed_authority))
     }
 
-    fn last_sound_period(&self) -> Period {
-        let now = self.0.settings.clock.machine_time();
-        Period(self.schedule().period_at(now).0 + MAX_PERIODS_AHEAD)
+    /// How far apart the times of honest witnesses can be.
+    fn spread(&self) -> Duration {
+        self.schedule().skew() + DATE_TOLERANCE
     }
 
     fn liars(&self) -> usize {
         self.network().founders().liars()
     }
 
-    /// The authorities are spared, unless the claim has support and either side could be all liars.
-    async fn poll_witnesses(&self, claim: Claim) -> Poll {
-        let (caches, mut poll) = (self.caches(None), Poll::default());
-        self.ask_the_time(claim, &caches, &mut poll).await;
-        let is_open = poll.count(true).max(poll.count(false)) <= self.liars();
-        if is_open && poll.count(true) > 0 && self.0.settings.only.is_none() {
-            self.ask_the_time(claim, &caches.authorities_only(), &mut poll)
-                .await;
+    /// The authorities are spared, unless some deny the `doubted` time and either side could be all liars.
+    /// Those that deny it are one side only if their clocks agree, or a liar could pick the time.
+    async fn poll_witnesses(&self, doubted: Timestamp) -> Poll {
+        let (caches, mut poll) = (self.caches(None), Poll::new(doubted));
+        self.ask_the_time(&caches, &mut poll).await;
+        let (earlier, liars) = (poll.earlier_times(), self.liars());
+        let agree = |times: &[Timestamp]| times[liars].since(times[0]) <= self.spread();
+        let is_settled = earlier.is_empty()
+            || poll.answers.len() - earlier.len() > liars
+            || earlier.windows(liars + 1).any(agree);
+        if !is_settled && self.0.settings.only.is_none() {
+            (self.ask_the_time(&caches.authorities_only(), &mut poll)).await;
         }
         poll
     }
 
-    async fn ask_the_time(&self, claim: Claim, caches: &Caches, poll: &mut Poll) {
+    async fn ask_the_time(&self, caches: &Caches, poll: &mut Poll) {
         let (settings, policy) = (&self.0.settings, &self.0.settings.policy);
         let mut guards = self.held().memory.directory_guards.witnesses_only();
         let job = Job {
@@ -211,13 +256,8 @@ impl Client {
             .keep_witnesses_of(guards);
         (poll.asked).extend(report.faults.into_iter().map(|fault| fault.cache));
         for said in report.times {
-            let agrees = match claim {
-                Claim::ClockIsRight => settings.clock.agrees_with(&said, self.schedule().length),
-                Claim::NotYet(time) => is_short_of(&said, time),
-            };
             poll.asked.insert(said.server.clone());
-            (poll.vouchers).extend((agrees && said.is_sealed).then(|| said.server.clone()));
-            poll.answers.insert(said.server, agrees);
+            poll.answers.insert(said.server.clone(), said);
         }
     }
 }

@@ -52,10 +52,10 @@ impl Lists {
         }
     }
 
-    /// Drops the lists after `last`, and returns their periods.
-    pub fn forsake_after(&mut self, last: Period) -> Vec<Period> {
-        let places = [&mut self.current, &mut self.next].into_iter();
-        let forsaken = places.filter_map(|place| place.take_if(|list| list.period() > last));
-        forsaken.map(|list| list.period()).collect()
+    /// Drops the lists after `last`.
+    pub fn forsake_after(&mut self, last: Period) {
+        for place in [&mut self.current, &mut self.next] {
+            place.take_if(|list| list.period() > last);
+        }
     }
 }

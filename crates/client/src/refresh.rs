@@ -1,10 +1,11 @@
 //! One refresh: a download, and what the client makes of it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, DocumentId, Period, STALE_PERIODS};
+use tokio::time::Instant;
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
@@ -159,7 +160,7 @@ impl Client {
                 attempt.wanted,
             )
         };
-        let began = tokio::time::Instant::now();
+        let began = Instant::now();
         let mut assembler = Assembler {
             began,
             client: self,
@@ -239,6 +240,7 @@ impl Client {
         began: Instant,
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
+        self.hear_dispute(&report).await;
         let (directory, unsaved) = self.directory_soon().await;
         let named = report
             .faults

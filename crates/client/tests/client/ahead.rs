@@ -152,6 +152,25 @@ async fn a_running_client_leaves_a_list_of_the_far_future_when_its_clock_is_set_
     assert_eq!(next.unwrap().period(), Period(100));
 }
 
+/// The program last saw a list that later ones had replaced before the client gave them up.
+#[tokio::test(start_paused = true)]
+async fn whoever_waits_after_any_list_of_the_far_future_gets_the_true_one() {
+    let scene = Scene::new();
+    scene.serve(0..4, &scene.world.up_to(100), 0);
+    let client = scene.client().holding(scene.world.document(FAR));
+    let client = client.build().unwrap();
+    client.refresh().await.unwrap();
+    let after = async |period| {
+        let next = client.directory_after(Some(Period(period)));
+        let next = tokio::time::timeout(Duration::from_secs(10), next).await;
+        next.ok().map(|it| it.period().0)
+    };
+    for (seen, next) in [(FAR - 2, Some(100)), (102, Some(100)), (100, None)] {
+        assert_eq!(after(seen).await, next, "after {seen}");
+    }
+    assert_eq!(after(FAR + 1).await, None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_guard_and_a_fallback_that_echo_a_slow_clock_bring_no_old_list_back() {
     let scene = Scene::new();

@@ -1,10 +1,11 @@
 //! The time that a list proves, when wrong clocks signed that list early.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_client::{Builder, Client};
+use lanternway_client::{Builder, Client, RefreshError, WrongClock};
 use lanternway_format::Period;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::scripted::*;
 
@@ -55,7 +56,7 @@ async fn lead_after_an_early_list(stage: &Stage, client: Builder) -> Duration {
     client.now().since(stage.now())
 }
 
-// A known issue: its one server could be echoing a slow clock.
+// A known issue: its one server could be echoing a slow clock, as in the next test.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the false time has lasted")]
 async fn a_client_with_one_server_gives_up_the_time_of_a_list_that_was_signed_early() {
@@ -65,6 +66,27 @@ async fn a_client_with_one_server_gives_up_the_time_of_a_list_that_was_signed_ea
     assert_eq!(lead, Duration::ZERO, "the false time has lasted");
 }
 
+/// This client sees what the one above does, but its clock is slow and its server passes on each list late.
+#[tokio::test(start_paused = true)]
+async fn one_server_that_echoes_a_slow_clock_does_not_pass_off_late_lists_as_fresh() {
+    let (stage, behind) = (Stage::new(HOUR, 10..13), 2 * HOUR);
+    stage.sleep_until(stage.top_of(102)).await;
+    let true_time = stage.clone();
+    let client = stage.client().clock(move || true_time.now() - behind);
+    let client = client.only(url(10).parse().unwrap());
+    let client = client.holding(stage.list(102, &[], 0..9)).build().unwrap();
+    let following = tokio::spawn(client.clone().follow());
+    for period in 103..107 {
+        (stage.sleep_until(stage.top_of(period) - HOUR / 3 + behind)).await;
+        let content = holding(&[&stage.list(period, &[], 0..9)]);
+        stage.serve_behind(10..11, &content, NO_QUEUE, behind);
+    }
+    (stage.sleep_until(stage.top_of(106) + HOUR / 2 + behind)).await;
+    following.abort();
+    let in_use = client.directory().unwrap();
+    assert_eq!((in_use.period(), in_use.is_stale()), (Period(106), true));
+}
+
 async fn lead_with_a_slow_clock(behind: Duration) -> Duration {
     let stage = Stage::new(HOUR, 10..13);
     let true_time = stage.clone();
@@ -72,9 +94,7 @@ async fn lead_with_a_slow_clock(behind: Duration) -> Duration {
     lead_after_an_early_list(&stage, client).await
 }
 
-// A known issue: the witnesses are asked only about the machine's clock, and rightly deny it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the false time has lasted")]
 async fn a_client_whose_clock_is_three_periods_slow_gives_up_the_time_of_a_list_that_was_signed_early()
  {
     let lead = lead_with_a_slow_clock(HOUR * 3).await;
@@ -124,4 +144,133 @@ async fn a_proven_time_that_is_true_costs_each_fallback_one_question_a_period_an
     let mut asked = Vec::from_iter(stage.requests.lock().unwrap().iter().map(|it| it.0));
     asked.sort_unstable();
     assert_eq!(asked, [10, 11, 12]);
+}
+
+/// Its own clock would have it wait a day for the list that it holds, and then use that.
+#[tokio::test(start_paused = true)]
+async fn a_client_with_a_slow_clock_goes_back_only_to_the_witnesses_time_and_keeps_following() {
+    for early in [102, 112] {
+        let stage = Stage::new(HOUR, 10..13);
+        publish(&stage, 100);
+        let client = slow_client(&stage, 24 * HOUR, early);
+        let following = tokio::spawn(client.clone().follow());
+        for period in 101..105 {
+            stage.sleep_until(stage.top_of(period) - HOUR / 2).await;
+            let off = client.now().0.abs_diff(stage.now().0);
+            assert!(off < 12_000, "{off} ms off after list {early}");
+            publish(&stage, period);
+        }
+        stage.sleep_until(stage.top_of(104) + HOUR / 2).await;
+        following.abort();
+        assert_eq!(client.directory().unwrap().period(), Period(104));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_does_not_give_a_client_with_a_slow_clock_a_list_of_the_far_future() {
+    let stage = Stage::new(HOUR, 10..13);
+    publish(&stage, 100);
+    stage.serve(0..1, &holding(&[&stage.list(112, &[], 0..9)]), NO_QUEUE);
+    let true_time = stage.clone();
+    let client = stage.client().clock(move || true_time.now() - 24 * HOUR);
+    let client = client.first_choice(url(0).parse().unwrap());
+    let client = client.build().unwrap();
+    refresh(&client).await;
+    assert_eq!(client.newest_period(), Some(Period(100)));
+}
+
+/// The liars say that it is a day earlier, or only a little earlier than the false time.
+#[tokio::test(start_paused = true)]
+async fn two_liars_do_not_choose_the_time_that_replaces_a_false_one() {
+    let fallbacks_and_liars = [
+        (10..13, 10..11),
+        (10..13, 10..12),
+        (10..18, 10..12),
+        (0..0, AUTHORITY..AUTHORITY + 2),
+    ];
+    for (fallbacks, liars) in fallbacks_and_liars {
+        for claimed in [76, 101] {
+            let stage = Stage::new(HOUR, fallbacks.clone());
+            let content = holding(&[&stage.list(100, &[], 0..9)]);
+            for servers in [fallbacks.clone(), AUTHORITY..AUTHORITY + 9] {
+                stage.serve(servers, &content, NO_QUEUE);
+            }
+            for number in liars.clone() {
+                let (time, content) = (stage.top_of(claimed), content.clone());
+                stage.put(number, move |call| {
+                    answer(call, number, time, content.clone(), NO_QUEUE)
+                });
+            }
+            let client = slow_client(&stage, 24 * HOUR, 102);
+            refresh(&client).await;
+            let off = client.now().0.abs_diff(stage.now().0);
+            assert!(off < 12_000, "{off} ms off: {liars:?} claim {claimed}");
+        }
+    }
+}
+
+/// The fallbacks have no keys, and the path answers for them with a time that is a day early.
+#[tokio::test(start_paused = true)]
+async fn the_path_does_not_choose_the_time_that_replaces_a_false_one() {
+    let stage = Stage::with(HOUR, 10..18, |file| {
+        (file.sealing_keys).retain(|name, _| (10..18).all(|it| *name != url(it)));
+    });
+    publish(&stage, 100);
+    let time = std::time::UNIX_EPOCH + Duration::from_millis(stage.top_of(76).0);
+    for number in 10..18 {
+        let date = format!("date: {}\r\n", httpdate::fmt_http_date(time));
+        stage.put(number, move |mut call| {
+            let date = date.clone();
+            async move { call.reply(204, &date, &[]).await }
+        });
+    }
+    let client = slow_client(&stage, 24 * HOUR, 102);
+    refresh(&client).await;
+    assert!(client.now() + 12 * SECOND > stage.now());
+}
+
+/// As a relay's agent does, it corrects its clock by the servers, and has followed them twelve periods ahead.
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_clock_followed_the_authorities_ahead_gets_the_true_list_after_a_voiding() {
+    let (stage, lead) = (Stage::new(HOUR, 10..13), Arc::new(Mutex::new(12 * HOUR)));
+    publish(&stage, 100);
+    let (true_time, error) = (stage.clone(), lead.clone());
+    let clock = move || true_time.now() + *error.lock().unwrap();
+    let client = stage.client().clock(clock);
+    let client = client.holding(stage.list(112, &[], 0..9)).build().unwrap();
+    let following = tokio::spawn(client.clone().follow_with(move |result| {
+        let evidence = result.map_or_else(|RefreshError::NoList(it)| it.clock, |it| it.clock);
+        if let Some(WrongClock::Ahead(by)) = evidence {
+            let mut lead = lead.lock().unwrap();
+            *lead = lead.saturating_sub(by);
+        }
+    }));
+    for period in 101..105 {
+        stage.sleep_until(stage.top_of(period) - HOUR / 3).await;
+        publish(&stage, period);
+    }
+    stage.sleep_until(stage.top_of(104) + HOUR / 2).await;
+    following.abort();
+    assert_eq!(client.directory().unwrap().period(), Period(104));
+}
+
+/// No list comes, and the fallbacks that lie say so with a time that is a day early.
+#[tokio::test(start_paused = true)]
+async fn servers_that_dispute_a_true_time_cost_each_authority_one_question_a_period() {
+    let questions_to_one_authority = async |behind| {
+        let stage = Stage::new(HOUR, 10..13);
+        publish(&stage, 100);
+        let content = holding(&[&stage.list(100, &[], 0..9)]);
+        stage.serve_behind(10..12, &content, NO_QUEUE, behind);
+        let client = slow_client(&stage, Duration::ZERO, 100);
+        let three_periods = timeout(3 * HOUR, client.clone().follow());
+        three_periods.await.unwrap_err();
+        assert_eq!(client.now(), stage.now());
+        let requests = stage.requests.lock().unwrap();
+        let count = |number| requests.iter().filter(|it| it.0 == number).count();
+        (AUTHORITY..AUTHORITY + 9).map(count).max().unwrap()
+    };
+    assert_eq!(questions_to_one_authority(Duration::ZERO).await, 0);
+    let questions = questions_to_one_authority(24 * HOUR).await;
+    assert!((1..=2).contains(&questions), "{questions} in two periods");
 }

@@ -82,7 +82,7 @@ pub async fn run_observed(
             match news {
                 News::Event(event) => download.handle_event(start.elapsed(), id, event, receiver),
                 News::Time(time) => {
-                    download.handle_server_time(id, time, std::time::Instant::now())
+                    download.handle_server_time(id, time, Instant::now().into_std())
                 }
             }
         }
