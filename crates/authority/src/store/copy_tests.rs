@@ -99,7 +99,7 @@ fn a_standbys_journal_does_not_vouch_for_folders_that_were_copied_there_since() 
 }
 
 impl Folders {
-    fn disk(&self) -> PathBuf {
+    pub fn disk(&self) -> PathBuf {
         self.config.data_dir.join(DISK_FILE)
     }
 
@@ -114,7 +114,7 @@ impl Folders {
         fs::rename(moved, self.disk()).unwrap();
     }
 
-    fn start_on_a_full_disk(&self) {
+    pub fn start_on_a_full_disk(&self) {
         let obstacle = self.config.data_dir.join(table::NEW_FOLDER);
         fs::write(&obstacle, "").unwrap();
         assert!(self.open().unwrap().0.apply(&[]).is_err());
@@ -226,6 +226,9 @@ fn after(last: LastRun, before: Duration) -> Folders {
         table.insert((), &earlier[..]).unwrap();
     }
     transaction.commit().unwrap();
+    drop(database);
+    // Each release closes its journal last.
+    drop(redb::Database::open(folders.journal()).unwrap());
     folders
 }
 
@@ -238,16 +241,6 @@ fn a_file_of_release_0_3_that_is_younger_than_its_last_run_is_a_copy() {
     }
     let own = after(LastRun::OfThisRelease, minute);
     assert_eq!(own.has_copied_data(), [false; 2]);
-}
-
-/// A known issue: it is still the file that release 0.3 made, and that release counts nothing.
-#[test]
-#[should_panic(expected = "it passes")]
-fn a_backup_that_is_written_into_the_file_of_release_0_3_is_a_copy() {
-    let folders = after(LastRun::Of0_3, Duration::ZERO);
-    let disk = folders.disk();
-    fs::write(&disk, fs::read(&disk).unwrap()).unwrap();
-    assert_eq!(folders.has_copied_data(), [true; 2], "it passes");
 }
 
 /// A known issue: it looks like the copy in the next test, and data comes before time.

@@ -4,7 +4,7 @@ use std::{fs::Metadata, os::unix::fs::MetadataExt as _, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::folders;
+use super::machine;
 
 /// From a marker's making to its rename, where the file system counts whole seconds.
 const WRITING_TIME_S: u64 = 2;
@@ -21,7 +21,7 @@ pub struct FileId {
 
 impl FileId {
     pub fn of(file: &Metadata) -> Self {
-        let birth = folders::birth(file);
+        let birth = machine::birth(file);
         let (inode, changed_s) = (file.ino(), file.ctime());
         Self {
             inode,
@@ -41,22 +41,5 @@ impl FileId {
         self.may_be_same(other)
             && (self.birth.and(other.birth).is_some()
                 || self.changed_s.abs_diff(other.changed_s) <= WRITING_TIME_S)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A known issue: the original's change time moves too, with each write.
-    #[test]
-    #[should_panic(expected = "it passes")]
-    fn without_births_a_copy_of_the_records_with_the_same_inode_is_another_file() {
-        let [original, copy] = [100, 160].map(|changed_s| FileId {
-            inode: 7,
-            birth: None,
-            changed_s,
-        });
-        assert!(!original.may_be_same(&copy), "it passes");
     }
 }

@@ -1,11 +1,10 @@
 //! Claiming the authority's folders, and deciding whether the journal can be believed.
 
 use std::{
-    fs::{self, DirBuilder, File, Metadata, TryLockError},
+    fs::{self, DirBuilder, File, TryLockError},
     io,
     os::unix::fs::{DirBuilderExt as _, MetadataExt as _},
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use lanternway_files::config::FileError;
@@ -14,8 +13,6 @@ use lanternway_format::{Digest, PublicKey};
 
 /// Linux's numbers for tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
-
-const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 
 /// The runtime folder of an authority whose configuration names none.
 pub fn default_runtime_dir(identity: &PublicKey) -> PathBuf {
@@ -62,16 +59,6 @@ pub fn check_private(path: &Path, folder: &File) -> Result<(), FileError> {
 pub fn is_in_memory(folder: &File) -> bool {
     rustix::fs::fstatfs(folder)
         .is_ok_and(|system| MEMORY_FILE_SYSTEMS.contains(&(system.f_type as u32)))
-}
-
-/// What tells this boot of the machine from every other; empty if the system doesn't say.
-pub fn boot_id() -> String {
-    fs::read_to_string(BOOT_ID_FILE).unwrap_or_default()
-}
-
-/// When the file was made, since 1970, if its file system tells. No copy can choose that.
-pub fn birth(file: &Metadata) -> Option<Duration> {
-    file.created().ok()?.duration_since(UNIX_EPOCH).ok()
 }
 
 /// Makes the folder's list of files durable, and its own name in its parent.

@@ -6,12 +6,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs::{self, Metadata},
     io::ErrorKind,
     os::unix::fs::MetadataExt as _,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -41,8 +40,8 @@ pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;
 
-/// From an earlier release's first start to the making of its file.
-const STARTING_TIME: Duration = Duration::from_secs(5);
+/// The byte of the library's header that has its flags, and the one that is set while the file is open.
+const OPEN_FLAG: (usize, u8) = (9, 2);
 
 /// Whose file this is, and which run of the authority last opened it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,15 +80,17 @@ pub struct Table {
     records: BTreeMap<String, Bytes>,
     summary: Summary,
     was_set_aside: bool,
-    origin: Origin,
+    origin: Option<Origin>,
 }
 
 /// Where the file that was opened comes from.
-#[derive(Default)]
-struct Origin {
-    /// Whether an earlier release was the last to write it.
-    is_of_earlier_release: bool,
-    made_as: Option<FileId>,
+pub struct Origin {
+    pub file: Metadata,
+    /// The last run of this release that wrote it. Earlier releases may have since.
+    pub own_run: Option<Timestamp>,
+    pub made_as: Option<FileId>,
+    /// Whether its last writer closed it, and so wasn't killed.
+    pub was_closed: bool,
 }
 
 enum Failure {
@@ -108,7 +109,7 @@ impl Table {
             records: BTreeMap::new(),
             summary: Summary::default(),
             was_set_aside: false,
-            origin: Origin::default(),
+            origin: None,
         };
         match attempt(|| read(path)) {
             Ok((content, origin)) => {
@@ -138,18 +139,9 @@ impl Table {
         self.was_set_aside
     }
 
-    /// Whether it is a copy of an earlier release's file. Those make no new one, so it is older than their last run.
-    pub fn is_copy_of_earlier_release(&self) -> bool {
-        let birth = (fs::metadata(&self.path).ok()).and_then(|file| folders::birth(&file));
-        let is_younger =
-            |(label, birth): (&Label, _)| Timestamp(0) + birth > label.run + STARTING_TIME;
-        self.origin.is_of_earlier_release && self.label().zip(birth).is_some_and(is_younger)
-    }
-
-    /// Whether its content was written for another file. Ask before the first write.
-    pub fn is_copy(&self) -> bool {
-        let both = (self.origin.made_as.as_ref()).zip(fs::metadata(&self.path).ok());
-        both.is_some_and(|(made_as, file)| !made_as.may_be_same(&FileId::of(&file)))
+    /// `None` if it was opened without content.
+    pub fn origin(&self) -> Option<&Origin> {
+        self.origin.as_ref()
     }
 
     /// Adds a record before the first write, so that no new file lacks it.
@@ -310,7 +302,7 @@ impl Table {
 type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
 
 /// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
-fn read(path: &Path) -> Result<(Content, Origin), redb::Error> {
+fn read(path: &Path) -> Result<(Content, Option<Origin>), redb::Error> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read?,
@@ -318,6 +310,7 @@ fn read(path: &Path) -> Result<(Content, Origin), redb::Error> {
     let copy = InMemoryBackend::new();
     copy.set_len(bytes.len() as u64)?;
     copy.write(0, &bytes)?;
+    let was_closed = (bytes.get(OPEN_FLAG.0)).is_some_and(|flags| flags & OPEN_FLAG.1 == 0);
     drop(bytes);
     let database = Database::builder()
         .set_cache_size(CACHE_BYTES)
@@ -353,10 +346,12 @@ fn read(path: &Path) -> Result<(Content, Origin), redb::Error> {
         }
     }
     let origin = Origin {
-        is_of_earlier_release: summed_in.is_none_or(|(_, run)| run < label.run),
+        file: fs::metadata(path)?,
+        own_run: summed_in.map(|(_, run)| run),
+        was_closed,
         made_as: single(MADE_AS)?.and_then(|it| binary::open(&it).ok()),
     };
-    Ok(((Some(label), records, summary), origin))
+    Ok(((Some(label), records, summary), Some(origin)))
 }
 
 fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {

@@ -5,8 +5,8 @@ use tempfile::TempDir;
 
 use super::*;
 
-const NETWORK: Digest = Digest([1; 32]);
-const IDENTITY: PublicKey = PublicKey([2; 32]);
+pub const NETWORK: Digest = Digest([1; 32]);
+pub const IDENTITY: PublicKey = PublicKey([2; 32]);
 const PLACES: [StoragePlace; 3] = [
     StoragePlace::Disk,
     StoragePlace::Journal,
@@ -499,4 +499,18 @@ fn a_first_start_that_ends_before_the_journal_is_counted_leaves_nothing_damaged(
     folders.open().unwrap();
     fs::remove_dir(&count).unwrap();
     assert!(folders.open().unwrap().0.set_aside().is_empty());
+}
+
+#[test]
+fn the_last_run_is_written_once_the_key_folder_has_room_again() {
+    let folders = Folders::new();
+    let file = folders.config.keys.join(LAST_RUN_FILE);
+    fs::create_dir_all(&file).unwrap();
+    let (mut store, _) = folders.open().unwrap();
+    fs::remove_dir(&file).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    store.retry_marker();
+    assert_eq!(store.check_key_folder(), Ok(()));
+    let written = Runs::of(&store.last_run).unwrap();
+    assert_eq!(written.latest, store.disk.label().unwrap().run);
 }

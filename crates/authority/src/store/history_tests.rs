@@ -1,0 +1,535 @@
+//! What can happen to an authority's folders between two starts, and whether it must then count as lost.
+//!
+//! Each history is played with and without birth times. Its verdict must hold through a start on a full disk too.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt as _,
+    process::Command,
+    thread::{scope, sleep},
+    time::UNIX_EPOCH,
+};
+
+use lanternway_net::Clock;
+use redb::{Database, TableDefinition};
+use tempfile::TempDir;
+
+use self::{Step::*, Tool::*, Verdict::*, What::*};
+use super::{
+    machine::pretended,
+    tests::{Folders, IDENTITY, NETWORK},
+    *,
+};
+
+/// Longer than the kernel's tick, so that no two steps have one time.
+const TICK: Duration = Duration::from_millis(20);
+/// Longer than the store allows for a start, or for the writing of a file.
+const WHILE: Duration = Duration::from_millis(5100);
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// This release runs, and makes a promise.
+    Run,
+    /// It runs, and reaches no peer.
+    Trial,
+    /// It starts, and can write nothing in the data folder.
+    FullDisk,
+    /// A start ends as soon as the data folder names it.
+    CutAfterData,
+    /// A run ends between a promise and its marker.
+    CutBeforeMarker,
+    /// The mode of every file is set between two promises of one run.
+    ChmodInRun,
+    Run0_3,
+    Killed0_3,
+    /// Release 0.3 names its run in the journal, and exits for lack of room.
+    Failed0_3,
+    Reboot,
+    /// The journal goes, and the kernel stays.
+    NewContainer,
+    Chmod,
+    RenameFolders,
+    /// `data_dir` goes to another disk.
+    MoveData,
+    /// A backup of both folders is made with `cp -a`, and a while passes.
+    BackUp,
+    Restore(What, Tool),
+    /// What follows is on the other of two hosts, which share the backup.
+    OtherHost,
+    /// The other host's records come here, in a file that gets their inode number. Only a birth could show that.
+    TakeInode,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum What {
+    Records,
+    Data,
+    DataAndLastRun,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Tool {
+    /// Into the old files.
+    Cp,
+    /// The same, with the backup's times.
+    CpA,
+    /// After the old files are removed.
+    RmCp,
+    /// New files with the backup's times are renamed into place.
+    Rsync,
+}
+
+const TOOLS: [Tool; 4] = [Cp, CpA, RmCp, Rsync];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    Kept,
+    Lost,
+}
+
+struct World {
+    here: Folders,
+    other: Folders,
+    other_boot: Option<Duration>,
+    backup: TempDir,
+}
+
+impl World {
+    fn play(&mut self, step: Step) {
+        let here = &self.here;
+        let [keys, data] = [&here.config.keys, &here.config.data_dir].map(PathBuf::clone);
+        match step {
+            Run => here.promise(&mut here.start(), true),
+            Trial => drop(here.start()),
+            FullDisk => here.start_on_a_full_disk(),
+            CutAfterData => here.cut_after_data(),
+            CutBeforeMarker => here.promise(&mut here.start(), false),
+            ChmodInRun => {
+                let mut run = here.start();
+                here.promise(&mut run, true);
+                here.chmod();
+                here.promise(&mut run, true);
+            }
+            Run0_3 => drop(here.run_0_3(true)),
+            Killed0_3 => std::mem::forget(here.run_0_3(true)),
+            Failed0_3 => drop(here.run_0_3(false)),
+            Reboot => {
+                self.play(NewContainer);
+                pretended::BOOT.set(UNIX_EPOCH.elapsed().ok());
+            }
+            NewContainer => drop(fs::remove_file(here.journal())),
+            Chmod => here.chmod(),
+            RenameFolders => {
+                let config = &mut self.here.config;
+                for folder in [&mut config.keys, &mut config.data_dir] {
+                    fs::rename(&*folder, folder.with_extension("new")).unwrap();
+                    folder.set_extension("new");
+                }
+            }
+            MoveData => {
+                self.here.config.data_dir.set_extension("new");
+                cp("-a", &data, &self.here.config.data_dir);
+            }
+            BackUp => {
+                cp("-a", &keys, &self.backup.path().join("keys"));
+                cp("-a", &data, &self.backup.path().join("data"));
+                sleep(WHILE);
+            }
+            Restore(what, tool) => {
+                let from = |name| self.backup.path().join(name);
+                match what {
+                    Records => put(tool, &from("data").join(DISK_FILE), &here.disk()),
+                    _ => put(tool, &from("data"), &data),
+                }
+                let name = LAST_RUN_FILE;
+                match what {
+                    Both => put(tool, &from("keys"), &keys),
+                    DataAndLastRun => put(tool, &from("keys").join(name), &keys.join(name)),
+                    Records | Data => {}
+                }
+            }
+            OtherHost => {
+                std::mem::swap(&mut self.here, &mut self.other);
+                self.other_boot = pretended::BOOT.replace(self.other_boot);
+            }
+            TakeInode => fs::rename(self.other.disk(), here.disk()).unwrap(),
+        }
+        sleep(TICK);
+    }
+}
+
+fn cp(option: &str, from: &Path, to: &Path) {
+    let status = Command::new("cp").arg(option).args([from, to]).status();
+    assert!(status.unwrap().success());
+}
+
+fn put(tool: Tool, from: &Path, to: &Path) {
+    if from.is_dir() {
+        folders::claim(to).unwrap();
+        for name in fs::read_dir(from)
+            .unwrap()
+            .map(|it| it.unwrap().file_name())
+        {
+            put(tool, &from.join(&name), &to.join(name));
+        }
+        return;
+    }
+    match tool {
+        Cp => cp("--", from, to),
+        CpA => cp("-a", from, to),
+        RmCp => {
+            folders::remove(to).unwrap();
+            cp("--", from, to);
+        }
+        Rsync => {
+            cp("-a", from, &to.with_extension("part"));
+            fs::rename(to.with_extension("part"), to).unwrap();
+        }
+    }
+}
+
+/// What the protocol would read: the counts in the three places.
+fn counts(stored: &Stored) -> [Option<u8>; 3] {
+    PLACES.map(|place| Some(stored.get(&(place, MARKER_KEY.into()))?[0]))
+}
+
+const PLACES: [StoragePlace; 3] = [
+    StoragePlace::Disk,
+    StoragePlace::Keys,
+    StoragePlace::Journal,
+];
+
+fn count(place: StoragePlace, count: u8) -> Change {
+    let (key, value) = (MARKER_KEY.into(), Some(vec![count].into()));
+    Change { place, key, value }
+}
+
+/// As the protocol's `Memory` judges what the store gives it.
+fn judge(stored: &Stored) -> Verdict {
+    let is_copied = |place| stored.contains_key(&(place, COPIED_KEY.into()));
+    let [count, marked, journaled] = counts(stored);
+    let count = count.unwrap_or(0);
+    let is_unmarked = marked.is_none() || is_copied(StoragePlace::Keys);
+    let is_lost = is_copied(StoragePlace::Disk)
+        || Some(count) < marked.max(journaled)
+        || is_unmarked && journaled.is_none() && count > 0;
+    if is_lost { Lost } else { Kept }
+}
+
+impl Folders {
+    /// Stores what the protocol does at its start, and returns the count too.
+    fn start(&self) -> (Store, u8) {
+        let (mut store, stored) = self.open().unwrap();
+        let highest = counts(&stored).into_iter().flatten().max().unwrap_or(0);
+        let mut changes = Vec::from(PLACES.map(|place| count(place, highest)));
+        changes.retain(|it| it.place != StoragePlace::Keys || highest == 0);
+        changes.push(tests::change(StoragePlace::Disk, COPIED_KEY, None));
+        store.apply(&changes).unwrap();
+        (store, highest)
+    }
+
+    fn promise(&self, (store, last): &mut (Store, u8), is_marked: bool) {
+        *last += 1;
+        let changes = PLACES.map(|place| count(place, *last));
+        (store.apply(&changes[..if is_marked { 3 } else { 1 }])).unwrap();
+    }
+
+    fn cut_after_data(&self) {
+        let obstacle = self.config.data_dir.join(table::NEW_FOLDER);
+        folders::claim(&self.config.data_dir).unwrap();
+        fs::write(&obstacle, "").unwrap();
+        let (mut store, _) = self.open().unwrap();
+        fs::remove_file(obstacle).unwrap();
+        let [path, before] = [LAST_RUN_FILE, "before"].map(|name| self.config.keys.join(name));
+        let had_one = fs::hard_link(&path, &before).is_ok();
+        store.apply(&[]).unwrap();
+        fs::remove_file(&path).unwrap();
+        if had_one {
+            fs::rename(before, path).unwrap();
+        }
+    }
+
+    fn chmod(&self) {
+        sleep(WHILE);
+        for folder in [&self.config.keys, &self.config.data_dir] {
+            for file in fs::read_dir(folder).unwrap() {
+                fs::set_permissions(file.unwrap().path(), Permissions::from_mode(0o700)).unwrap();
+            }
+        }
+    }
+
+    /// Release 0.3 labels both files in place, adds a document, and closes the data folder's file first.
+    fn run_0_3(&self, has_room: bool) -> [Database; 2] {
+        let label = Label {
+            network: NETWORK,
+            identity: IDENTITY,
+            boot: machine::boot_id(),
+            run: Clock::system().now(),
+        };
+        let documents = self.config.data_dir.join(DOCUMENTS_FOLDER);
+        for folder in [
+            &self.config.keys,
+            &documents,
+            &self.journal().with_file_name(""),
+        ] {
+            folders::claim(folder).unwrap();
+        }
+        let [disk, journal] = [self.disk(), self.journal()].map(|path| {
+            let is_new = !path.exists();
+            (Database::create(path).unwrap(), is_new)
+        });
+        for (database, is_new) in [&journal, &disk]
+            .into_iter()
+            .take(1 + usize::from(has_room))
+        {
+            let transaction = database.begin_write().unwrap();
+            let insert = |name, value: Vec<u8>| {
+                let table = transaction.open_table(TableDefinition::<(), &[u8]>::new(name));
+                table.unwrap().insert((), &value[..]).unwrap();
+            };
+            insert("label", binary::seal(&label));
+            if *is_new {
+                insert("summary", binary::seal(&(1u64, [0u8; 32])));
+                (transaction.open_table(TableDefinition::<&str, &[u8]>::new("records"))).unwrap();
+            }
+            transaction.commit().unwrap();
+        }
+        if journal.1 {
+            let count_file = self.journal().with_file_name(COUNT_FILE);
+            checked::write(&count_file, &binary::seal(&1u64)).unwrap();
+        }
+        if has_room {
+            fs::write(documents.join(label.run.0.to_string()), "document").unwrap();
+        }
+        [disk.0, journal.0]
+    }
+}
+
+const ALWAYS: &[bool] = &[true, false];
+const WITH_BIRTHS: &[bool] = &[true];
+const WITHOUT_BIRTHS: &[bool] = &[false];
+
+/// Plays each history, and each again with a start on a full disk at its end.
+fn assert_all(expected: Verdict, births: &[bool], histories: &[&[Step]]) {
+    let play = |steps: &[Step], has_births: bool| {
+        pretended::HIDES_BIRTHS.set(!has_births);
+        let mut world = World {
+            here: Folders::in_memory(),
+            other: Folders::in_memory(),
+            other_boot: UNIX_EPOCH.elapsed().ok(),
+            backup: TempDir::new_in("/dev/shm").unwrap(),
+        };
+        steps.iter().for_each(|step| world.play(*step));
+        let verdict = judge(&world.here.open().unwrap().1);
+        (verdict != expected).then(|| format!("{verdict:?}, births {has_births}: {steps:?}"))
+    };
+    let wrong: Vec<_> = scope(|scope| {
+        let mut plays = Vec::new();
+        for steps in histories {
+            for steps in [steps.to_vec(), [steps, &[FullDisk][..]].concat()] {
+                for has_births in births {
+                    let steps = steps.clone();
+                    plays.push(scope.spawn(move || play(&steps, *has_births)));
+                }
+            }
+        }
+        (plays.into_iter().filter_map(|it| it.join().unwrap())).collect()
+    });
+    assert!(wrong.is_empty(), "wrongly {}", wrong.join("\nwrongly "));
+}
+
+fn with_each_tool(check: impl Fn(Tool) + Copy + Send) {
+    scope(|scope| {
+        for tool in TOOLS {
+            scope.spawn(move || check(tool));
+        }
+    });
+}
+
+#[test]
+fn restarts_reboots_and_power_cuts_lose_nothing() {
+    let histories: &[&[Step]] = &[
+        &[Run],
+        &[Run, Reboot],
+        &[Run, NewContainer],
+        &[Trial, Reboot],
+        &[Run, Trial, Reboot],
+        &[Run, FullDisk, Reboot],
+        &[Run, FullDisk, Reboot, FullDisk, Reboot],
+        &[CutAfterData, Reboot],
+        &[Run, CutAfterData],
+        &[Run, CutAfterData, Reboot],
+        &[Run, CutAfterData, Reboot, CutAfterData, Reboot],
+        &[CutBeforeMarker, Reboot],
+        &[Run, CutBeforeMarker, Reboot],
+    ];
+    assert_all(Kept, ALWAYS, histories);
+}
+
+#[test]
+fn moves_and_changes_of_mode_lose_nothing() {
+    let histories: &[&[Step]] = &[
+        &[Run, RenameFolders, Reboot],
+        &[Run, MoveData],
+        &[Run, MoveData, Reboot],
+        &[Run, FullDisk, MoveData, Reboot],
+        &[Run, Chmod],
+        &[ChmodInRun, Reboot],
+        &[ChmodInRun, MoveData, Reboot],
+        &[Run, BackUp, Reboot],
+    ];
+    assert_all(Kept, ALWAYS, histories);
+    assert_all(Kept, WITH_BIRTHS, &[&[Run, Chmod, Reboot]]);
+}
+
+#[test]
+fn upgrades_and_going_back_lose_nothing() {
+    let histories: &[&[Step]] = &[
+        &[Run0_3],
+        &[Killed0_3],
+        &[Run0_3, Reboot],
+        &[Killed0_3, Reboot],
+        &[Run0_3, NewContainer],
+        &[Run0_3, Reboot, Run0_3],
+        &[Run0_3, BackUp],
+        &[Run0_3, RenameFolders],
+        &[Run0_3, Chmod, Run0_3],
+        &[Run0_3, MoveData, Run0_3],
+        &[Run0_3, FullDisk, Reboot],
+        &[Run0_3, FullDisk, Run0_3],
+        &[Run0_3, CutAfterData, Reboot],
+        &[Run0_3, Run, Run0_3],
+        &[Run0_3, Run, Run0_3, Reboot],
+        &[Run0_3, Run, Reboot, Killed0_3],
+        &[Run0_3, Run, Run0_3, CutAfterData, Reboot],
+    ];
+    assert_all(Kept, ALWAYS, histories);
+}
+
+#[test]
+fn every_backup_of_this_release_is_a_loss() {
+    with_each_tool(|tool| {
+        let [data, both] = [Data, Both].map(|what| Restore(what, tool));
+        let histories: &[&[Step]] = &[
+            &[Run, BackUp, Run, data],
+            &[Run, BackUp, Run, data, Reboot],
+            &[Run, BackUp, Run, both],
+            &[Run, BackUp, Run, both, Reboot],
+            &[Run, BackUp, Run, Reboot, both, FullDisk, Reboot],
+        ];
+        assert_all(Lost, ALWAYS, histories);
+    });
+}
+
+#[test]
+fn every_copy_on_a_standby_is_a_loss() {
+    with_each_tool(|tool| {
+        let [data, more, both] = [Data, DataAndLastRun, Both].map(|what| Restore(what, tool));
+        let histories: &[&[Step]] = &[
+            &[Run, BackUp, OtherHost, both],
+            &[Run, BackUp, OtherHost, Trial, both],
+            &[Run, BackUp, OtherHost, Trial, data],
+            &[Run, BackUp, OtherHost, Trial, data, Reboot],
+            &[Run, BackUp, OtherHost, Trial, more, Reboot],
+            &[Trial, OtherHost, Run, BackUp, OtherHost, data, Reboot],
+            &[
+                Trial, OtherHost, Run, Run0_3, BackUp, OtherHost, data, Reboot,
+            ],
+            &[
+                Trial,
+                OtherHost,
+                Run0_3,
+                BackUp,
+                OtherHost,
+                Restore(Records, tool),
+                Reboot,
+            ],
+        ];
+        assert_all(Lost, ALWAYS, histories);
+    });
+}
+
+#[test]
+fn without_births_a_copy_of_the_records_with_the_same_inode_is_another_file() {
+    let (both, more) = (Restore(Both, CpA), Restore(DataAndLastRun, CpA));
+    let histories: &[&[Step]] = &[
+        &[Trial, OtherHost, Run, OtherHost, TakeInode],
+        &[Trial, OtherHost, Run, OtherHost, TakeInode, Reboot],
+        &[Run, OtherHost, Trial, TakeInode, Reboot],
+        &[Run, OtherHost, Trial, TakeInode, FullDisk, Reboot],
+        &[Run, BackUp, OtherHost, Trial, more, TakeInode, Reboot],
+        // The former host takes over again.
+        &[
+            Run, BackUp, OtherHost, both, Run, OtherHost, TakeInode, Reboot,
+        ],
+    ];
+    assert_all(Lost, WITHOUT_BIRTHS, histories);
+}
+
+#[test]
+fn a_backup_that_is_written_into_the_file_of_release_0_3_is_a_copy() {
+    with_each_tool(|tool| {
+        let records = Restore(Records, tool);
+        let histories: &[&[Step]] = &[
+            &[Run0_3, BackUp, records],
+            &[Run0_3, BackUp, Run0_3, records],
+            &[Run0_3, BackUp, Killed0_3, records],
+            &[Run0_3, BackUp, Reboot, records],
+            &[Killed0_3, BackUp, Reboot, records],
+            &[Run0_3, BackUp, FullDisk, records],
+            &[Run0_3, BackUp, records, FullDisk, Reboot],
+            &[Run, Run0_3, BackUp, records],
+            &[Run0_3, OtherHost, Run0_3, BackUp, OtherHost, records],
+        ];
+        assert_all(Lost, ALWAYS, histories);
+    });
+}
+
+/// Histories in which nothing shows when release 0.3 stopped.
+fn unwitnessed(restore: Step) -> [Vec<Step>; 3] {
+    [
+        vec![Run0_3, BackUp, restore, Reboot],
+        vec![Run0_3, BackUp, restore, NewContainer],
+        vec![Killed0_3, BackUp, restore],
+    ]
+}
+
+fn assert_unwitnessed_are_lost(births: &[bool], restores: &[(What, Tool)]) {
+    let histories: Vec<_> = (restores.iter())
+        .flat_map(|(what, tool)| unwitnessed(Restore(*what, *tool)))
+        .collect();
+    let histories: Vec<_> = histories.iter().map(Vec::as_slice).collect();
+    assert_all(Lost, births, &histories);
+}
+
+#[test]
+fn a_backup_of_release_0_3_that_keeps_its_times_is_a_copy_whenever_it_came() {
+    assert_unwitnessed_are_lost(ALWAYS, &[(Records, CpA), (Records, Rsync)]);
+}
+
+#[test]
+fn with_births_so_is_a_new_file_or_a_whole_folder() {
+    assert_unwitnessed_are_lost(WITH_BIRTHS, &[(Records, RmCp), (Data, Cp)]);
+}
+
+/// A known issue: release 0.3 leaves the same file if it is cut off after the backup, and stopped at the restore.
+#[test]
+#[should_panic(expected = "wrongly Kept")]
+fn a_plain_cp_into_the_file_of_release_0_3_is_a_copy_though_nothing_shows_when_it_stopped() {
+    assert_unwitnessed_are_lost(ALWAYS, &[(Records, Cp)]);
+}
+
+/// Its files are those of a failed start alone, which is why that counts as a loss.
+#[test]
+fn a_backup_on_which_release_0_3_failed_to_start_is_a_copy() {
+    let history = [Run0_3, BackUp, Run0_3, Restore(Records, CpA), Failed0_3];
+    assert_all(Lost, ALWAYS, &[&history]);
+}
+
+/// A known issue: `cp -a` into the file leaves its times as this does.
+#[test]
+#[should_panic(expected = "wrongly Lost")]
+fn a_change_of_mode_just_before_the_upgrade_makes_no_copy() {
+    assert_all(Kept, ALWAYS, &[&[Run0_3, Chmod]]);
+}
