@@ -24,4 +24,4 @@ The marker had also lost its mode 0600 when it became a draft, and has it again.
 
 ## Cost
 
-If even the freed room is refused, a reboot counts as a lost disk until there is room. At first only the next stamp or vote tried again, which a tester found. Now each turn of the disk's thread does, as `it_is_written_once_there_is_room_again` shows in part. `last-run` goes the same way. A journal that missed a run is then exposed by the data folder, or by [that run's number](a-clone-kept-its-originals-number.md).
+If even the freed room is refused, a reboot counts as a lost disk until there is room. At first only the next stamp or vote tried again, which a tester found. Now each turn of the disk's thread does, as `it_is_written_once_there_is_room_again` shows in part. `last-run` was left out of that at first, and `the_last_run_is_written_once_the_key_folder_has_room_again` shows it. While it is missing, a journal that missed a run is then exposed by the data folder, or by [that run's number](a-clone-kept-its-originals-number.md).

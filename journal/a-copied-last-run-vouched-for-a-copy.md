@@ -20,4 +20,4 @@ A copied `last-run` no longer vouches beside the host's own marker. If both are 
 
 ## Cost
 
-A model that tested this fix found its cost. Without birth times, [a change of owner or mode](a-marker-without-a-birth.md#what-remains) makes `last-run` look copied until the next start. If `data_dir` is moved at that start, it counts as lost. The fix stays, since the fault that it ends lost data.
+A model that tested this fix found its cost. Without birth times, [a change of owner or mode](a-marker-without-a-birth.md#what-remains) makes `last-run` look copied, and a later move of `data_dir` counted as a loss. It is now renewed with the next marker, as `moves_and_changes_of_mode_lose_nothing` shows.

@@ -24,6 +24,15 @@ Neither sign would do alone. The runs also differ after a power cut between thei
 
 The file gains a table, which earlier releases ignore. A move of `data_dir` counts as a loss if the last start couldn't write `last-run`.
 
-## What remains
+## Without birth times
 
-Without birth times only the inode is compared, so a copy that gets its original's number passes.
+There only the inode was compared, so a copy that got its original's number passed. Now an equal inode proves nothing by itself, and the host's own `last-run` or its journal must name the file's run. The two cases in which the runs differed are closed.
+
+- **A power cut between the two writes.** `last-run` is written before the data too, and then names both runs. The earlier goes before anything is said. If that first write finds no room, the old file stays, or a move away from a full disk would count as a loss.
+- **Going back to release 0.3.** The file still says which run of this release last wrote it, and `last-run` names that one.
+
+A change of mode during a run makes `last-run` look copied, so it is then renewed with the next marker.
+
+One id for each host, in the marker and in the data, would have been simpler. But a standby that was cloned from its first host would share it, and that is where inode numbers are likeliest to agree.
+
+`without_births_a_copy_of_the_records_with_the_same_inode_is_another_file` has six such histories. Each start writes `last-run` once more. Without births, a reboot counts as a loss while that file can't be written.
