@@ -36,3 +36,7 @@ A change of mode during a run makes `last-run` look copied, so it is then renewe
 One id for each host, in the marker and in the data, would have been simpler. But a standby that was cloned from its first host would share it, and that is where inode numbers are likeliest to agree.
 
 `without_births_a_copy_of_the_records_with_the_same_inode_is_another_file` has six such histories. Each start writes `last-run` once more. Without births, a reboot counts as a loss while that file can't be written.
+
+## What remains
+
+A standby that is a clone of the whole disk, and hasn't run since, names the first host's run as its own. It is [a snapshot](a-restored-backup-passed-for-a-reboot.md#what-remains-and-why), with or without births.
