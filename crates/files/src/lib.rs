@@ -15,6 +15,8 @@ mod lock;
 #[cfg(feature = "operator")]
 pub mod merge_order;
 #[cfg(feature = "operator")]
+pub mod pledges;
+#[cfg(feature = "operator")]
 mod secrets;
 mod takeover;
 

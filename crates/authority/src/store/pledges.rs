@@ -3,22 +3,17 @@
 //! Peers can't give a pledge back, and forgetting one could split the list. So each file holds its
 //! record twice, each copy with a checksum, and is mended from the copy that is whole.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::Path;
 
 use bytes::Bytes;
 use lanternway_files::{
     checked,
     config::{self, FileError},
+    pledges::{SUFFIX, files, whole_copy},
 };
 use tracing::error;
 
 use super::folders;
-
-const SUFFIX: &str = ".pledge";
-const MAX_BYTES: u64 = 4 << 20;
 
 /// Stores a record durably, or with `None` forgets it.
 pub fn write(folder: &Path, key: &str, value: Option<&[u8]>) -> Result<(), FileError> {
@@ -62,31 +57,4 @@ pub fn protect_bare(folder: &Path) -> Result<(), FileError> {
         .into_iter()
         .filter(|(.., file)| is_bare(file));
     bare.try_for_each(|(key, _, file)| write(folder, &key, Some(&file)))
-}
-
-/// The key, path and bytes of each record's file.
-fn files(folder: &Path) -> Result<Vec<(String, PathBuf, Vec<u8>)>, FileError> {
-    let named = |error| FileError::new(folder, error);
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder).map_err(named)? {
-        let entry = entry.map_err(named)?;
-        if let Some(key) = entry.file_name().to_string_lossy().strip_suffix(SUFFIX) {
-            let file = config::read_bytes(&entry.path(), MAX_BYTES)?;
-            files.push((key.into(), entry.path(), file));
-        }
-    }
-    Ok(files)
-}
-
-/// The record in a copy that is whole. Damage may have changed the file's length, so the two needn't meet
-/// in the middle. They meet where the second one's first line begins, or what is left of it.
-fn whole_copy(file: &[u8]) -> Option<&[u8]> {
-    let may_begin_copy = |at: &usize| {
-        let rest = &file[*at..];
-        rest.starts_with(checked::MAGIC) || checked::MAGIC.starts_with(rest)
-    };
-    let mut meetings = [file.len() / 2]
-        .into_iter()
-        .chain((0..=file.len()).filter(may_begin_copy));
-    meetings.find_map(|at| checked::content(&file[..at]).or_else(|| checked::content(&file[at..])))
 }

@@ -5,19 +5,20 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::config::{self, FileError};
-use lanternway_files::founding;
 use lanternway_files::keyring::{
     Keyring, SEALING_KEY_FILE, handover_text, handover_text_to_send, read_handover,
 };
+use lanternway_files::{founding, pledges};
 use lanternway_format::{
-    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
-    PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
+    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, Network, NextHandover,
+    Period, PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
 use lanternway_net::seal::SealingKey;
 use lanternway_net::system_time;
+use lanternway_protocol::{Authority, StoragePlace};
 use serde_json::json;
 use tracing::warn;
 
@@ -199,6 +200,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let keyring = Keyring::new(&keys);
             // A folder without a signing key is no authority's.
             let owner = keyring.signer()?.identity;
+            check_no_later_naming(trust.network(), &document, &keys, &handover.handover)?;
             // A newcomer learns from the earlier ones who its peers are.
             for earlier in trust.handovers() {
                 keyring.add_past_handover(trust.network(), earlier)?;
@@ -299,6 +301,34 @@ fn check_not_too_late(document: &LeanDocument, handover: Option<&Handover>) -> a
             "the document names the hand-over of seat {} to {}, which can no longer be replaced; draft the next once it has started",
             named.seat,
             named.member.name
+        );
+    }
+    Ok(())
+}
+
+/// The document may be from when the draft was made, or be the one in use while a newer one is signed. The
+/// authority notes in its key folder which later ones have named a hand-over.
+fn check_no_later_naming(
+    network: &Network,
+    document: &LeanDocument,
+    keys: &Path,
+    handover: &Handover,
+) -> anyhow::Result<()> {
+    let records = pledges::files(keys)?
+        .into_iter()
+        .filter_map(|(key, _, file)| {
+            let record = pledges::whole_copy(&file)?.to_vec();
+            Some(((StoragePlace::Keys, key), record.into()))
+        });
+    let namings = Authority::rival_namings(&records.collect(), network, handover)?;
+    // A naming in a round that is still to come is a rehearsal's. Any other is answered by a newer document.
+    let round = network.schedule().round_at(system_time());
+    let is_later = |period: &Period| document.period() < *period && *period <= round;
+    if let Some(period) = namings.into_iter().rfind(is_later) {
+        bail!(
+            "the document of period {period} names another hand-over, so this one may be too late, and is not installed. \
+             Yours is of period {}; fetch /v1/document/{period} or a later one, and try again with that",
+            document.period()
         );
     }
     Ok(())

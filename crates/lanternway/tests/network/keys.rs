@@ -251,6 +251,45 @@ fn an_authority_moves_to_another_address() {
     net.upload_once("relay", "--authority authority1");
 }
 
+#[test]
+fn a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older() {
+    let mut net = Net::start(0);
+    let ports = net.cluster.ports();
+    let plan = AuthorityPlan {
+        public: ports.free().unwrap().into(),
+        peer: ports.free().unwrap().into(),
+    };
+    let (newcomer, member) = Node::found_authority(net.dir(), "newcomer", &plan).unwrap();
+    let (dir, witness) = (net.dir(), &net.authorities[1]);
+    let public = founding::public_text(&member, None);
+    fs::write(dir.join("newcomer.toml"), public).unwrap();
+    hand_over(&net, 0, &newcomer);
+
+    let step = |verb| format!("handover {verb} --network network.toml --document current");
+    let change = "--replace authority1 --with newcomer.toml --from 2999-01-01T00:00:00Z";
+    succeed(dir, &format!("{} {change} --out late", step("draft")));
+    let approve = |Node { name, .. }: &Node| {
+        let words = format!("--identity {name}/identity.key --out {name}/late late");
+        succeed(dir, &format!("{} {words}", step("approve")));
+        format!("{name}/late")
+    };
+    let approvals = Vec::from_iter(net.authorities[..6].iter().map(approve)).join(" ");
+    let combine = format!("{} --out withdrawal {approvals}", step("combine"));
+    succeed(dir, &combine);
+    net.await_document(witness, "the hand-over", |document| {
+        document.body().handovers.len() == 1
+    });
+
+    let installed = || fs::read(witness.keys_dir().join("handover-1.toml")).unwrap();
+    let before = installed();
+    let install = format!("{} --keys {}/keys", step("install"), witness.name);
+    let cause = "names another hand-over";
+    fail(dir, &format!("{install} withdrawal"), 1, cause);
+    assert_eq!(installed(), before);
+    // An operator who is merely late with the one that was named is not refused.
+    succeed(dir, &format!("{install} handover0"));
+}
+
 /// Runs a `keys` command into an empty folder, and copies the file that it names to `server`.
 fn certify_afresh(net: &Net, words: &str, file: &str, server: &Node) {
     let folder = tempfile::tempdir().unwrap();

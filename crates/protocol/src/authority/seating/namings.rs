@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternway_format::{Digest, Handover, Network, Period};
 
 use crate::{
-    Stored,
+    Authority, Stored,
     effects::Effects,
     records::{self, NAMED, StartError},
 };
@@ -41,6 +41,21 @@ impl Namings {
     pub fn latest(&self, network: &Network, handover: &Handover) -> Option<Period> {
         let mut periods = self.0.get(&key(network, handover))?.iter().copied();
         periods.rfind(|it| !network.is_void(*it))
+    }
+}
+
+impl Authority {
+    /// The periods of the true documents that named any hand-over but this one, as a key folder's records have them.
+    /// A rehearsal in the same folder may have left some too.
+    pub fn rival_namings(
+        stored: &Stored,
+        network: &Network,
+        handover: &Handover,
+    ) -> Result<BTreeSet<Period>, StartError> {
+        let Namings(mut all) = Namings::restore(stored)?;
+        all.remove(&key(network, handover));
+        let periods = all.into_values().flatten();
+        Ok(periods.filter(|it| !network.is_void(*it)).collect())
     }
 }
 
