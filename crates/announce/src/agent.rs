@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Descriptor, Document, Network, Period, Schedule, SignedDescriptor, Standing, Timestamp, Trust,
-    Word,
+    Descriptor, Document, Network, Period, Receipt, Schedule, SignedDescriptor, Standing,
+    Timestamp, Trust, Word,
 };
 use lanternway_net::{SentFrom, Tcp, Transport, system_time};
 use tokio::sync::watch;
@@ -18,8 +18,8 @@ use tokio::time::Instant;
 use crate::listing::{self, Truce};
 use crate::probe::Responder;
 use crate::{
-    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, old_key, succession,
-    upload_order, upload_to_any,
+    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, UploadError, old_key,
+    succession, upload, upload_order, upload_to_any, vouching,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -170,6 +170,9 @@ impl Agent {
     /// `newest` gives the newest verified document, if there is one yet. From it the agent
     /// learns of its listing, and of authorities that replaced those in the network file. It may go back
     /// to an earlier period, when later ones have become void.
+    ///
+    /// A receipt is reported only once a current list has vouched for its stamps. If neither `newest` nor
+    /// [`trusting`](Self::trusting) gives one, the agent asks the authorities.
     pub async fn run<T>(
         mut self,
         newest: impl Fn() -> Option<Document>,
@@ -211,7 +214,7 @@ impl Agent {
             if let Some(trust) = &self.owners_trust {
                 self.trust = trust();
             }
-            let error = match self.upload().await {
+            let error = match self.upload(newest).await {
                 Ok(acknowledgement) => {
                     self.doubtful_conflicts = 0;
                     report(Event::Acknowledged(&self.signed, &acknowledgement))?;
@@ -227,7 +230,7 @@ impl Agent {
             let mut pause = retry.pause(rand::random());
             let wait = error.wait(&self.trust);
             if let Some(told) = wait {
-                self.upload_key_alone(newest()).await;
+                self.upload_key_alone(newest).await;
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
                 let later = past_round(self.trust.network().schedule(), system_time() + pause);
                 if !later.is_zero() {
@@ -268,7 +271,7 @@ impl Agent {
             if self.changes_within(look).await {
                 return true;
             }
-            self.upload_key_alone(newest()).await;
+            self.upload_key_alone(newest).await;
         }
         false
     }
@@ -284,13 +287,16 @@ impl Agent {
     }
 
     /// Tries every authority, and once more if they ask for a higher revision.
-    async fn upload(&mut self) -> Result<Acknowledgement, NoReceipt> {
+    async fn upload(
+        &mut self,
+        newest: &impl Fn() -> Option<Document>,
+    ) -> Result<Acknowledgement, NoReceipt> {
         // Sign again if the date is off in either direction, since the clock may have been ahead before.
         let (now, published) = (system_time(), self.signed.descriptor().published);
         if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());
         }
-        let error = match self.try_each_committee().await {
+        let error = match self.try_for_vouched(newest).await {
             Ok(acknowledgement) => return Ok(acknowledgement),
             Err(error) => error,
         };
@@ -311,13 +317,14 @@ impl Agent {
         }
         let step = conflicts[0].min(self.revision().saturating_add(MAX_DOUBTFUL_STEP));
         self.revise_above(vouched.unwrap_or(step).max(self.revision()));
-        self.try_each_committee().await
+        self.try_for_vouched(newest).await
     }
 
     /// Uploads a new onion key with what else stands, while the other changes must wait for room. Clients
     /// would go on using the old key meanwhile, and a new key alone needs no room.
-    async fn upload_key_alone(&mut self, newest: Option<Document>) {
-        let Some(document) = newest.filter(|it| Some(it.period()) != self.key_alone_failed) else {
+    async fn upload_key_alone(&mut self, newest: &impl Fn() -> Option<Document>) {
+        let Some(document) = newest().filter(|it| Some(it.period()) != self.key_alone_failed)
+        else {
             return;
         };
         let whole = self.signed.descriptor().clone();
@@ -326,7 +333,7 @@ impl Agent {
             return;
         };
         self.sign_above(alone, self.revision());
-        match self.try_each_committee().await {
+        match self.try_for_vouched(newest).await {
             Ok(Acknowledgement { listed_at, .. }) => tracing::info!(
                 "the new onion key is listed from {listed_at}, and the other changes wait"
             ),
@@ -336,26 +343,78 @@ impl Agent {
         self.sign_above(whole, self.revision());
     }
 
-    /// Tries every authority, and once more if their receipts are from a committee that is new to us.
-    async fn try_each_committee(&mut self) -> Result<Acknowledgement, NoReceipt> {
+    /// Tries every authority for a receipt that a current list vouches for. No other is noted or reported.
+    async fn try_for_vouched(
+        &mut self,
+        newest: &impl Fn() -> Option<Document>,
+    ) -> Result<Acknowledgement, NoReceipt> {
         if self.noted.replace(self.revision()) != self.noted {
             (self.note_revision)(self.revision());
         }
-        let outcome = match self.try_each_authority().await {
-            Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
-                self.try_each_authority().await
+        // A liar can date its receipt so late that no list is recent enough, so others get their turn.
+        let mut failures = Vec::new();
+        while failures.len() <= self.trust.committee().liars() {
+            let acknowledgement = match self.try_each_committee(&failures).await {
+                Ok(acknowledgement) => acknowledgement,
+                Err(error) => {
+                    failures.extend(error.failures);
+                    break;
+                }
+            };
+            if let Err(error) = self.vouch_for(&acknowledgement.receipt, newest).await {
+                failures.push((acknowledgement.authority, error));
+                continue;
             }
-            outcome => outcome,
-        };
-        let acknowledgement = outcome?;
-        (self.note_receipt)(&self.signed, &acknowledgement);
-        self.acknowledged = Some(self.revision());
-        self.promised = Some(self.signed.descriptor().clone());
-        Ok(acknowledgement)
+            (self.note_receipt)(&self.signed, &acknowledgement);
+            self.acknowledged = Some(self.revision());
+            self.promised = Some(self.signed.descriptor().clone());
+            return Ok(acknowledgement);
+        }
+        Err(NoReceipt { failures })
     }
 
-    async fn try_each_authority(&self) -> Result<Acknowledgement, NoReceipt> {
+    /// Checks a receipt again, by a list that is new enough.
+    async fn vouch_for(
+        &mut self,
+        receipt: &Receipt,
+        newest: &impl Fn() -> Option<Document>,
+    ) -> Result<Period, UploadError> {
+        let learn_from_owner = |trust: &mut Trust| {
+            let owners = self.owners_trust.as_ref().map(|get| get());
+            if let Some(owners) = owners.filter(|it| it.newest_period() > trust.newest_period()) {
+                *trust = owners;
+            }
+            if let Some(document) = newest() {
+                trust.learn_at(&document, system_time());
+            }
+        };
+        match vouching::catch_up(&*self.transport, &mut self.trust, receipt, learn_from_owner).await
+        {
+            true => upload::check(&self.trust, receipt, &self.signed),
+            false => Err(UploadError::Unchecked),
+        }
+    }
+
+    /// Tries every authority that has not `failed`, and once more if their receipts are from a committee that
+    /// is new to us.
+    async fn try_each_committee(
+        &mut self,
+        failed: &[(Word, UploadError)],
+    ) -> Result<Acknowledgement, NoReceipt> {
+        match self.try_each_authority(failed).await {
+            Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
+                self.try_each_authority(failed).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_each_authority(
+        &self,
+        failed: &[(Word, UploadError)],
+    ) -> Result<Acknowledgement, NoReceipt> {
         let mut authorities = upload_order(&self.trust, self.signed.profile());
+        authorities.retain(|authority| failed.iter().all(|(name, _)| *name != authority.name));
         authorities.sort_by_key(|authority| Some(&authority.name) != self.first_choice.as_ref());
         // Only an upload from the relay's own address gets a turn at its range's budget.
         let own = self.signed.profile().address().map(|it| it.ip());

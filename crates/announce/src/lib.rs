@@ -2,7 +2,8 @@
 //!
 //! Authorities list only what answers their [`probe`]s, so serve those first. Then an [`Agent`]
 //! uploads the descriptor, verifies the receipt and watches the listing. [`upload`] and
-//! [`upload_to_any`] are its steps, for callers that keep their own state.
+//! [`upload_to_any`] are its steps, for callers that keep their own state. They judge a receipt
+//! only by the `Trust` that they are given, so that must be of the list in use.
 
 #![warn(missing_docs)]
 
@@ -18,6 +19,7 @@ mod published;
 mod reachability;
 mod succession;
 mod upload;
+mod vouching;
 
 pub use addresses::{AddressError, Addresses};
 pub use agent::{Agent, PATIENCE};

@@ -91,6 +91,9 @@ pub async fn upload_to_any(
 }
 
 /// Uploads to one authority, and verifies its receipt.
+///
+/// Only a `trust` that has learned from the list in use knows which keys are revoked. An
+/// [`Agent`](crate::Agent) sees to that.
 pub async fn upload(
     transport: &dyn Transport,
     trust: &Trust,
@@ -134,7 +137,7 @@ pub async fn upload(
 }
 
 /// Checks a receipt that has just been made, so its keys and its committee must be today's.
-fn check(
+pub(crate) fn check(
     trust: &Trust,
     receipt: &Receipt,
     descriptor: &SignedDescriptor,
@@ -149,7 +152,8 @@ fn check(
     if epoch.next() < known {
         return Err(UploadError::FormerCommittee(epoch));
     }
-    Ok(receipt.verify_for(trust, descriptor, Revoked::ForGood)?)
+    // A list that we lack may have made a revocation final. No honest origin counts that key by now.
+    Ok(receipt.verify_for(trust, descriptor, Revoked::ByNow)?)
 }
 
 /// A server's words, made safe for a terminal or a log.
@@ -204,6 +208,11 @@ pub enum UploadError {
     /// Its receipt is from a committee whose members may have left long ago.
     #[error("its receipt is from the committee of epoch {0}, which has handed over")]
     FormerCommittee(Epoch),
+    /// Its receipt may have a stamp by a revoked key, for all that the lists to be had can tell.
+    #[error(
+        "it gave a receipt, but no list could be fetched that is new enough to check its stamps"
+    )]
+    Unchecked,
     /// Its URL names no server.
     #[error(transparent)]
     Url(#[from] EndpointError),

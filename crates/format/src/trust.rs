@@ -27,6 +27,7 @@ pub struct Trust {
     committees: Vec<Arc<Committee>>,
     revocations: Revocations,
     newest: Period,
+    height: Height,
     /// Those of that period's document.
     signatures: Arc<[Endorsement]>,
     good_signatures: Arc<Mutex<HashSet<(PublicKey, Statement, Signature)>>>,
@@ -42,6 +43,7 @@ impl Trust {
             handovers: Vec::new(),
             revocations: Revocations::default(),
             newest: Period(0),
+            height: Height::ZERO,
             signatures: Arc::default(),
             good_signatures: Arc::default(),
         }
@@ -207,6 +209,7 @@ impl Trust {
         *self = Self {
             revocations: Revocations::of(body, committee, &self.revocations),
             newest: body.period,
+            height: body.height,
             signatures: document.0.signatures().into(),
             ..extended
         };
@@ -406,6 +409,16 @@ impl Trust {
     /// The network.
     pub fn network(&self) -> &Arc<Network> {
         &self.network
+    }
+
+    /// The period of the newest document that it has learned from, or zero.
+    pub fn newest_period(&self) -> Period {
+        self.newest
+    }
+
+    /// That document's height, or zero.
+    pub fn newest_height(&self) -> Height {
+        self.height
     }
 
     /// The newest committee known.

@@ -12,12 +12,12 @@ use hyper::Response;
 use lanternway_announce::{Agent, Event, PATIENCE};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Document, Entry, Epoch, Height, KeyCertificate, Period, PublicKey, Receipt, Seat,
-    SignedDescriptor, Signer, Stamp, Standing,
+    Document, Entry, Epoch, Height, KeyCertificate, Period, PublicKey, Receipt, SignedDescriptor,
+    Standing,
 };
 use lanternway_net::{system_time, wire};
 
-use crate::mock::{self, PERIOD, Reply};
+use crate::mock::{self, PERIOD, Reply, stamp};
 
 /// The network is about this many periods old.
 const NOW: Period = Period(10_000);
@@ -77,12 +77,6 @@ impl Authorities {
 
 fn ok(receipt: Receipt) -> Reply {
     Response::new(receipt.to_bytes().into())
-}
-
-fn stamp(net: &TestNetwork, batch: &BatchHeader, seat: u8, signer: &Signer, from: Period) -> Stamp {
-    let selection = BatchHeader::selection(batch.digest(), 1);
-    let endorsement = signer.endorse(Seat(seat), &Stamp::statement(&net.network, selection, from));
-    Stamp { from, endorsement }
 }
 
 /// Seats 0 and 1 lie. They also have a key of each of seats 2 to 5, which was revoked 4,000 documents ago.

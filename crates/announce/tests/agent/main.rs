@@ -5,6 +5,7 @@ mod lied_to;
 mod listing;
 mod mock;
 mod new_keys;
+mod revoked;
 mod uploading;
 mod voiding;
 
@@ -18,7 +19,8 @@ use hyper::{Request, Response};
 use lanternway_announce::{Agent, Description, Event, Unusable, upload_order};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    Digest, Document, Entry, Flags, Period, Profile, PublicKey, SignedDescriptor, Standing, Trust,
+    Digest, Document, Entry, Epoch, Flags, Period, Profile, PublicKey, SignedDescriptor, Standing,
+    Trust,
 };
 use lanternway_net::{system_time, wire};
 
@@ -103,7 +105,7 @@ impl Authorities {
     }
 
     fn receipt(&self, descriptor: Digest, stamps: u8) -> Full<Bytes> {
-        let receipt = (self.network).receipt(descriptor, LISTED_FROM, stamps.into());
+        let receipt = mock::first_receipt(&self.network, Epoch(0), descriptor, LISTED_FROM, stamps);
         receipt.to_bytes().into()
     }
 }

@@ -11,9 +11,11 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, body::Incoming};
 use hyper_util::rt::TokioIo;
 use lanternway_announce::{Agent, Description};
-use lanternway_format::Timestamp;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_net::{Connecting, Endpoint, Stream, Transport};
+use lanternway_format::{
+    BatchHeader, Digest, Epoch, Height, Period, Receipt, Seat, Signer, Stamp, Timestamp,
+};
+use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 
 pub const PERIOD: Duration = Duration::from_secs(60);
 
@@ -28,9 +30,66 @@ pub fn network(genesis: Timestamp) -> TestNetwork {
     })
 }
 
+pub fn stamp(
+    net: &TestNetwork,
+    batch: &BatchHeader,
+    seat: u8,
+    signer: &Signer,
+    from: Period,
+) -> Stamp {
+    let selection = BatchHeader::selection(batch.digest(), 1);
+    let endorsement = signer.endorse(Seat(seat), &Stamp::statement(&net.network, selection, from));
+    Stamp { from, endorsement }
+}
+
+/// A receipt from authorities that have published no list yet.
+pub fn first_receipt(
+    net: &TestNetwork,
+    epoch: Epoch,
+    upload: Digest,
+    from: Period,
+    stamps: u8,
+) -> Receipt {
+    let mut receipt = net.receipt_in(epoch, upload, from, 0);
+    receipt.batch.height = Height::ZERO;
+    let by = |seat| {
+        stamp(
+            net,
+            &receipt.batch,
+            seat,
+            &net.signers[usize::from(seat)],
+            from,
+        )
+    };
+    receipt.stamps = (0..stamps).map(by).collect();
+    receipt
+}
+
+/// What an authority says when it is asked for its newest list.
+pub fn newest_is(period: Period) -> Reply {
+    let reply = Response::builder()
+        .status(204)
+        .header(wire::PERIOD, period.0);
+    reply.body(Full::default()).unwrap()
+}
+
+/// As [`bare_agent`], where every authority says that it has no list.
+pub fn agent(
+    net: &TestNetwork,
+    description: Description,
+    reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
+) -> Agent {
+    bare_agent(net, description, move |seat, path, body| {
+        match path.starts_with(wire::NEXT_PREFIX) {
+            true => Some(newest_is(Period(0))),
+            false => reply(seat, path, body),
+        }
+    })
+}
+
 /// Relay 0's agent, which tries seat 0 first. `reply` gets the seat, the path and the body of each
 /// request, and gives `None` for silence.
-pub fn agent(
+pub fn bare_agent(
     net: &TestNetwork,
     description: Description,
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,

@@ -1,8 +1,6 @@
 //! Documents and receipts of the future, from authorities whose clocks were ahead, and the true ones that
 //! follow once those periods are void.
 
-use lanternway_format::Epoch;
-
 use super::*;
 
 const VOID: Period = Period(1000);
@@ -19,7 +17,7 @@ async fn events(
     let agent = mock::agent(&net, description, move |_, _, body| {
         let upload = SignedDescriptor::parse(body).ok()?;
         let (epoch, from) = *receipts.get(upload.profile().revision as usize - 1)?;
-        let receipt = signing.receipt_in(Epoch(epoch), upload.digest(), from, 6);
+        let receipt = mock::first_receipt(&signing, Epoch(epoch), upload.digest(), from, 6);
         Some(Response::new(receipt.to_bytes().into()))
     });
     let (start, mut events) = (tokio::time::Instant::now(), Vec::new());

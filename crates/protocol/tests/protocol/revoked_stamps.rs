@@ -30,7 +30,7 @@ struct Forgery {
 }
 
 impl Forgery {
-    /// Whether a relay's agent takes the receipt, and the list then lacks the upload.
+    /// Whether the receipt passes by what a relay knows, and the list then lacks the upload.
     fn deceives(&self, relay: &Trust) -> bool {
         let taken = (self.receipt).verify_for(relay, &self.upload, Revoked::ForGood);
         taken.is_ok() && !self.promised.body().supersedes(self.upload.profile())
@@ -149,13 +149,10 @@ fn a_batch_in_which_a_revoked_key_counts_is_not_stamped_seven_documents_after_th
     assert!(forge(7, 3).is_none());
 }
 
-// A known issue: nothing in a receipt tells of a revocation. The batch's date is true, so a low one adds nothing.
+// Nothing in a receipt tells of a revocation, which is why an agent reports none before it has a current list.
 #[test]
-#[should_panic(expected = "the receipt is broken")]
-fn a_relay_with_no_list_takes_no_stamp_by_a_finally_revoked_key() {
+fn only_a_list_shows_that_a_stamp_of_a_truly_dated_batch_is_by_a_finally_revoked_key() {
     let forgery = forge(10, 10).expect("the three have stamped");
-    assert!(
-        !forgery.deceives(&forgery.new_relay),
-        "the receipt is broken"
-    );
+    assert!(forgery.deceives(&forgery.new_relay));
+    assert!(!forgery.deceives(&forgery.current_relay));
 }
