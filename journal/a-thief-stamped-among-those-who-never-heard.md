@@ -24,5 +24,5 @@ An authority that is behind stamps only once it has the newer document.
 
 ## What remains
 
-A revoked key's stamp counts for batches dated up to three documents past its revocation, so that no earlier receipt is voided. A lying origin gains nothing by dating its batch low, but [a relay with no list](a-relay-with-no-list-counts-a-revoked-stamp.md) counts the stamp at any date.
+A revoked key's stamp counts for batches dated up to three documents past its revocation, so that no earlier receipt is voided. A lying origin gains nothing by dating its batch low, and an agent now [gets a current list](a-relay-with-no-list-counts-a-revoked-stamp.md) before it counts any stamp.
 A thief at its victim's address answers the pings too, as it does for commits.
