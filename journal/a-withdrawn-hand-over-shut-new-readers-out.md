@@ -19,7 +19,7 @@ I also weighed having true documents carry the replacement's rank. A replacement
 
 **Tests.** `expired_keys_cannot_shut_a_new_reader_out_with_a_withdrawn_handover` had no clock, and so asked for the opposite of `a_handover_outlasts_the_keys_that_signed_its_document`. It now has both sides of the limit.
 `expired_keys_cannot_shut_a_new_client_out_with_a_withdrawn_handover` and `expired_keys_cannot_shut_a_new_cache_out_with_a_withdrawn_handover` include a restart, and
-`a_client_keeps_a_handover_that_it_learned_before_the_keys_expired` guards the promise. The agent's two lines have no test of their own.
+`a_client_keeps_a_handover_that_it_learned_before_the_keys_expired` guards the promise. `crates/announce/tests/agent/lapsed.rs` has each way by which such a list can come to the agent.
 
 **Cost.** In an outage that outlasts the keys, a client that missed a hand-over downloads the expired list again at each try, and learns no addresses from it.
 

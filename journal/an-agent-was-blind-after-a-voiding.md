@@ -12,7 +12,7 @@ A receipt can name a void period though the agent's client never took a void lis
 
 Each document is looked at once. Before, a void list that lacked the relay asked for another upload after each receipt.
 
-**Tests.** `crates/announce/tests/agent/voiding.rs`. The relay's fetching of annexes was checked only with the testers' scripts, on real processes.
+**Tests.** `crates/announce/tests/agent/voiding.rs`. `the_list_in_use_replaces_a_later_one_that_the_client_no_longer_knows_of` has the fetching of annexes, and `an_onion_key_that_was_refused_alone_in_a_void_period_is_tried_again_in_a_true_one` the key.
 
 **Cost.** The hand-overs are verified again once a period. After a receipt with a void period, the agent is blind for up to six periods.
 

@@ -156,3 +156,59 @@ impl Documents {
         (whole.map(|document| self.newest.send_replace(Some(document)))).is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::testing::{self, TestNetwork};
+    use lanternway_net::wire;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_secs(16);
+
+    /// Sends the whole annex of `list`, and has nothing else.
+    async fn answer(server: &TcpListener, list: &Document) -> std::io::Result<()> {
+        let (mut stream, mut head) = (BufReader::new(server.accept().await?.0), String::new());
+        while stream.read_line(&mut head).await? > 2 {}
+        let path = wire::annex_update_path(list.period().0, 0);
+        let (status, body) = match head.split(' ').nth(1) == Some(&path) {
+            true => (200, lanternway_codec::encode_annex(None, list)),
+            false => (404, Vec::new()),
+        };
+        let head = format!(
+            "HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        stream.write_all(&[head.as_bytes(), &body].concat()).await
+    }
+
+    /// The client remembers only the void lists that it held last, and their annexes may never have come.
+    #[tokio::test]
+    async fn the_list_in_use_replaces_a_later_one_that_the_client_no_longer_knows_of() {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        let net = TestNetwork::with(system_time(), PERIOD, |file| {
+            (file.authorities.iter_mut()).for_each(|member| member.url = url.clone());
+        });
+        let [list, void] =
+            [1, 1000].map(|it| net.sign(net.body(Period(it), None, vec![testing::entry(0)])));
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("document-1"), list.text()).unwrap();
+        let documents = Documents::open(net.network.clone(), Some(folder.path().into())).unwrap();
+        documents.newest.send_replace(Some(void));
+        let serve = async {
+            loop {
+                let _ = answer(&server, &list).await;
+            }
+        };
+        let mut newest = documents.newest.subscribe();
+        tokio::select! {
+            never = serve => never,
+            never = documents.follow() => match never {},
+            _ = timeout(3 * PERIOD, newest.changed()) => {}
+        }
+        assert_eq!(documents.newest().unwrap().id(), list.id());
+    }
+}

@@ -133,7 +133,10 @@ mod tests {
         let mut last = testing::descriptor(1, system_time());
         last.join_family(&network, &testing::key("family", 1));
         let entry = Entry::new(last.profile.clone());
-        for (last, family) in [(Some(last), entry.profile.family), (None, None)] {
+        let mut other = last.clone();
+        other.join_family(&network, &testing::key("family", 2));
+        let own = entry.profile.family;
+        for (last, family) in [(Some(last), own), (Some(other), None), (None, None)] {
             let said = farewell(last, &entry, &[]).sign(&network, &testing::key("relay", 1));
             assert_eq!(
                 (said.verify(&network), said.profile().family),

@@ -21,8 +21,8 @@ struct World {
     gives_receipts: AtomicBool,
     /// That of its receipts.
     epoch: Epoch,
-    /// The one document that it serves, as text.
-    published: Option<Document>,
+    /// The documents that it serves, as text.
+    published: Vec<Document>,
     folder: TempDir,
 }
 
@@ -42,7 +42,7 @@ impl World {
             authority,
             gives_receipts: true.into(),
             epoch: Epoch(0),
-            published: None,
+            published: Vec::new(),
             folder: tempfile::tempdir().unwrap(),
         }
     }
@@ -87,7 +87,7 @@ impl World {
         let (mut stream, mut head) = (BufReader::new(stream), String::new());
         while stream.read_line(&mut head).await? > 2 {}
         let (mut status, mut reply) = (404, Vec::new());
-        if let Some(document) = &self.published {
+        for document in &self.published {
             let (path, period) = (head.split(' ').nth(1).unwrap_or(""), document.period().0);
             if path == wire::document_path(period) {
                 (status, reply) = (200, document.text().to_vec());
@@ -198,7 +198,7 @@ async fn a_copy_of_the_key_leaves_from_the_address_in_a_list_that_is_not_in_use_
     let key = world.dir().join("identity.key");
     lanternway_files::config::create_key(&key, &testing::key("relay", 0)).unwrap();
     let (net, moved) = (&world.net, testing::entry(0));
-    world.published = Some(net.sign(net.body(Period(2), None, vec![moved.clone()])));
+    world.published = vec![net.sign(net.body(Period(2), None, vec![moved.clone()]))];
     world.run(Standing::Leaving).await.unwrap();
     let (farewell, _) = read_evidence(world.dir()).unwrap();
     assert_eq!(farewell.profile().address(), moved.profile.address());
@@ -225,9 +225,27 @@ async fn a_copy_of_the_key_leaves_and_retires_by_a_list_that_a_slow_clock_takes_
         let (net, listed) = (&world.net, testing::entry(0));
         let document = net.sign(net.body(Period(3), None, vec![listed.clone()]));
         world.store(&document);
-        world.published = Some(document);
+        world.published = vec![document];
         world.run(standing).await.unwrap();
         let (farewell, _) = read_evidence(world.dir()).unwrap();
         assert_eq!(farewell.profile().onion_key, listed.profile.onion_key);
     }
+}
+
+#[tokio::test]
+async fn a_slow_clock_does_not_leave_by_a_list_that_the_held_one_has_replaced() {
+    let minutes = |count: u64| Duration::from_secs(60 * count);
+    let mut world = World::since_genesis(minutes(40), minutes(60)).await;
+    let key = world.dir().join("identity.key");
+    lanternway_files::config::create_key(&key, &testing::key("relay", 0)).unwrap();
+    let (net, mut moved) = (&world.net, testing::entry(0));
+    (moved.profile.revision, moved.profile.ipv4) = (2, testing::entry(9).profile.ipv4);
+    // By this clock, period 2 is the coming one.
+    let coming = net.sign(net.body(Period(2), None, vec![testing::entry(0)]));
+    let held = net.sign(net.body(Period(3), Some(&coming), vec![moved.clone()]));
+    world.store(&held);
+    world.published = vec![coming, held];
+    world.run(Standing::Leaving).await.unwrap();
+    let (farewell, _) = read_evidence(world.dir()).unwrap();
+    assert_eq!(farewell.profile().address(), moved.profile.address());
 }

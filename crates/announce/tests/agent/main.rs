@@ -1,5 +1,6 @@
 //! The agent against scripted authorities, in virtual time.
 
+mod lapsed;
 mod leaving;
 mod lied_to;
 mod listing;

@@ -6,16 +6,44 @@ use lanternway_net::probe;
 
 use super::*;
 
+const NEW_KEY: PublicKey = PublicKey([7; 32]);
+const NO_ROOM: Answer = Answer::Wait { seconds: 600 };
+
+/// Authorities that have room for this revision alone.
+fn room_for<const REVISION: u32>() -> Authorities {
+    Authorities::new(|_, revision| if revision == REVISION { GOOD } else { NO_ROOM })
+}
+
+/// Relay 0's first descriptor, but for its onion key.
+fn rekeyed() -> Descriptor {
+    let mut wanted = testing::descriptor(0, system_time());
+    wanted.profile.onion_key = NEW_KEY;
+    wanted
+}
+
+/// A document that lists relay 0 with its old key.
+fn old_listing(network: &TestNetwork, period: Period) -> Document {
+    network.sign(network.body(period, None, vec![testing::entry(0)]))
+}
+
+async fn run_for(time: Duration, agent: Agent, newest: impl Fn() -> Option<Document>) {
+    let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
+    let _ = tokio::time::timeout(time, run).await;
+}
+
+impl Authorities {
+    /// Each upload once, however many authorities it went to.
+    fn distinct_uploads(&self) -> Vec<Profile> {
+        let mut uploads = self.uploads.lock().unwrap().clone();
+        uploads.dedup();
+        uploads
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room() {
-    let authorities = Authorities::new(|_, revision| match revision {
-        2 => GOOD,
-        _ => Answer::Wait { seconds: 600 },
-    });
-    let network = &authorities.network;
-    let newest = network.sign(network.body(LISTED_FROM, None, vec![testing::entry(0)]));
-    let mut wanted = testing::descriptor(0, system_time());
-    wanted.profile.onion_key = PublicKey([7; 32]);
+    let (authorities, mut wanted) = (room_for::<2>(), rekeyed());
+    let newest = old_listing(&authorities.network, LISTED_FROM);
     let mut alone = wanted.profile.clone();
     wanted.profile.version = "0.1.10".parse().unwrap();
     let report = |event: Event<'_>| match event {
@@ -24,17 +52,18 @@ async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room()
     };
     let run = (authorities.agent_for(wanted.clone().into())).run(|| Some(newest.clone()), report);
     let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
-    let mut uploads = authorities.uploads.lock().unwrap().clone();
-    uploads.dedup();
     let first = wanted.profile.clone();
     (alone.revision, wanted.profile.revision) = (2, 3);
-    assert_eq!(uploads, [first, alone, wanted.profile]);
+    assert_eq!(
+        authorities.distinct_uploads(),
+        [first, alone, wanted.profile]
+    );
 }
 
 /// Revision 3, with a new onion key, and a version and a first family that must wait for room.
 fn new_key_and_version(network: &TestNetwork) -> Description {
-    let mut wanted = testing::descriptor(0, system_time());
-    (wanted.profile.revision, wanted.profile.onion_key) = (3, PublicKey([7; 32]));
+    let mut wanted = rekeyed();
+    wanted.profile.revision = 3;
     wanted.profile.version = "0.1.10".parse().unwrap();
     wanted.join_family(&network.network, &testing::key("family", 0));
     wanted.into()
@@ -43,10 +72,7 @@ fn new_key_and_version(network: &TestNetwork) -> Description {
 /// What gets a receipt within a minute, if the first document, which lists an exit at revision 1, comes
 /// after `delay`. `last` has a receipt from an earlier run.
 async fn goes_alone(last: Option<Profile>, delay: Duration) -> Vec<Profile> {
-    let authorities = Authorities::new(|_, revision| match revision {
-        4 => GOOD,
-        _ => Answer::Wait { seconds: 600 },
-    });
+    let authorities = room_for::<4>();
     let (network, mut exit) = (&authorities.network, testing::entry(0));
     exit.profile.policy = "accept:80,443".parse().unwrap();
     let document = network.sign(network.body(LISTED_FROM, None, vec![exit]));
@@ -70,8 +96,7 @@ async fn goes_alone(last: Option<Profile>, delay: Duration) -> Vec<Profile> {
         },
     );
     let newest = || (start.elapsed() >= delay).then(|| document.clone());
-    let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
-    let _ = tokio::time::timeout(Duration::from_secs(60), run).await;
+    run_for(mock::PERIOD, agent, newest).await;
     noted.try_iter().collect()
 }
 
@@ -93,24 +118,17 @@ async fn an_onion_key_that_goes_alone_brings_back_no_policy_that_a_receipt_has_w
 async fn an_onion_key_goes_alone_when_the_first_document_comes_during_the_wait() {
     let noted = goes_alone(None, Duration::from_secs(5)).await;
     let keys = Vec::from_iter(noted.iter().map(|it| (it.onion_key, it.family)));
-    assert_eq!(keys, [(PublicKey([7; 32]), None)]);
+    assert_eq!(keys, [(NEW_KEY, None)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_onion_key_goes_ahead_of_a_new_ipv6_address() {
-    let authorities = Authorities::new(|_, revision| match revision {
-        2 => GOOD,
-        _ => Answer::Wait { seconds: 600 },
-    });
-    let network = &authorities.network;
-    let newest = network.sign(network.body(LISTED_FROM, None, vec![testing::entry(0)]));
-    let mut wanted = testing::descriptor(0, system_time());
-    wanted.profile.onion_key = PublicKey([7; 32]);
+    let (authorities, mut wanted) = (room_for::<2>(), rekeyed());
+    let newest = old_listing(&authorities.network, LISTED_FROM);
     let mut alone = wanted.profile.clone();
     (alone.revision, wanted.profile.ipv6) = (2, "[::1]:9001".parse().ok());
     let agent = authorities.agent_for(wanted.into());
-    let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
-    let _ = tokio::time::timeout(mock::PERIOD, run).await;
+    run_for(mock::PERIOD, agent, || Some(newest.clone())).await;
     assert!(authorities.uploads.lock().unwrap().contains(&alone));
 }
 
@@ -127,20 +145,29 @@ async fn an_onion_key_that_goes_alone_keeps_the_family_that_has_a_receipt() {
     assert_eq!(Vec::from_iter(noted.iter().map(|it| it.family)), [family]);
 }
 
+/// The revisions that are sent in vain during two documents of these periods.
+async fn revisions_during(periods: [Period; 2]) -> Vec<u32> {
+    let authorities = Authorities::new(|_, _| NO_ROOM);
+    let (network, start) = (&authorities.network, tokio::time::Instant::now());
+    let documents = periods.map(|period| old_listing(network, period));
+    let newest = || Some(documents[usize::from(start.elapsed() >= mock::PERIOD)].clone());
+    let agent = authorities.agent_for(new_key_and_version(network));
+    run_for(2 * mock::PERIOD, agent, newest).await;
+    Vec::from_iter(authorities.distinct_uploads().iter().map(|it| it.revision))
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
-    let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
-    let (network, start) = (&authorities.network, tokio::time::Instant::now());
-    let documents = [LISTED_FROM, LISTED_FROM.next()]
-        .map(|period| network.sign(network.body(period, None, vec![testing::entry(0)])));
-    let newest = || Some(documents[usize::from(start.elapsed().as_secs() >= 60)].clone());
-    let agent = authorities.agent_for(new_key_and_version(network));
-    let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
-    let _ = tokio::time::timeout(Duration::from_secs(120), run).await;
-    let mut uploads = authorities.uploads.lock().unwrap().clone();
-    uploads.dedup();
     assert_eq!(
-        Vec::from_iter(uploads.iter().map(|it| it.revision)),
+        revisions_during([LISTED_FROM, LISTED_FROM.next()]).await,
+        [3, 4, 6]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_onion_key_that_was_refused_alone_in_a_void_period_is_tried_again_in_a_true_one() {
+    assert_eq!(
+        revisions_during([Period(1000), LISTED_FROM]).await,
         [3, 4, 6]
     );
 }
@@ -161,7 +188,7 @@ fn answers_for(responder: &Responder, onion_key: PublicKey) -> bool {
 #[tokio::test(start_paused = true)]
 async fn it_disowns_a_replaced_onion_key_at_every_moment_whatever_the_authorities_say() {
     let scripts: [fn(u16, u32) -> Answer; 4] = [
-        |_, _| Answer::Wait { seconds: 600 },
+        |_, _| NO_ROOM,
         |_, _| Answer::Status(403, "rejected"),
         |seat, _| match seat {
             8 => Answer::Silence,
@@ -171,7 +198,7 @@ async fn it_disowns_a_replaced_onion_key_at_every_moment_whatever_the_authoritie
     ];
     for script in scripts {
         let own = testing::descriptor(0, system_time());
-        let (old, new) = (own.profile.onion_key, PublicKey([7; 32]));
+        let (old, new) = (own.profile.onion_key, NEW_KEY);
         let description = Description::from(own);
         let agent = Authorities::new(script).agent_for(description.clone());
         let responder = agent.responder();
@@ -192,19 +219,16 @@ async fn it_disowns_a_replaced_onion_key_at_every_moment_whatever_the_authoritie
 
 #[tokio::test(start_paused = true)]
 async fn an_agent_that_restarts_at_each_document_stops_answering_for_a_replaced_onion_key() {
-    let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
+    let authorities = Authorities::new(|_, _| NO_ROOM);
     let (network, old) = (&authorities.network, testing::entry(0).profile.onion_key);
     for passed in 0..6 {
         let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
         body.height = body.height.after(passed);
         let newest = network.sign(body);
-        let mut wanted = testing::descriptor(0, system_time());
-        wanted.profile.onion_key = PublicKey([7; 32]);
-        let agent = authorities.agent_for(wanted.into());
+        let agent = authorities.agent_for(rekeyed().into());
         let responder = agent.responder();
         let at_start = answers_for(&responder, old);
-        let run = agent.run(|| Some(newest.clone()), |_| ControlFlow::<()>::Continue(()));
-        let _ = tokio::time::timeout(Duration::from_secs(60), run).await;
+        run_for(mock::PERIOD, agent, || Some(newest.clone())).await;
         let is_answered = at_start || answers_for(&responder, old);
         assert!(!is_answered, "probes are still answered for the old key");
     }
