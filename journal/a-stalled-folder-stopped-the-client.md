@@ -21,3 +21,5 @@ That save runs on a thread of its own, and the caller waits for four seconds at 
 ## What remains
 
 A model that tested this fix reran the finder's script, which still fails. The agent keeps `Running`, and the expired `--out` is removed. But the switch is late by that wait. And no list that is fetched during the stall comes into use, since a list is stored before it is used.
+
+`a_state_folder_that_stalls_does_not_keep_a_later_list_from_use` shows the second, and is expected to fail. A fix was not attempted. It would have to draw and use path guards while the stalled save holds the folder, and keep that save from showing its older lists when it ends.

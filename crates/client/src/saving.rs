@@ -25,6 +25,8 @@ use crate::store::Store;
 /// A little longer than another client can keep the folder's lock.
 const SWITCH_PATIENCE: Duration = Duration::from_secs(4);
 
+type Work = Box<dyn FnOnce() -> Result<(), FileError> + Send>;
+
 /// What this client knows of the folder.
 #[derive(Default)]
 pub(crate) struct Saved {
@@ -47,12 +49,9 @@ impl Client {
         &self,
         draw: F,
     ) -> impl Future<Output = Result<(), FileError>> + use<F> {
-        let client = self.clone();
-        let work = move || client.save_here(&draw);
-        // Tokio panics if the system refuses it a thread. It is better to block than to have no list.
-        let spawn = AssertUnwindSafe(|| tokio::task::spawn_blocking(work.clone()));
-        let task = (self.0.settings.store.as_ref()).and_then(|_| catch_unwind(spawn).ok());
-        let task = task.ok_or_else(work);
+        // Tokio panics if the system refuses it a thread.
+        let spawn = |work| catch_unwind(AssertUnwindSafe(|| tokio::task::spawn_blocking(work)));
+        let task = self.start_save(draw, |work| spawn(work).ok());
         async move {
             match task {
                 Err(done) => done,
@@ -68,14 +67,24 @@ impl Client {
     /// The same for a list that is stored already, and only comes into use. A disk that stalls must not
     /// keep the program from that list, so this blocks only for a time, and the save then goes on without it.
     pub(crate) fn save_or_give_up(&self) {
-        let (client, (ended, end)) = (self.clone(), mpsc::channel());
-        let save = move || drop(ended.send(client.save_here(&|_| {})));
-        let has_folder = self.0.settings.store.is_some();
-        if has_folder && thread::Builder::new().spawn(save).is_ok() {
+        let (ended, end) = mpsc::channel();
+        let spawn = |work: Work| thread::Builder::new().spawn(move || drop(ended.send(work())));
+        if self.start_save(|_| {}, |work| spawn(work).ok()).is_ok() {
             let _ = end.recv_timeout(SWITCH_PATIENCE);
-        } else {
-            let _ = self.save_here(&|_| {});
         }
+    }
+
+    /// Returns the thread that `spawn` gives a save, or else the result of making it here. Without a
+    /// folder it needs no thread, and if there is none it is better to block than to have no list.
+    fn start_save<T>(
+        &self,
+        draw: impl Fn(&mut Guards) + Clone + Send + 'static,
+        spawn: impl FnOnce(Work) -> Option<T>,
+    ) -> Result<T, Result<(), FileError>> {
+        let client = self.clone();
+        let work = move || client.save_here(&draw);
+        let thread = (self.0.settings.store.as_ref()).and_then(|_| spawn(Box::new(work.clone())));
+        thread.ok_or_else(work)
     }
 
     /// The same on this thread, which it blocks.
