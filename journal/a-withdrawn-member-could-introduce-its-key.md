@@ -24,7 +24,17 @@ The same model noticed that the poll of the authorities' clocks takes no introdu
 A client with no list, or one from before the hand-over, still seals to such a member. The question names no period, so it shows only that the client wants a snapshot, as its plain requests for blocks do. The member can then lie as one fallback can.
 
 Nothing in an introduction tells it from a true one. A rank doesn't, since the member leaves out its rival. A receipt names only the epoch's number, which the rival shares. A document's signatures need its whole text, and the path could make any client read that.
-Six confirmations would do, but a newcomer doesn't store them, and hand-overs from before this release have none. That was not attempted.
+
+### Why six confirmations aren't asked for
+
+Only one hand-over an epoch has six, so they would tell. But a client must then refuse every introduction without them, or the withdrawn member leaves them out. So every true newcomer must have them, and not all do:
+
+- Members send confirmations only while their hand-over is the next one. A newcomer at its leaver's address can start only once the leaver has stopped, which operators do after a document has recorded the hand-over. `new_identity_at_the_same_address.py` was run both ways. A newcomer that started at once had stored them. One that started four documents later had none, though its eight peers had.
+- Release 0.3 stored none, so nobody has them for its hand-overs.
+
+Their clients would be [locked out again](a-lost-sealing-key-locked-new-clients-out.md), which is the case that introductions exist for. The member of a hand-over that a voiding undid has six as well, and a client with the first network file can't know that they are void.
+
+A whole fix needs a new step between peers, in which the present committee signs which hand-overs took place, and each newcomer collects and stores a quorum of those. That changes the peer protocol and the introduction, and was not written.
 
 ## Tests
 
