@@ -20,10 +20,10 @@ The receipt gives way. Until it has a document, an authority [holds each stamp b
 
 ## Cost
 
-Before the first document each receipt takes one more round trip, and six founders give none. They store the upload and list it all the same, as `six_founders_list_an_early_upload_and_give_receipts_from_their_first_document` shows.
+Before the first document each receipt takes one more round trip, and six founders give none. They store the upload and list it all the same, as `six_founders_list_uploads_and_give_receipts_once_a_seventh_has_had_a_document` shows.
 
 ## What remains
 
 A fourth lost host, or two beside two liars, can still break such a receipt. Only all nine holders would rule that out, and one late founder would then stop all receipts.
 
-The fault also [comes back just after the first document](founders-on-new-hosts-found-the-network-again.md).
+The fault [came back just after the first document](founders-on-new-hosts-found-the-network-again.md), so the rule now lasts until seven seats have had one.

@@ -12,7 +12,8 @@ use lanternway_format::{
 };
 
 use crate::{
-    Now, Timing, answers::Answers, merge_versions::MergeVersions, revocations::Distrusted,
+    Now, Timing, answers::Answers, founding::Founding, merge_versions::MergeVersions,
+    revocations::Distrusted,
 };
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub committee: Arc<Committee>,
     pub distrusted: Distrusted,
     pub answers: Answers,
+    pub founding: Founding,
     pub merge_versions: MergeVersions,
     pub timing: Timing,
     /// The time that the authority goes by, which leaves out unconfirmed jumps of the system clock.
@@ -45,6 +47,7 @@ impl Context {
             trust,
             distrusted: Distrusted::default(),
             answers: Answers::default(),
+            founding: Founding::default(),
             merge_versions: MergeVersions::default(),
             now,
             signers: vec![signer],

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{Period, Trust};
+use lanternway_format::{Document, Period, Trust};
 
 use super::{Authority, seating::Seating};
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     context::Context,
     effects::Effects,
     fetch::Fetcher,
+    founding::Founding,
     memory::Memory,
     message::SignedVote,
     nonces::Nonces,
@@ -63,6 +64,10 @@ impl Authority {
         }
         let mut nonces = Nonces::new(seed);
         let memory = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
+        cx.founding = Founding::restore(&cx, &stored)?;
+        if let Some(newest) = cx.newest().cloned() {
+            cx.count_founders_in(&mut effects, newest.body());
+        }
         let round = Round::restore(&cx, &mut effects, &stored)?;
         let entered = records::read(&stored, ENTERED)?;
         let (is_restart, entered) = (entered.is_some(), entered.unwrap_or(Period(0)));
@@ -113,6 +118,18 @@ impl Authority {
         authority.heed_undone(has_seat_back);
         authority.begin_catch_up();
         Ok(authority)
+    }
+
+    /// The same authority, which has also held these documents. Earlier releases didn't record which seats have
+    /// had one, so after an upgrade it reads as many as it takes to find seven.
+    #[must_use]
+    pub fn with_history(mut self, mut documents: impl Iterator<Item = Document>) -> Self {
+        while !(self.cx.founding.has_counted || self.cx.is_founded())
+            && let Some(document) = documents.next()
+        {
+            (self.cx).count_founders_in(&mut self.effects, document.body());
+        }
+        self
     }
 
     /// The same authority, able to run these versions of the merge in place of this release's.

@@ -5,8 +5,7 @@
 //! [knows of the loss](crate::memory::Memory::may_predate_a_loss). That one does as an honest origin would: it
 //! signs only if a quorum has the uploads within one batch's time. Its stamp alone then shows four honest holders.
 //!
-//! Before the first document, a founder on a new host can't tell that it is lost. Three of those and three that
-//! start late would publish without the three holders that are left. So until then each stamp needs a seventh holder.
+//! While the network could be [founded again](crate::founding), every stamp is held back, and needs a seventh holder.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -81,9 +80,9 @@ impl Backing {
         next: Option<Period>,
     ) -> Vec<(Digest, Date)> {
         let mut backed = Vec::new();
-        let needed = match cx.newest() {
-            Some(_) => cx.enough_peers(),
-            None => (cx.enough_peers() + 1).min(cx.peers().len()),
+        let needed = match cx.is_founded() {
+            true => cx.enough_peers(),
+            false => cx.founding_holders() - 1,
         };
         self.held_back.retain_mut(|each| {
             // A backer that has since lost its disk waits just this long before it counts its peers' answers.

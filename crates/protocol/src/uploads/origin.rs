@@ -154,7 +154,7 @@ impl Origin {
             for late in self.queues[usize::from(probed)].expire(effects) {
                 if self.tickets.leave_queue(effects, &late) {
                     let digest = late.descriptor.digest();
-                    self.tickets.fail(effects, digest, &UploadError::NoQuorum);
+                    self.tickets.fail(effects, digest, &cx.too_few_holders());
                 }
             }
             while let Some(descriptors) = self.next_batch(cx, effects, share_bytes, probed) {
@@ -166,7 +166,7 @@ impl Origin {
             (self.tickets).fail(effects, *digest, &UploadError::Revision { known });
             self.tickets.is_waiting(digest)
         });
-        self.tickets.expire(effects);
+        self.tickets.expire(effects, &cx.too_few_holders());
     }
 
     /// Checks the new uploads' signatures, many at a time, and admits those that are good.

@@ -141,7 +141,7 @@ impl Tickets {
 
     /// Refuses those whose time is up, since a queue and a batch may each take all of it. The batch goes
     /// on, so that the peers' acceptances aren't wasted, and a repeat may find its receipt.
-    pub fn expire(&mut self, effects: &mut Effects) {
+    pub fn expire(&mut self, effects: &mut Effects, error: &UploadError) {
         while let Some(first) = self.due.first_entry() {
             let (until, ticket) = *first.key();
             if self.open.contains_key(&ticket) && !effects.wait_until(until) {
@@ -151,7 +151,7 @@ impl Tickets {
                 && let Some(place) = tickets.iter().position(|it| *it == ticket)
             {
                 tickets.remove(place);
-                self.refuse(effects, ticket, UploadError::NoQuorum);
+                self.refuse(effects, ticket, error.clone());
             }
         }
     }

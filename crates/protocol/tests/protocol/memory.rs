@@ -8,7 +8,7 @@ use crate::{
     rig::{twins::Nine, *},
 };
 
-const RECORDS_OF_0_4: [&str; 4] = ["memory", "marker", "witnessed", "registered"];
+const RECORDS_OF_0_4: [&str; 5] = ["founding", "memory", "marker", "witnessed", "registered"];
 
 pub fn nine() -> Nine {
     let mut nine = Nine::with(in_production);

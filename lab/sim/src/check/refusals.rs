@@ -31,7 +31,8 @@ impl Checks {
             let is_pair = |heir, leaver| facts.predecessor(heir) == Some(leaver);
             (six.iter()).any(|other| is_pair(host, other) || is_pair(other, host))
         };
-        let steady = six.filter(|host| !is_changing(host));
+        let has_seventh = self.able.has_seventh(facts, since);
+        let steady = six.filter(|host| has_seventh && !is_changing(host));
         facts.connected(steady, &(since..facts.now))
     }
 
@@ -41,7 +42,10 @@ impl Checks {
         let profile = request.descriptor.profile();
         let is_relays_own_doing = match error {
             // A crowd asks for more than its budget, and each authority chooses which of it to take.
-            UploadError::Budget { .. } | UploadError::Full | UploadError::NoQuorum
+            UploadError::Budget { .. }
+            | UploadError::Full
+            | UploadError::NoQuorum
+            | UploadError::Founding(_)
                 if is_in_crowd(profile) =>
             {
                 true
