@@ -329,7 +329,8 @@ impl Relay {
     }
 
     async fn first_receipt(&self, agent: Agent, limit: Duration) -> Result<Outcome, RelayError> {
-        let mut cause = "no authority answered".to_owned();
+        // The first try may outlast the limit, though authorities have answered, even with a receipt.
+        let mut cause = "no authority has given a receipt that could be checked".to_owned();
         let handle = |event: Event<'_>| match event {
             Event::Acknowledged(signed, acknowledgement) => {
                 ControlFlow::Break(Ok(Outcome::new(signed.descriptor(), acknowledgement)))

@@ -4,7 +4,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 
-use lanternway_format::{Entry, Period, PublicKey, Standing};
+use lanternway_announce::upload_order;
+use lanternway_format::{Entry, Period, PublicKey, Standing, Trust};
 use lanternway_testnet::{Plan, Ports, Process};
 
 use crate::net::{Net, PERIOD, await_some, relay_command};
@@ -360,9 +361,13 @@ fn each_leave_takes_effect_whatever_has_come_before_it() {
     await_receipt(leave());
 }
 
+/// The four that miss the return are those that the agent asks first, and each keeps it waiting for 2 s. A farewell
+/// is free for only 8 documents, so at the usual period those waits alone would use up half of that.
 #[test]
 fn a_relay_may_leave_again_after_a_return_that_found_no_quorum() {
-    let mut net = Net::start(0);
+    let mut ports = Ports::default();
+    let plan = Plan::loopback(2 * PERIOD, 0, &mut ports).unwrap();
+    let mut net = Net::start_as(&plan, ports);
     let (identity, _) = net.upload_once("relay", "");
     let leave = "relay --network network.toml --dir relay --leave";
     succeed(net.dir(), leave);
@@ -371,16 +376,21 @@ fn a_relay_may_leave_again_after_a_return_that_found_no_quorum() {
     });
     let address = left.profile.address().unwrap().to_string();
     let comes_back = relay_command("relay").replace("127.0.0.1:0", &address);
-    let down = net.authorities[..4].to_vec();
+    let trust = Trust::new(net.testnet.network().clone());
+    let first = &upload_order(&trust, &left.profile)[..4];
+    let (down, up): (Vec<_>, Vec<_>) = (net.authorities.iter().cloned())
+        .partition(|node| first.iter().any(|it| it.name.as_str() == &*node.name));
+    assert_eq!(down.len(), 4);
     net.cluster.kill(&down);
     let failed = run(net.dir(), &format!("{comes_back} --once --timeout 1s"));
     assert_eq!(failed.code, Some(1));
+    assert!(failed.stderr.contains("has given a receipt"), "{failed:?}");
     // An origin gives its batch 10 s to find a quorum.
     std::thread::sleep(std::time::Duration::from_secs(11));
     net.cluster.start(&down).unwrap();
-    net.await_everyone(&net.authorities[8]);
+    net.await_everyone(&up[0]);
     let receipt = succeed(net.dir(), leave);
-    let document = net.await_document(&net.authorities[8], "the receipt's", |it| {
+    let document = net.await_document(&up[0], "the receipt's", |it| {
         Some(it.period().0) >= receipt["listed_from"].as_u64()
     });
     let Entry { profile, .. } = document.body().entry(&identity).unwrap();
