@@ -45,7 +45,7 @@ for name in WITHOUT_JOURNAL:
 processes.program = options.program
 operators.start(*FOUNDERS)
 operators.documents(2)
-copies = {name for name in FOUNDERS if "counts as a copy" in processes.log(name)}
+copies = {name for name in FOUNDERS if "its folders are a copy" in processes.log(name)}
 verdict(
     [f"the backup of {name} passed" for name in sorted(restores.keys() - copies)]
     + [f"{name} was taken for a copy" for name in sorted(copies - restores.keys())]
