@@ -22,7 +22,7 @@ Neither sign would do alone. The runs also differ after a power cut between thei
 
 ## Cost
 
-The file gains a table, which earlier releases ignore. A move of `data_dir` counts as a loss if the last start couldn't write `last-run`.
+The file gains a table, which earlier releases ignore. A move of `data_dir` counts as a loss if the last start couldn't write `last-run`, or [the journal is gone](a-backup-from-before-going-back.md).
 
 ## Without birth times
 

@@ -112,7 +112,12 @@ fn flip_and_open(name: &str, damaged: StoragePlace, is_killed: bool) {
     // The tenth byte chooses between the last two commits.
     let chosen = (72..80).chain((0..flips()).map(|_| draw_bit(whole, &mut rng)));
     let mut losses = 0;
+    // Each start makes a new file. Written into that, the records would be a restored backup.
+    let original = folders.disk().with_file_name("original");
+    fs::hard_link(folders.disk(), &original).unwrap();
     for bit in chosen {
+        fs::remove_file(folders.disk()).unwrap();
+        fs::hard_link(&original, folders.disk()).unwrap();
         files
             .iter()
             .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());

@@ -372,11 +372,10 @@ fn moves_and_changes_of_mode_lose_nothing() {
     let histories: &[&[Step]] = &[
         &[Run, RenameFolders, Reboot],
         &[Run, MoveData],
-        &[Run, MoveData, Reboot],
-        &[Run, FullDisk, MoveData, Reboot],
+        &[Run, FullDisk, MoveData],
         &[Run, Chmod],
         &[ChmodInRun, Reboot],
-        &[ChmodInRun, MoveData, Reboot],
+        &[ChmodInRun, MoveData],
         &[Run, BackUp, Reboot],
     ];
     assert_all(Kept, ALWAYS, histories);
@@ -484,6 +483,27 @@ fn a_backup_that_is_written_into_the_file_of_release_0_3_is_a_copy() {
         ];
         assert_all(Lost, ALWAYS, histories);
     });
+}
+
+#[test]
+fn a_backup_from_before_going_back_to_release_0_3_is_a_copy() {
+    with_each_tool(|tool| {
+        let history = [Run, BackUp, Run0_3, Restore(Data, tool)];
+        assert_all(Lost, ALWAYS, &[&history]);
+        if matches!(tool, RmCp | Rsync) {
+            assert_all(Lost, ALWAYS, &[&[&history[..], &[Reboot]].concat()]);
+        }
+    });
+    let history = [Run0_3, Run, BackUp, Run0_3, Restore(Data, Cp), Reboot];
+    assert_all(Lost, WITH_BIRTHS, &[&history]);
+}
+
+/// A known issue: that release leaves no trace outside the data folder and the journal.
+#[test]
+#[should_panic(expected = "wrongly Kept")]
+fn a_backup_from_before_going_back_is_a_copy_though_it_is_written_into_the_file_at_a_reboot() {
+    let history = [Run, BackUp, Run0_3, Restore(Data, CpA), Reboot];
+    assert_all(Lost, ALWAYS, &[&history]);
 }
 
 /// Histories in which nothing shows when release 0.3 stopped.

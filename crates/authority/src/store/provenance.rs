@@ -60,19 +60,20 @@ impl Found<'_> {
     /// Why the data folder counts as a copy, if it does.
     pub fn sign_of_a_copy(&self) -> Option<&'static str> {
         let (label, origin) = self.disk.label().zip(self.disk.origin())?;
-        let sign = self.sign_of_another_host(label, origin);
-        match origin.own_run == Some(label.run) {
-            true => sign,
-            false => sign.or_else(|| self.sign_of_another_writer(label, &origin.file)),
-        }
+        let is_of_earlier_release = origin.own_run != Some(label.run);
+        let by_times = || self.sign_of_another_writer(label, &origin.file);
+        (self.sign_of_another_host(label, origin))
+            .or_else(|| is_of_earlier_release.then(by_times)?)
+            .or_else(|| self.sign_in_documents(label))
     }
 
     /// A standby's journal and key folder know nothing of data that was copied there since. So it must be the
-    /// very file that this host wrote, or name a run that this host remembers.
+    /// very file that this host wrote, or be of its last run. Only the journal shows every run, since earlier
+    /// releases write nothing in the key folder.
     fn sign_of_another_host(&self, label: &Label, origin: &Origin) -> Option<&'static str> {
         let has_own_marker = !self.marker.is_copy();
         let is_in_journal = Runs::of_journal(self.journal).map(|it| it.include(label.run));
-        if !has_own_marker && is_in_journal == Some(false) {
+        if is_in_journal == Some(false) {
             return Some("the journal is of another run");
         }
         let Some(made_as) = &origin.made_as else {
@@ -84,24 +85,23 @@ impl Found<'_> {
         let runs = Runs::of(self.last_run).filter(|_| !self.last_run.is_copy() || !has_own_marker);
         let is_remembered = |run| runs.is_some_and(|it| it.include(run));
         let file = FileId::of(&origin.file);
-        // A copy can get its original's inode number. Earlier releases write no `last-run`, and keep the file.
-        let is_same_file = made_as.may_be_same(&file)
-            && (made_as.birth.and(file.birth).is_some()
-                || is_in_journal == Some(true)
-                || origin.own_run.is_some_and(is_remembered));
-        (!is_same_file && !is_remembered(label.run))
-            .then_some("it is not the file of this host's last run")
+        let is_own = match made_as.may_be_same(&file) {
+            // A copy can get its original's inode number, so without births the run must be known too.
+            true => {
+                made_as.birth.and(file.birth).is_some()
+                    || is_in_journal == Some(true)
+                    || is_remembered(label.run)
+                    || origin.own_run.is_some_and(is_remembered)
+            }
+            false => is_in_journal == Some(true) && is_remembered(label.run),
+        };
+        (!is_own).then_some("it is not the file of this host's last run")
     }
 
-    /// Earlier releases count nothing. But they make their records once and change them in place, and never write
-    /// into a document. So the files' times can show that something else was the last to write them.
+    /// Earlier releases count nothing. But they make their records once and change them in place, so the file's
+    /// times can show that something else was the last to write it.
     fn sign_of_another_writer(&self, label: &Label, file: &Metadata) -> Option<&'static str> {
         let (run, changed) = (Duration::from_millis(label.run.0), machine::changed(file));
-        let is_overwritten = |document: Metadata| {
-            let made = machine::birth(&document).map(|birth| birth + MAKING_TIME);
-            made.is_some_and(|made| machine::modified(&document) > made.max(run))
-        };
-        let documents = fs::read_dir(self.documents).into_iter().flatten().flatten();
         if machine::birth(file).is_some_and(|birth| birth > run + MAKING_TIME) {
             Some("it was made after the earlier release's last start")
         } else if machine::modified(file) != changed {
@@ -109,9 +109,20 @@ impl Found<'_> {
         } else if self.end_of_run(label).is_some_and(|end| changed > end) {
             Some("it was written after the earlier release had stopped")
         } else {
-            let mut documents = documents.filter_map(|it| it.metadata().ok());
-            (documents.any(is_overwritten)).then_some("a document beside it was overwritten")
+            None
         }
+    }
+
+    /// No release writes into a document, and a plain copy of the whole folder does.
+    fn sign_in_documents(&self, label: &Label) -> Option<&'static str> {
+        let run = Duration::from_millis(label.run.0);
+        let is_overwritten = |document: Metadata| {
+            let made = machine::birth(&document).map(|birth| birth + MAKING_TIME);
+            made.is_some_and(|made| machine::modified(&document) > made.max(run))
+        };
+        let documents = fs::read_dir(self.documents).into_iter().flatten().flatten();
+        let mut documents = documents.filter_map(|it| it.metadata().ok());
+        (documents.any(is_overwritten)).then_some("a document beside it was overwritten")
     }
 
     /// A time by which an earlier release's run had surely ended.
