@@ -1,4 +1,4 @@
-//! Starting again with something wrong in the key folder.
+//! Starting again with something wrong in the key folder or the archive.
 
 use lanternway_authority::monitoring::Status;
 use lanternway_format::Seat;
@@ -80,4 +80,77 @@ async fn it_does_not_start_on_a_network_file_that_lacks_an_earlier_voiding() {
         cause.contains("lacks the void periods 901 to 903"),
         "{cause}"
     );
+}
+
+/// Flips a bit in each of its last two documents, so one is that on which it last voted. Returns the newest's period.
+fn damage_documents(network: &Network, seat: usize, at: fn(usize) -> usize) -> u64 {
+    let folder = network.node(seat).data_dir().join("documents");
+    let names = fs::read_dir(&folder)
+        .unwrap()
+        .map(|it| it.unwrap().file_name());
+    let period = |name: std::ffi::OsString| name.to_str()?.strip_suffix(".snapshot")?.parse().ok();
+    let mut periods: Vec<u64> = names.filter_map(period).collect();
+    periods.sort();
+    for period in periods.iter().rev().take(2) {
+        let path = folder.join(format!("{period}.snapshot"));
+        let mut bytes = fs::read(&path).unwrap();
+        let at = at(bytes.len());
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    *periods.last().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_document_is_fetched_again_and_the_last_six_go_on() {
+    let mut network = Network::start(0..6);
+    let mut lost = 0;
+    // In the snapshot, and in the header.
+    for at in [|length| length - 1, |_| 0] {
+        let is_later = |body: &Body| body.period.0 > lost + 2;
+        network.document_where(0, "documents", is_later).await;
+        network.stop_seat(0).await;
+        lost = damage_documents(&network, 0, at);
+        network.start_seat(0);
+        // One may have been under way.
+        let is_new = |body: &Body| body.period.0 > lost + 1;
+        network.document_where(1, "a new document", is_new).await;
+    }
+}
+
+/// Six stop, and the first one's documents are damaged. It starts first.
+async fn restart_six_with_damage(is_first_awaited: bool) {
+    let mut network = Network::start(0..6);
+    let has_history = |body: &Body| body.height.0 >= 3;
+    network.document_where(0, "documents", has_history).await;
+    for seat in 0..6 {
+        network.stop_seat(seat).await;
+    }
+    damage_documents(&network, 0, |length| length - 1);
+    network.start_seat(0);
+    match is_first_awaited {
+        true => drop(status(&network, 0).await),
+        false => sleep(Duration::from_secs(1)).await,
+    }
+    (1..6).for_each(|seat| network.start_seat(seat));
+    until("its verdict", async || {
+        let reply = network.request(0, http::get(wire::HEALTH_PATH)).await;
+        let text = String::from_utf8_lossy(reply.body());
+        assert!(!text.contains("A lost disk"), "it counts as lost");
+        let reply = network.request(0, http::get(wire::DOCUMENT_PATH)).await;
+        (reply.status() == StatusCode::OK).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_document_is_no_loss_if_its_peers_start_a_second_later() {
+    restart_six_with_damage(false).await;
+}
+
+/// A known issue: the protocol has stored the loss by then.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it counts as lost")]
+async fn a_damaged_document_is_no_loss_if_its_peers_return_only_after_its_start() {
+    restart_six_with_damage(true).await;
 }

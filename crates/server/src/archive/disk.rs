@@ -65,6 +65,7 @@ impl Disk {
                     Err(error @ ArchiveError::Damaged { .. }) => {
                         tracing::warn!("{error}");
                         disk.set_aside(Period(period));
+                        index.damaged = index.damaged.max(Some(Period(period)));
                     }
                     // It is fetched again, and that write replaces the file.
                     Err(error @ ArchiveError::File(_)) => {

@@ -348,6 +348,13 @@ impl Archive {
         index.unreadable.as_ref() > index.parents.keys().next_back()
     }
 
+    /// The period of a damaged or unreadable file that is later than all that it holds.
+    pub(crate) fn damaged_newest(&self) -> Option<Period> {
+        let (index, network) = (self.shared.index(), self.shared.trust.network());
+        let is_newest = |it: &Period| Some(it) > index.parents.keys().next_back();
+        (index.damaged.max(index.unreadable)).filter(|it| is_newest(it) && !network.is_void(*it))
+    }
+
     pub(crate) fn holds(&self, period: Period) -> bool {
         self.shared.index().parents.contains_key(&period)
     }

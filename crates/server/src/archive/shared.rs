@@ -41,6 +41,8 @@ pub(super) struct Index {
     pub(super) parents: BTreeMap<Period, Period>,
     /// The latest period whose file may be whole, and couldn't be read.
     pub(super) unreadable: Option<Period>,
+    /// The latest period whose file was set aside as damaged in this run.
+    pub(super) damaged: Option<Period>,
     pub(super) recent: BTreeMap<Period, Document>,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
@@ -231,8 +233,10 @@ impl Shared {
         }
         let mut index = self.index();
         index.parents.remove(&period);
-        if matches!(error, ArchiveError::File(_)) {
-            index.unreadable = index.unreadable.max(Some(period));
+        match error {
+            ArchiveError::File(_) => index.unreadable = index.unreadable.max(Some(period)),
+            ArchiveError::Damaged { .. } => index.damaged = index.damaged.max(Some(period)),
+            _ => {}
         }
         error
     }

@@ -27,7 +27,7 @@ pub async fn fill_history(network: Arc<Network>, archive: Archive, gate: Gate) -
 
 /// How an attempt to fill the history ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Filled {
+pub(super) enum Filled {
     Whole,
     /// Nobody sent a parent, and an authority or a fallback said that it lacks it, or it can't be stored.
     Denied,
@@ -115,7 +115,11 @@ impl Follower {
         Filled::Whole
     }
 
-    async fn fetch_parent(&self, child: &Document, order: &[Endpoint]) -> Result<Found, Filled> {
+    pub(super) async fn fetch_parent(
+        &self,
+        child: &Document,
+        order: &[Endpoint],
+    ) -> Result<Found, Filled> {
         let (path, transfers) = (
             format!("{BEFORE_PREFIX}{}", child.period()),
             self.transfers(),

@@ -1,5 +1,6 @@
 //! Keeps an archive current, from sources that aren't trusted.
 
+pub(crate) mod damaged;
 pub(crate) mod fallbacks;
 pub(crate) mod history;
 mod search;
