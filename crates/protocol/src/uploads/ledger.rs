@@ -20,6 +20,7 @@ use lanternway_merge::{
 use super::{
     Holdings, Target,
     probes::{Probes, needs_probe},
+    repeats::MAX_ASKED_KEYS,
     retirements::Retirements,
     revisions::{self, Revisions},
     senders::Sender,
@@ -158,7 +159,7 @@ impl Ledger {
         match profile.standing {
             Standing::Retired if is_listed_retired => return self.restate(descriptor, part),
             Standing::Retired => return self.retire(cx, descriptor, source),
-            _ if is_listed_retired || self.retirements.is_stamped(id) => {
+            _ if self.is_retired(cx, id) => {
                 return Err(UploadError::Retired);
             }
             _ => {}
@@ -189,6 +190,17 @@ impl Ledger {
             }
         }
         Ok(admitted)
+    }
+
+    fn is_retired(&self, cx: &Context, id: Fingerprint) -> bool {
+        self.retirements.is_stamped(id)
+            || (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id))
+    }
+
+    /// Those of a peer's keys whose uploads we would refuse as retired.
+    pub fn retired_among(&self, cx: &Context, keys: &[Fingerprint]) -> Vec<Fingerprint> {
+        let keys = keys.iter().take(MAX_ASKED_KEYS).copied();
+        keys.filter(|id| self.is_retired(cx, *id)).collect()
     }
 
     /// Refuses a descriptor that the merge may pass over for another, unless that came after this very one.

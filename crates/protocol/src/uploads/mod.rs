@@ -19,6 +19,7 @@ mod proof;
 mod queue;
 mod quota;
 mod receipts;
+mod repeats;
 mod reserve;
 mod retirements;
 mod revisions;

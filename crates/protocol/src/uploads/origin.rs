@@ -8,7 +8,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor};
+use lanternway_format::{
+    BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor, Standing,
+};
 
 use super::{
     Ledger, Target,
@@ -17,6 +19,7 @@ use super::{
     queue::{Queue, Queued},
     quota::{OwnQuota, Purse},
     receipts::Receipts,
+    repeats::Repeats,
     senders::Sender,
     tickets::Tickets,
 };
@@ -53,14 +56,17 @@ pub(crate) struct Origin {
     quota: OwnQuota,
     tickets: Tickets,
     pub receipts: Receipts,
+    pub repeats: Repeats,
 }
 
-struct Upload {
+pub(super) struct Upload {
     ticket: u64,
-    descriptor: SignedDescriptor,
+    pub descriptor: SignedDescriptor,
     /// When it is refused if it has no receipt.
-    until: Duration,
+    pub until: Duration,
     deferred_until: Option<Duration>,
+    /// Whether it may share an earlier upload's receipt, since no retirement can stand against it.
+    may_repeat: bool,
 }
 
 impl Origin {
@@ -88,6 +94,7 @@ impl Origin {
     fn start(&mut self, cx: &Context, ticket: u64, descriptor: SignedDescriptor) {
         self.unchecked.push(Upload {
             ticket,
+            may_repeat: descriptor.profile().standing == Standing::Retired,
             descriptor,
             until: cx.after(cx.timing.upload),
             deferred_until: None,
@@ -150,6 +157,13 @@ impl Origin {
         self.check(cx, effects, ledger, ready.is_some());
         self.receipts.tick(cx, effects, &mut self.tickets, next);
         self.resume(cx, effects, ledger);
+        for (mut upload, verdict) in self.repeats.tick(cx, effects) {
+            upload.may_repeat = true;
+            match verdict {
+                Ok(()) => self.admit(cx, effects, ledger, upload, false),
+                Err(error) => self.tickets.refuse(effects, upload.ticket, error),
+            }
+        }
         for probed in [false, true] {
             for late in self.queues[usize::from(probed)].expire(effects) {
                 if self.tickets.leave_queue(effects, &late) {
@@ -221,6 +235,11 @@ impl Origin {
                 Ok((admitted, purse))
             });
         match verdict {
+            Ok((Admitted::Now, _))
+                if !upload.may_repeat && self.tickets.is_repeat(&descriptor.digest()) =>
+            {
+                self.repeats.push(upload)
+            }
             Ok((Admitted::Now, purse)) => {
                 let queue = usize::from(needs_probe(cx, descriptor.profile()));
                 // Only its first try, or one that is made to fail could be urgent again and again.

@@ -3,8 +3,8 @@
 //! Every queue of an origin holds only such uploads, so the limit on them bounds all its queues.
 //!
 //! Relays retry most when authorities are slowest, and anyone can replay a descriptor. So a repeat
-//! costs the peers nothing: it joins the batch under way, or gets the receipt already made. Until then
-//! each copy waits in its own sender's line, or a stranger could put one at the back of a flood.
+//! costs the peers only [a question](super::repeats): it joins the batch under way, or gets the receipt already made.
+//! Until then each copy waits in its own sender's line, or a stranger could put one at the back of a flood.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -205,6 +205,12 @@ impl Tickets {
             }
         }
         effects.act(Action::Reply { ticket, result });
+    }
+
+    /// Whether an upload of it would now get a receipt for which peers were asked before it came.
+    pub fn is_repeat(&self, descriptor: &Digest) -> bool {
+        self.waiting.contains_key(descriptor)
+            || self.made.iter().any(|it| it.contains_key(descriptor))
     }
 
     pub fn is_waiting(&self, descriptor: &Digest) -> bool {
