@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How far a batch's height and period may be from ours.
-const MAX_DRIFT: u64 = lanternway_format::MAX_BATCH_LEAD;
+pub(super) const MAX_DRIFT: u64 = lanternway_format::MAX_BATCH_LEAD;
 
 /// How long descriptors whose probes have answered wait for the rest of their batch.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(250);

@@ -9,11 +9,12 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor, Standing,
+    BatchHeader, Height, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor, Standing,
 };
 
 use super::{
     Ledger, Target,
+    acceptor::MAX_DRIFT,
     ledger::{Admitted, Source, listed},
     probes::needs_probe,
     queue::{Queue, Queued},
@@ -21,6 +22,7 @@ use super::{
     receipts::Receipts,
     repeats::Repeats,
     senders::Sender,
+    stamper::highest_safe_date,
     tickets::Tickets,
 };
 use crate::{UploadError, context::Context, effects::Effects, message::Batch};
@@ -152,9 +154,8 @@ impl Origin {
                 self.start(cx, ticket, descriptor.clone());
             }
         }
-        // Our seat and the next period that we vote in, if we are ready to give receipts.
-        let ready = next.and_then(|next| Some((cx.signer(next)?.1, next)));
-        self.check(cx, effects, ledger, ready.is_some());
+        let heading = heading(cx, next);
+        self.check(cx, effects, ledger, heading.as_ref().err());
         self.receipts.tick(cx, effects, &mut self.tickets, next);
         self.resume(cx, effects, ledger);
         for (mut upload, verdict) in self.repeats.tick(cx, effects) {
@@ -172,7 +173,7 @@ impl Origin {
                 }
             }
             while let Some(descriptors) = self.next_batch(cx, effects, share_bytes, probed) {
-                self.open_batch(cx, effects, ready, descriptors, probed);
+                self.open_batch(cx, effects, &heading, descriptors, probed);
             }
         }
         // One that is still in a queue is refused as it leaves that.
@@ -184,7 +185,13 @@ impl Origin {
     }
 
     /// Checks the new uploads' signatures, many at a time, and admits those that are good.
-    fn check(&mut self, cx: &Context, effects: &mut Effects, ledger: &mut Ledger, is_ready: bool) {
+    fn check(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ledger: &mut Ledger,
+        hindrance: Option<&UploadError>,
+    ) {
         let uploads = mem::take(&mut self.unchecked);
         let descriptors: Vec<_> = uploads.iter().map(|upload| &upload.descriptor).collect();
         let verdicts: Vec<_> = (descriptors.chunks(MAX_BATCH_DESCRIPTORS))
@@ -192,7 +199,7 @@ impl Origin {
             .collect();
         for (upload, verdict) in uploads.into_iter().zip(verdicts) {
             let verdict = (verdict.map_err(UploadError::from))
-                .and(is_ready.then_some(()).ok_or(UploadError::NotReady))
+                .and(hindrance.cloned().map_or(Ok(()), Err))
                 .and_then(|()| self.tickets.handle_signed(upload.ticket));
             match verdict {
                 Ok(()) => self.admit(cx, effects, ledger, upload, false),
@@ -313,24 +320,37 @@ impl Origin {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        ready: Option<(Seat, Period)>,
+        heading: &Result<(Seat, Period, Height), UploadError>,
         uploads: Vec<SignedDescriptor>,
         probed: bool,
     ) {
         let digests = uploads.iter().map(SignedDescriptor::digest);
-        let Some((origin, period)) = ready else {
-            return digests.for_each(|it| self.tickets.fail(effects, it, &UploadError::NotReady));
+        let (origin, period, height) = match heading {
+            Ok(heading) => *heading,
+            Err(error) => return digests.for_each(|it| self.tickets.fail(effects, it, error)),
         };
         let batch = Batch {
             header: BatchHeader {
                 epoch: cx.committee.epoch(),
                 origin,
                 period,
-                height: cx.height(),
+                height,
                 descriptors: digests.collect(),
             },
             descriptors: uploads.iter().map(|each| each.bytes().clone()).collect(),
         };
         self.receipts.open(cx, effects, batch, probed);
+    }
+}
+
+/// Our seat, and the period and height that we date a batch with, or why we can give no receipt.
+fn heading(cx: &Context, next: Option<Period>) -> Result<(Seat, Period, Height), UploadError> {
+    let next = next.ok_or(UploadError::NotReady)?;
+    let (_, seat) = cx.signer(next).ok_or(UploadError::NotReady)?;
+    // After several gaps nobody stamps a batch of our own height, but peers accept one that is a little lower.
+    let height = highest_safe_date(cx).map_or(cx.height(), |it| it.min(cx.height()));
+    match cx.height() <= height.after(MAX_DRIFT) {
+        true => Ok((seat, next, height)),
+        false => Err(UploadError::Gaps),
     }
 }

@@ -19,6 +19,9 @@ use crate::{
 /// How many documents list a relay after it stopped.
 pub(super) const IDLE_DOCUMENTS: u64 = 24;
 
+/// Receipts go on while at most so many documents aren't final: one, and six that each follow a gap.
+const MAX_OPEN_DOCUMENTS: u64 = 7;
+
 pub(crate) struct Documents {
     /// A client that has only the first network file.
     client: Trust,
@@ -52,6 +55,26 @@ impl Documents {
     /// The newest document's epoch.
     pub fn epoch(&self) -> usize {
         self.epoch_at(Duration::MAX)
+    }
+
+    /// Whether the newest document has at any time since then been too far past the last final one for a receipt.
+    pub fn has_had_too_many_gaps(&self, since: Duration) -> bool {
+        let is_too_far = |body: &Body| {
+            (body.final_before_gap)
+                .is_some_and(|it| it.0 > 0 && body.height > it.after(MAX_OPEN_DOCUMENTS))
+        };
+        let earlier = self
+            .by_period
+            .values()
+            .rfind(|(_, appeared)| *appeared <= since);
+        let later = self
+            .by_period
+            .values()
+            .filter(|(_, appeared)| *appeared > since);
+        earlier
+            .into_iter()
+            .chain(later)
+            .any(|(document, _)| is_too_far(document.body()))
     }
 
     /// The latest epoch that had a document by then.

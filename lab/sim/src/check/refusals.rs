@@ -31,8 +31,9 @@ impl Checks {
             let is_pair = |heir, leaver| facts.predecessor(heir) == Some(leaver);
             (six.iter()).any(|other| is_pair(host, other) || is_pair(other, host))
         };
-        let has_seventh = self.able.has_seventh(facts, since);
-        let steady = six.filter(|host| has_seventh && !is_changing(host));
+        let is_possible =
+            self.able.has_seventh(facts, since) && !self.documents.has_had_too_many_gaps(since);
+        let steady = six.filter(|host| is_possible && !is_changing(host));
         facts.connected(steady, &(since..facts.now))
     }
 
