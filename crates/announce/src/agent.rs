@@ -15,6 +15,7 @@ use lanternway_net::{SentFrom, Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::watching::Coverage;
 use crate::listing::{self, Truce};
 use crate::probe::Responder;
 use crate::{
@@ -49,6 +50,8 @@ pub struct Agent {
     signed: SignedDescriptor,
     /// The last revision for which this agent got a receipt.
     acknowledged: Option<u32>,
+    /// That of its first receipt. A farewell in another document is from before it was started.
+    first_coverage: Option<Coverage>,
     first_choice: Option<Word>,
     transport: Arc<dyn Transport>,
     probes: Arc<ProbeLog>,
@@ -84,6 +87,7 @@ impl Agent {
             key: Arc::new(key),
             description,
             acknowledged: None,
+            first_coverage: None,
             first_choice: None,
             transport: Arc::new(Tcp),
             probes: Arc::default(),
@@ -367,6 +371,8 @@ impl Agent {
             }
             (self.note_receipt)(&self.signed, &acknowledgement);
             self.acknowledged = Some(self.revision());
+            let coverage = self.coverage(acknowledgement.listed_from);
+            self.first_coverage.get_or_insert(coverage);
             self.promised = Some(self.signed.descriptor().clone());
             return Ok(acknowledgement);
         }

@@ -18,7 +18,29 @@ use crate::{Event, Unusable};
 /// period's may have been cut already, each is used for a while after its end, and one period is slack.
 const UNCOVERED_PERIODS: u32 = 2 + STALE_PERIODS + 1;
 
+/// The documents that a receipt covers.
+#[derive(Clone, Copy)]
+pub(super) struct Coverage {
+    listed_from: Period,
+    /// If documents below `listed_from` still come then, the receipt names a void period.
+    all_count: Instant,
+}
+
+impl Coverage {
+    fn includes(self, document: &Document) -> bool {
+        document.period() >= self.listed_from || Instant::now() >= self.all_count
+    }
+}
+
 impl Agent {
+    /// For a receipt that has just come.
+    pub(super) fn coverage(&self, listed_from: Period) -> Coverage {
+        Coverage {
+            listed_from,
+            all_count: Instant::now() + self.trust.network().schedule().length * UNCOVERED_PERIODS,
+        }
+    }
+
     /// Takes the authorities and their revoked keys from a document that is not the last one seen. Each
     /// records all of that, so nothing is kept of earlier ones, which may have become void.
     pub(super) fn go_by(&mut self, document: &Document) {
@@ -38,13 +60,11 @@ impl Agent {
     ) -> ControlFlow<T> {
         let (mut told_flags, mut told_advice) = (None::<Flags>, Vec::new());
         let (mut told_reason, mut displaced_here) = (None, None);
-        // If documents below `listed_from` still come then, the receipt names a void period.
-        let all_count = Instant::now() + self.trust.network().schedule().length * UNCOVERED_PERIODS;
+        let coverage = self.coverage(listed_from);
         loop {
             // Once each, or a void document that lacks the relay would ask for upload after upload.
             let fresh = newest().filter(|it| self.watched.replace(it.period()) != self.watched);
-            let counts = |it: &Document| it.period() >= listed_from || Instant::now() >= all_count;
-            let Some(document) = fresh.filter(counts) else {
+            let Some(document) = fresh.filter(|it| coverage.includes(it)) else {
                 if self.changes_within(self.look_interval()).await {
                     return ControlFlow::Continue(());
                 }
@@ -122,11 +142,13 @@ impl Agent {
         !self.probes.is_passed_by(window, &self.trust)
     }
 
-    /// Before its first receipt nothing is, since starting the agent is how a relay returns.
+    /// Before its first receipt nothing is, since starting the agent is how a relay returns. Nor is it by a
+    /// document from before that receipt, whatever the revision: those begin anew once an entry is dropped.
     pub(super) fn is_withdrawn(&self, document: &Document) -> bool {
         let identity = &self.signed.profile().identity;
-        self.acknowledged
-            .is_some_and(|revision| listing::is_withdrawn(document, identity, revision))
+        self.first_coverage.is_some_and(|it| it.includes(document))
+            && (self.acknowledged)
+                .is_some_and(|revision| listing::is_withdrawn(document, identity, revision))
     }
 
     /// Uploads nothing more, and says why in each period. It doesn't end, because a supervisor

@@ -94,3 +94,27 @@ async fn six_authorities_end_the_uploads_of_a_retired_key_and_five_do_not() {
     let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
     assert_eq!(events, [true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_farewell_from_before_its_return_holds_up_no_new_onion_key() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let description = Description::from(testing::descriptor(0, system_time()));
+    // The next document drops this entry, so revisions begin anew.
+    let mut left = testing::entry(0);
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let network = &authorities.network;
+    let in_use = network.sign(network.body(LISTED_FROM.previous(), None, vec![left]));
+    let new_key = testing::key("onion", 99).public();
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) if signed.profile().onion_key == new_key => {
+            ControlFlow::Break(())
+        }
+        Event::Acknowledged(..) => {
+            description.edit(|descriptor| descriptor.profile.onion_key = new_key);
+            ControlFlow::Continue(())
+        }
+        other => panic!("{other:?}"),
+    };
+    let agent = authorities.agent_for(description.clone());
+    agent.run(|| Some(in_use.clone()), report).await;
+}
