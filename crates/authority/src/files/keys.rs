@@ -13,7 +13,7 @@ use lanternway_format::{KeyCertificate, KeyRecord, Period, PublicKey, Signer, Ti
 use lanternway_protocol::Input;
 use tracing::info;
 
-use crate::{inbox::Source, record::KEYS, state::State};
+use crate::{inbox::Source, record::KEYS, state::State, store::Store};
 
 /// Not "key folder", which is the committer's check that it takes writes. Each would clear the other's problem.
 const KEY_NAMES: &str = "key files' names";
@@ -44,7 +44,8 @@ impl KeyFolder {
     pub fn poll(&mut self, state: &State) {
         let trust = state.record().trust.clone();
         let signers = self.poll_signers(state, &trust);
-        state.record().note(KEYS, signers);
+        let pledges = Store::check_pledges(&self.path);
+        state.record().note(KEYS, signers.and(pledges));
         let names = Keyring::new(&self.path).check_names();
         state.record().note(KEY_NAMES, names);
         let revocations = self.poll_revocations(state, &trust);
@@ -63,6 +64,8 @@ impl KeyFolder {
         } else {
             Ok(())
         };
+        let own = (found.iter().flatten()).filter(|signer| signer.identity == identity);
+        let on_disk = Vec::from_iter(own.map(|signer| signer.certificate));
         for signer in found {
             match signer {
                 Err(error) => outcome = Err(error),
@@ -97,6 +100,13 @@ impl KeyFolder {
             }
             if best.certificate.serial < revoked_below {
                 return Err(self.error(format!("every signing key in it is revoked, as its serial is below {revoked_below}; run `lanternway keys rotate` with `--document`")));
+            }
+            // A start has only the files, and the next document may record what this key revokes.
+            let lowest = revoked_below.max(best.certificate.revokes());
+            let can_sign =
+                |key: &KeyCertificate| key.serial >= lowest && key.covers(schedule, round);
+            if outcome.is_ok() && can_sign(&best.certificate) && !on_disk.iter().any(can_sign) {
+                return Err(self.error(format!("the file of the signing key with serial {} is gone, and no other key in it could sign after a restart; restore it, or run `lanternway keys rotate` with `--document`", best.certificate.serial)));
             }
         }
         outcome

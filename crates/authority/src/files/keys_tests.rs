@@ -218,3 +218,41 @@ fn a_key_under_a_name_that_is_not_read_is_reported() {
         assert_eq!(operator.state.record().problems.len(), 1);
     }
 }
+
+#[test]
+fn a_deleted_key_is_reported_if_those_that_remain_are_revoked_or_expired() {
+    for (age, revokes, is_fit) in [
+        (YEAR / 2, true, false),
+        (2 * YEAR, false, false),
+        (YEAR / 2, false, true),
+    ] {
+        let mut operator = Operator::new();
+        let now = operator.state.clock.now();
+        operator.add_key_made_at(now - age, false);
+        let in_use = operator.add_key_made_at(now - YEAR / 4, revokes);
+        let trust = operator.publish(in_use, in_use.revokes());
+        operator.poll_keys(&trust).unwrap();
+
+        let file = format!("signing-{}.key", in_use.serial);
+        std::fs::remove_file(operator.dir.path().join(file)).unwrap();
+        match operator.poll_keys(&trust) {
+            Ok(()) => assert!(is_fit),
+            Err(error) => assert!(!is_fit && error.cause.contains("is gone"), "{error}"),
+        }
+        assert_eq!(operator.state.signer.borrow().certificate, in_use);
+    }
+}
+
+#[test]
+fn a_pledge_that_would_stop_the_start_makes_a_reboot_unsafe() {
+    let mut operator = Operator::new();
+    operator.add_key_made_at(operator.state.clock.now(), false);
+    let copy = lanternway_files::checked::wrap(b"a pledge");
+    for (copies, is_fit) in [(2, true), (1, true), (0, false), (2, true)] {
+        let path = operator.dir.path().join("revoked.pledge");
+        std::fs::write(path, copy.repeat(copies)).unwrap();
+        operator.folder.poll(&operator.state);
+        let has_problem = operator.state.record().problems.contains_key(KEYS);
+        assert_eq!(has_problem, !is_fit, "{copies} copies");
+    }
+}

@@ -13,7 +13,16 @@ use lanternway_files::{
 };
 use tracing::error;
 
-use super::folders;
+use super::{Store, folders};
+
+impl Store {
+    /// Whether a start could read the records in this key folder. It changes nothing.
+    pub fn check_pledges(keys: &Path) -> Result<(), FileError> {
+        // A running authority may forget a record between the listing and the read.
+        let files = files(keys).or_else(|_| files(keys))?;
+        (files.iter()).try_for_each(|(_, path, file)| record_in(path, file).map(drop))
+    }
+}
 
 /// Stores a record durably, or with `None` forgets it.
 pub fn write(folder: &Path, key: &str, value: Option<&[u8]>) -> Result<(), FileError> {
@@ -27,27 +36,24 @@ pub fn write(folder: &Path, key: &str, value: Option<&[u8]>) -> Result<(), FileE
 pub fn read_all(folder: &Path) -> Result<Vec<(String, Bytes)>, FileError> {
     let mut records = Vec::new();
     for (key, path, file) in files(folder)? {
-        let value = match whole_copy(&file) {
-            Some(value) if file == checked::wrap(value).repeat(2) => value,
-            Some(value) => {
-                let path = path.display();
-                match write(folder, &key, Some(value)) {
-                    Ok(()) => error!("{path} was damaged, and is mended; check the hardware"),
-                    Err(cause) => error!("{path} is damaged, and can't be mended: {cause}"),
-                }
-                value
+        let value = record_in(&path, &file)?;
+        // A record of release 0.1 is the whole file.
+        if file != value && file != checked::wrap(value).repeat(2) {
+            let path = path.display();
+            match write(folder, &key, Some(value)) {
+                Ok(()) => error!("{path} was damaged, and is mended; check the hardware"),
+                Err(cause) => error!("{path} is damaged, and can't be mended: {cause}"),
             }
-            None if checked::is_unchecked_record(&file) => &file,
-            None => {
-                return Err(FileError::new(
-                    &path,
-                    "it is damaged; restore it from a backup",
-                ));
-            }
-        };
+        }
         records.push((key, Bytes::copy_from_slice(value)));
     }
     Ok(records)
+}
+
+fn record_in<'a>(path: &Path, file: &'a [u8]) -> Result<&'a [u8], FileError> {
+    whole_copy(file)
+        .or(checked::is_unchecked_record(file).then_some(file))
+        .ok_or_else(|| FileError::new(path, "it is damaged; restore it from a backup"))
 }
 
 /// Rewrites the records of release 0.1, which have one copy and no checksum.
