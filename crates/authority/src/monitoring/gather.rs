@@ -22,6 +22,9 @@ const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 /// After this many unanswered comparisons, a peer's clock is unknown.
 pub const STALE_PINGS: u32 = 4;
 
+/// An authority that has missed a vote may have gone back to a release that can't talk to this one.
+const STALE_OFFER_PERIODS: u32 = 2;
+
 /// `linked` names the peers to which this authority has a link.
 pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
     note_missing_links(&mut state.record(), linked, now);
@@ -66,10 +69,9 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
             key_until: key.map(|key| Timestamp::from_secs(key.until)),
             key_due: key.is_some_and(|key| is_due(&key, now)),
             missed_rounds: missed_rounds(&rounds, seat.index()),
-            merge_versions: record
-                .merge_versions
-                .get(&seat)
-                .cloned()
+            merge_versions: (record.merge_versions.get(&seat))
+                .filter(|(at, _)| now.since(*at) < schedule.length * STALE_OFFER_PERIODS)
+                .map(|(_, versions)| versions.clone())
                 .unwrap_or_default(),
         }
     });

@@ -180,7 +180,7 @@ pub struct Peer {
     pub key_due: bool,
     /// In how many rounds in a row, up to the latest, it was missing.
     pub missed_rounds: usize,
-    /// The merge versions that its latest vote offered. Empty if none was seen since the start.
+    /// The merge versions that its latest vote offered. Empty if none was seen in the last two periods.
     pub merge_versions: Vec<u32>,
 }
 

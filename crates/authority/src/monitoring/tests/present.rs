@@ -385,3 +385,49 @@ fn whoever_may_lack_a_revocation_is_still_named_after_a_restart() {
         );
     }
 }
+
+#[test]
+fn one_that_goes_back_to_an_earlier_release_is_named_before_and_after_the_move() {
+    let mut scene = Scene::new();
+    let offer = |scene: &Scene, seats: Range<u8>| {
+        for seat in seats.map(Seat) {
+            let versions = vec![3, 4];
+            scene.tell(Event::MergeVersions { seat, versions });
+        }
+    };
+    let play = |scene: &mut Scene, edit| {
+        scene.play_round(0..8, edit);
+        offer(scene, 0..8);
+    };
+    offer(&scene, 0..9);
+    scene.linked.pop();
+    let is_said = |scene: &Scene, text| {
+        scene
+            .status()
+            .alerts
+            .iter()
+            .any(|it| it.text.contains(text))
+    };
+    for _ in 0..2 {
+        play(&mut scene, |body| body.merge_version = 3);
+    }
+    assert!(scene.status().authorities[8].merge_versions.is_empty());
+    assert!(is_said(
+        &scene,
+        "merge version 4 is not yet offered by authority8"
+    ));
+
+    play(&mut scene, |body| {
+        body.merge_version = 4;
+        body.merge_plan = Some(lanternway_format::MergePlan {
+            next: 4,
+            highest: 4,
+            ordered_from: Period(0),
+            before: Some(3),
+        });
+    });
+    let lacks = "no recent vote of authority8 offers merge version 4";
+    assert!(is_said(&scene, lacks));
+    offer(&scene, 8..9);
+    assert!(!is_said(&scene, lacks));
+}
