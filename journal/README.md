@@ -170,7 +170,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A standby's journal vouched for folders that were copied there later](a-standbys-journal-vouched-for-a-copy.md).
 - [A standby's own marker vouched for data that was copied there later](a-standbys-marker-vouched-for-copied-data.md).
 - [A restart after an upgrade on a full disk counted as a loss](an-upgrade-on-a-full-disk-counted-as-a-loss.md).
-- [Founders on new hosts can found the network again](founders-on-new-hosts-found-the-network-again.md).
+- [Founders on new hosts founded the network again, without an upload that had a receipt](founders-on-new-hosts-found-the-network-again.md).
 - [A failed read hid a copied marker](a-failed-read-hid-a-copied-marker.md).
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
@@ -192,6 +192,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A full key disk froze the marker, and an old data folder went unnoticed](a-full-key-disk-froze-the-marker.md).
 - [A newcomer that was restored from before its seat passed for new](a-restored-newcomer-passed-for-new.md).
 - [A backup that release 0.3 made passed for a reboot](a-backup-of-0-3-passes-for-a-reboot.md).
+- [A backup from before going back to 0.3 passed for a move](a-backup-from-before-going-back.md).
+- [One damaged document counted as a lost disk](a-damaged-document-counted-as-a-lost-disk.md).
 - [A backup that was copied back onto a full key disk passed for a reboot](a-backup-onto-a-full-key-disk.md).
 - [A clone of the whole disk kept its original's number](a-clone-kept-its-originals-number.md).
 - [Voiding documents that release 0.3 had made lost uploads](voiding-documents-of-0-3-lost-uploads.md).
@@ -259,6 +261,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A kill left the draft of a key behind](a-kill-left-a-keys-draft.md).
 - [An agent with a clock before the genesis slept for decades](an-agent-slept-until-the-genesis.md).
 - [An agent whose clock is fast is blind after a voiding](a-fast-agent-is-blind-after-a-voiding.md).
+- [An origin that was cut off repeated a retired key's receipt](a-cut-off-origin-repeated-a-retired-keys-receipt.md).
 
 ### Keys and committees
 
@@ -269,7 +272,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Two chains stopped publication, and operators had no way out](two-chains-had-no-way-out.md).
 - [A thief was one of the six peers that a lost disk needs](a-thief-answered-a-lost-disk.md).
 - [A thief made a receipt with three who never heard of its revocation](a-thief-stamped-among-those-who-never-heard.md).
-- [A relay with no list counts a revoked key's stamp](a-relay-with-no-list-counts-a-revoked-stamp.md).
+- [A relay with no list counted a revoked key's stamp](a-relay-with-no-list-counts-a-revoked-stamp.md).
 - [An old document by expired keys brought back a withdrawn hand-over, and shut new readers out](expired-keys-brought-back-a-hand-over.md).
 - [A true list whose keys had expired was thrown away](a-lapsed-list-was-thrown-away.md).
 - [Three that had missed a hand-over put its list off until the deadline](a-later-committees-list-was-put-off.md).
@@ -566,6 +569,13 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A bandwidth file whose read blocked stopped every other reload](a-blocked-bandwidth-file-stopped-every-reload.md).
 - [A restart hid who may lack a revocation](a-restart-hid-who-lacks-a-revocation.md).
 - [A cache that could store nothing looked well](a-cache-that-could-not-store-looked-well.md).
+- [`status` called authorities well whose clocks were wrong together](status-believed-wrong-clocks.md).
+- [After a proof of lying, `status` was never content again](a-former-members-lie-needed-attention-for-good.md).
+- [`audit chain` stopped in silence at a void parent](an-audit-stopped-at-a-void-parent.md).
+- [A cache accepted `keys` inside `data_dir`](a-cache-kept-its-keys-in-its-data-folder.md).
+- [A misspelt name under `sealing_keys` passed](a-misspelt-sealing-name-passed.md).
+- [A withdrawal that came too late was installed, with exit code 0](a-late-withdrawal-was-installed.md).
+- [Four authorities that leave release 0.2 just after a cut cost that period](four-left-on-0-2-at-the-cut.md).
 
 ### The checks
 
@@ -576,6 +586,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
 - [The model lacked vouches](the-model-lacked-vouches.md).
 - [A running client kept a false proven time](a-client-kept-a-false-proven-time.md).
+- [A program waited beside a void list](a-program-waited-beside-a-void-list.md).
 - [A dormant app went back to an earlier list](a-dormant-app-went-back.md).
 - [A void list stayed in the state folder](a-void-list-stayed-in-the-state-folder.md).
 - [A void list stayed in `--out`](a-void-list-stayed-in-out.md).
