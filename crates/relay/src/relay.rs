@@ -25,7 +25,7 @@ use crate::documents::Documents;
 use crate::farewell::Known;
 use crate::folder::Folder;
 use crate::key_watch::{await_other_identity, follow_onion_key};
-use crate::{RelayError, Settings, keys};
+use crate::{RelayError, Settings, keys, read_evidence};
 
 /// One relay's folder and key.
 pub struct Relay {
@@ -68,8 +68,19 @@ impl Relay {
             config::read_or_create_key(&own)?;
         }
         let key_file = identity_key.map_or(own, Path::to_owned);
+        let key = keys::read_identity(&key_file)?;
+        // It goes on, since replacing the key is also how a relay takes a new identity.
+        let last = read_evidence(dir).map(|(last, _)| last.profile().identity);
+        if let Some(last) = last.ok().filter(|last| *last != key.public()) {
+            warn!(
+                "this folder's receipt is for relay {}, but {} holds the key of {}; to keep the earlier identity and its flags, restore its key or name it with --identity-key",
+                last.id(),
+                key_file.display(),
+                key.public().id()
+            );
+        }
         Ok(Self {
-            key: keys::read_identity(&key_file)?,
+            key,
             key_file,
             may_create,
             documents: OnceLock::new(),

@@ -7,7 +7,7 @@ use lanternway_files::keyring::Keyring;
 use lanternway_files::{config, founding};
 use lanternway_format::Trust;
 
-use crate::support::{fail, succeed};
+use crate::support::{fail, run, succeed};
 
 fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -53,4 +53,36 @@ fn a_folder_of_up_of_format_1_opens() {
         1,
         "founded with --period 2s --relays 0 --caches 1",
     );
+}
+
+#[test]
+fn a_relay_whose_folder_has_a_receipt_for_another_identity_warns_of_it() {
+    let (old, copy) = (
+        fixture("../../../relay/tests/fixtures/relay-v1"),
+        tempfile::tempdir().unwrap(),
+    );
+    let dir = copy.path();
+    for name in ["network.toml", "identity.key", "descriptor", "receipt"] {
+        fs::copy(old.join(name), dir.join(name)).unwrap();
+    }
+    let id = config::read_key(&dir.join("identity.key"))
+        .unwrap()
+        .public()
+        .id();
+    // Its port is taken, so the agent ends before it uploads.
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!(
+        "relay --network network.toml --dir . --once --listen {}",
+        taken.local_addr().unwrap()
+    );
+    let warns = || {
+        let outcome = run(dir, &line);
+        assert!(outcome.stderr.contains("in use"), "{outcome:#?}");
+        outcome
+            .stderr
+            .contains(&format!("receipt is for relay {id}"))
+    };
+    assert!(!warns());
+    fs::remove_file(dir.join("identity.key")).unwrap();
+    assert!(warns());
 }
