@@ -12,6 +12,8 @@ use crate::{
 
 /// What follows a record's key in its file's name.
 pub const SUFFIX: &str = ".pledge";
+/// Holds no record. It has such a name so that release 0.3 rewrites it, which shows that it has run.
+pub const TRIPWIRE_FILE: &str = "tripwire.pledge";
 const MAX_BYTES: u64 = 4 << 20;
 
 /// The key, path and bytes of each record's file.
@@ -20,7 +22,9 @@ pub fn files(folder: &Path) -> Result<Vec<(String, PathBuf, Vec<u8>)>, FileError
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).map_err(named)? {
         let entry = entry.map_err(named)?;
-        if let Some(key) = entry.file_name().to_string_lossy().strip_suffix(SUFFIX) {
+        if let Some(key) = entry.file_name().to_string_lossy().strip_suffix(SUFFIX)
+            && entry.file_name() != TRIPWIRE_FILE
+        {
             let file = config::read_bytes(&entry.path(), MAX_BYTES)?;
             files.push((key.into(), entry.path(), file));
         }

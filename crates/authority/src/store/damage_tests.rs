@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use lanternway_files::pledges::TRIPWIRE_FILE;
 use rand::{Rng as _, SeedableRng as _, rngs::StdRng};
 
 use super::{
@@ -112,12 +113,17 @@ fn flip_and_open(name: &str, damaged: StoragePlace, is_killed: bool) {
     // The tenth byte chooses between the last two commits.
     let chosen = (72..80).chain((0..flips()).map(|_| draw_bit(whole, &mut rng)));
     let mut losses = 0;
-    // Each start makes a new file. Written into that, the records would be a restored backup.
-    let original = folders.disk().with_file_name("original");
-    fs::hard_link(folders.disk(), &original).unwrap();
+    // Each start makes these files anew. Written into the new ones, their bytes would be a restored backup.
+    let originals = [folders.disk(), folders.config.keys.join(TRIPWIRE_FILE)].map(|path| {
+        let original = path.with_file_name("original");
+        fs::hard_link(&path, &original).unwrap();
+        (original, path)
+    });
     for bit in chosen {
-        fs::remove_file(folders.disk()).unwrap();
-        fs::hard_link(&original, folders.disk()).unwrap();
+        for (original, path) in &originals {
+            fs::remove_file(path).unwrap();
+            fs::hard_link(original, path).unwrap();
+        }
         files
             .iter()
             .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());

@@ -10,6 +10,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
+use lanternway_files::pledges::TRIPWIRE_FILE;
 use lanternway_net::Clock;
 use redb::{Database, TableDefinition};
 use tempfile::TempDir;
@@ -40,8 +41,12 @@ enum Step {
     CutBeforeMarker,
     /// The mode of every file is set between two promises of one run.
     ChmodInRun,
+    /// A run whose start could set no tripwire makes a promise.
+    RunWithoutTripwire,
     Run0_3,
     Killed0_3,
+    /// Release 0.3 runs with another `runtime_dir`.
+    Elsewhere0_3,
     /// Release 0.3 names its run in the journal, and exits for lack of room.
     Failed0_3,
     Reboot,
@@ -51,6 +56,7 @@ enum Step {
     RenameFolders,
     /// `data_dir` goes to another disk.
     MoveData,
+    MoveKeys,
     /// A backup of both folders is made with `cp -a`, and a while passes.
     BackUp,
     Restore(What, Tool),
@@ -111,7 +117,18 @@ impl World {
                 here.chmod();
                 here.promise(&mut run, true);
             }
+            RunWithoutTripwire => {
+                let mut run = here.start();
+                folders::remove(&keys.join(TRIPWIRE_FILE)).unwrap();
+                here.promise(&mut run, true);
+            }
             Run0_3 => drop(here.run_0_3(true)),
+            Elsewhere0_3 => {
+                let other = here.journal().with_file_name("other");
+                let usual = self.here.config.runtime_dir.replace(other);
+                self.play(Run0_3);
+                self.here.config.runtime_dir = usual;
+            }
             Killed0_3 => std::mem::forget(here.run_0_3(true)),
             Failed0_3 => drop(here.run_0_3(false)),
             Reboot => {
@@ -130,6 +147,10 @@ impl World {
             MoveData => {
                 self.here.config.data_dir.set_extension("new");
                 cp("-a", &data, &self.here.config.data_dir);
+            }
+            MoveKeys => {
+                self.here.config.keys.set_extension("new");
+                cp("-a", &keys, &self.here.config.keys);
             }
             BackUp => {
                 cp("-a", &keys, &self.backup.path().join("keys"));
@@ -241,12 +262,17 @@ impl Folders {
         fs::write(&obstacle, "").unwrap();
         let (mut store, _) = self.open().unwrap();
         fs::remove_file(obstacle).unwrap();
-        let [path, before] = [LAST_RUN_FILE, "before"].map(|name| self.config.keys.join(name));
-        let had_one = fs::hard_link(&path, &before).is_ok();
+        let files = [LAST_RUN_FILE, TRIPWIRE_FILE].map(|name| {
+            let path = self.config.keys.join(name);
+            let before = path.with_extension("before");
+            (fs::hard_link(&path, &before).is_ok(), before, path)
+        });
         store.apply(&[]).unwrap();
-        fs::remove_file(&path).unwrap();
-        if had_one {
-            fs::rename(before, path).unwrap();
+        for (had_one, before, path) in files {
+            folders::remove(&path).unwrap();
+            if had_one {
+                fs::rename(before, path).unwrap();
+            }
         }
     }
 
@@ -259,7 +285,7 @@ impl Folders {
         }
     }
 
-    /// Release 0.3 labels both files in place, adds a document, and closes the data folder's file first.
+    /// Release 0.3 gives bare pledges a checksum, labels both files in place, adds a document, and closes the data folder's file first.
     fn run_0_3(&self, has_room: bool) -> [Database; 2] {
         let label = Label {
             network: NETWORK,
@@ -274,6 +300,14 @@ impl Folders {
             &self.journal().with_file_name(""),
         ] {
             folders::claim(folder).unwrap();
+        }
+        for path in fs::read_dir(&self.config.keys).unwrap() {
+            let path = path.unwrap().path();
+            let file = fs::read(&path).unwrap();
+            if path.extension() == Some("pledge".as_ref()) && checked::is_unchecked_record(&file) {
+                let key = path.file_stem().unwrap().to_str().unwrap();
+                pledges::write(&self.config.keys, key, Some(&file)).unwrap();
+            }
         }
         let [disk, journal] = [self.disk(), self.journal()].map(|path| {
             let is_new = !path.exists();
@@ -498,12 +532,54 @@ fn a_backup_from_before_going_back_to_release_0_3_is_a_copy() {
     assert_all(Lost, WITH_BIRTHS, &[&history]);
 }
 
-/// A known issue: that release leaves no trace outside the data folder and the journal.
 #[test]
-#[should_panic(expected = "wrongly Kept")]
 fn a_backup_from_before_going_back_is_a_copy_though_it_is_written_into_the_file_at_a_reboot() {
-    let history = [Run, BackUp, Run0_3, Restore(Data, CpA), Reboot];
-    assert_all(Lost, ALWAYS, &[&history]);
+    with_each_tool(|tool| {
+        let [records, data, both] = [Records, Data, Both].map(|what| Restore(what, tool));
+        let histories: &[&[Step]] = &[
+            &[Run, BackUp, Run0_3, data, Reboot],
+            &[Run, BackUp, Run0_3, both, Reboot],
+            &[Run, BackUp, Killed0_3, records, NewContainer],
+            &[Run, BackUp, Run0_3, Reboot, records],
+            &[Run, BackUp, Run0_3, records, FullDisk, Reboot],
+            &[Run, BackUp, Run0_3, FullDisk, records, Reboot],
+            &[Run, Run0_3, Run, BackUp, Run0_3, records, Reboot],
+            &[Trial, BackUp, Run0_3, records, Reboot],
+            &[Run, BackUp, Elsewhere0_3, records],
+            &[RunWithoutTripwire, BackUp, Run0_3, records, Reboot],
+        ];
+        assert_all(Lost, ALWAYS, histories);
+    });
+}
+
+#[test]
+fn what_release_0_3_did_to_the_key_folder_makes_no_later_reboot_a_loss() {
+    let histories: &[&[Step]] = &[
+        &[Run, Run0_3, Run, Reboot],
+        &[Run, Run0_3, Trial, Reboot],
+        &[Run, Run0_3, FullDisk, Reboot],
+        &[Run, Run0_3, CutAfterData, Reboot, CutAfterData, Reboot],
+        &[Run, FullDisk, Run0_3, Reboot],
+        &[Run, MoveKeys],
+        &[Run, MoveKeys, Run, Reboot],
+    ];
+    assert_all(Kept, ALWAYS, histories);
+}
+
+#[test]
+fn a_damaged_tripwire_shows_nothing_and_stops_no_start() {
+    let folders = Folders::in_memory();
+    folders.promise(&mut folders.start(), true);
+    let path = folders.config.keys.join(TRIPWIRE_FILE);
+    for byte in 0..fs::read(&path).unwrap().len() {
+        let mut file = fs::read(&path).unwrap();
+        // Its length varies with the numbers in it.
+        let byte = byte % file.len();
+        file[byte] ^= 1;
+        fs::write(&path, file).unwrap();
+        fs::remove_file(folders.journal()).unwrap();
+        assert_eq!(judge(&folders.open().unwrap().1), Kept);
+    }
 }
 
 /// Histories in which nothing shows when release 0.3 stopped.

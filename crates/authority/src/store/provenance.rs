@@ -13,6 +13,7 @@ use super::{
     machine,
     marker::Marker,
     table::{Label, Origin, Table},
+    tripwire::{State, Tripwire},
 };
 
 /// In the journal, while it names a run that the data folder may not: those [`Runs`]. On a full disk this lasts for
@@ -53,6 +54,7 @@ pub struct Found<'a> {
     pub journal: &'a Table,
     pub marker: &'a Marker,
     pub last_run: &'a Marker,
+    pub tripwire: &'a Tripwire,
     pub documents: &'a Path,
 }
 
@@ -63,6 +65,7 @@ impl Found<'_> {
         let is_of_earlier_release = origin.own_run != Some(label.run);
         let by_times = || self.sign_of_another_writer(label, &origin.file);
         (self.sign_of_another_host(label, origin))
+            .or_else(|| self.sign_of_a_missed_run(label))
             .or_else(|| is_of_earlier_release.then(by_times)?)
             .or_else(|| self.sign_in_documents(label))
     }
@@ -96,6 +99,18 @@ impl Found<'_> {
             false => is_in_journal == Some(true) && is_remembered(label.run),
         };
         (!is_own).then_some("it is not the file of this host's last run")
+    }
+
+    /// Release 0.3 names its run in the data folder. So one that names no run after the tripwire's has missed it.
+    fn sign_of_a_missed_run(&self, label: &Label) -> Option<&'static str> {
+        let (_, state) = self.tripwire.read().filter(|(run, _)| label.run <= *run)?;
+        match state {
+            State::Set => None,
+            State::Tripped => Some("an earlier release has started since its last run"),
+            // A journal can show that the key folder has only moved.
+            State::Copied => (self.journal.label().is_none())
+                .then_some("the key folder is a copy, and there is no journal"),
+        }
     }
 
     /// Earlier releases count nothing. But they make their records once and change them in place, so the file's
