@@ -43,7 +43,8 @@ impl Unlisted {
         let (revision, mut all) = (profile.revision, self.lock());
         let listed = list.and_then(|it| Some(it.entry(&target.identity)?.profile.revision));
         let known = all.get(&target.identity).map(|it| it.revision);
-        if known <= Some(revision) {
+        // A certificate may come after the list has passed its revision. The relay has left that probe port.
+        if listed < Some(revision) && known <= Some(revision) {
             let waiting = Waiting {
                 target,
                 revision,
