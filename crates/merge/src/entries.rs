@@ -224,6 +224,9 @@ impl Merger<'_> {
             .extend(ballots.map(|ballot| ballot.vote.opinion(parent, profile, &self.revisions)));
         let flags = parent.map(|_| entry.flags);
         entry.flags = tally::flags(flags, &self.opinions, self.majority_of_seats);
+        if self.version >= Version::V4 && parent.is_none() && self.is_denied_by_absence(entry) {
+            entry.flags = (entry.flags | Flags::VALID) - Flags::RUNNING;
+        }
         let is_held_back = self.version >= Version::V4
             && (self.is_unheard() || continued.is_none() && self.may_be_sanctioned(entry));
         if profile.standing != Standing::Active || is_held_back {
@@ -253,6 +256,17 @@ impl Merger<'_> {
     /// fault is the relays'.
     fn is_unheard(&self) -> bool {
         self.opinions.iter().filter(|it| it.is_unheard).count() >= self.quorum
+    }
+
+    /// Whether a new entry lacks `Valid` only because some votes haven't heard of it. That mustn't pass for a
+    /// sanction, which takes five to lift. It waits without `Running` instead, until all judge it.
+    fn is_denied_by_absence(&self, entry: &Entry) -> bool {
+        let opinions =
+            (self.ballots.iter()).map(|it| it.vote.on_place(&entry.profile, &self.revisions));
+        let may_accept =
+            |judged: &Option<Opinion>| judged.is_none_or(|it| it.on(Flags::VALID) == Some(true));
+        !entry.flags.contains(Flags::VALID)
+            && opinions.filter(may_accept).count() > self.ballots.len() / 2
     }
 
     /// Whether the votes that haven't heard of a key at its new place could have made a majority for a

@@ -97,3 +97,49 @@ async fn a_newcomer_gives_valid_back_once_every_rejection_from_before_its_time_i
     chain.round(&[]).await;
     assert_eq!([0, 1].map(|it| is_good(chain.entry(it))), [false, true]);
 }
+
+/// Seats 7 and 8 are handed over to operators with no lists. A new relay then comes, at an address that
+/// `naming` reject, and is first judged by `stampers` alone. Returns its flags in the next three documents.
+async fn comes_after_two_handovers(
+    voters: Range<usize>,
+    naming: Range<usize>,
+    stampers: Range<usize>,
+) -> Vec<Flags> {
+    let mut chain = Chain::new([]);
+    for seat in [7, 8] {
+        chain.judges[seat] = judge(&chain.net, &testing::key("newcomer", seat as u64).public());
+    }
+    chain.voters = voters;
+    name(&chain, naming, Flags::VALID, &["127.222.0.0/16"]);
+    let mut descriptor = testing::descriptor(RELAYS, Timestamp(0));
+    descriptor.profile.ipv4 = "127.222.0.1:1".parse().ok();
+    let upload = descriptor.sign(&chain.net.network, &testing::key("relay", RELAYS.into()));
+    let mut flags = Vec::new();
+    for uploads in [vec![(upload, stampers)], vec![], vec![]] {
+        chain.round(&uploads).await;
+        flags.push(chain.entry(RELAYS).flags & (Flags::RUNNING | Flags::VALID));
+    }
+    flags
+}
+
+#[tokio::test(start_paused = true)]
+async fn votes_that_miss_a_new_relay_impose_no_sanction_for_newcomers_to_leave_alone() {
+    let usable = Flags::RUNNING | Flags::VALID;
+    assert_eq!(
+        comes_after_two_handovers(3..9, 0..0, ALL).await,
+        [usable; 3]
+    );
+    for (naming, stampers) in [(0..0, 3..4), (0..0, 3..6), (3..5, 3..8)] {
+        let flags = comes_after_two_handovers(3..9, naming, stampers).await;
+        assert_eq!(flags, [Flags::VALID, usable, usable]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn newcomers_give_no_use_to_a_new_relay_that_half_of_the_votes_reject() {
+    for (voters, naming, stampers) in [(ALL, 2..7, 7..9), (ALL, 2..7, ALL), (3..9, 3..6, ALL)] {
+        let flags = comes_after_two_handovers(voters, naming, stampers).await;
+        assert!(!flags[0].contains(Flags::RUNNING | Flags::VALID));
+        assert_eq!(flags[1..], [Flags::RUNNING; 2]);
+    }
+}
