@@ -13,5 +13,7 @@ Having the newcomer's judge tell the two cases apart was ruled out. No document 
 The cost is that such a relay is rejected in its second document as any listed relay is, by a majority of the merged votes, where before it needed five votes in its favour. Merge version 3 is unchanged, and keeps the fault.
 A relay that loses `Valid` to a crowded address still needs five votes from authorities that don't abstain.
 
+`explain` put every flag but `Running` that differed from the votes down to a crowded address. It now names this rule, and that an upload's `Exit` follows from its policy, as `flags_that_the_merge_gives_without_a_majority_are_not_said_to_be_taken_away` checks.
+
 The tests are `votes_that_miss_a_new_relay_impose_no_sanction_for_newcomers_to_leave_alone`, `newcomers_give_no_use_to_a_new_relay_that_half_of_the_votes_reject` and
 `a_new_relay_that_half_of_the_votes_miss_lacks_valid_only_in_version_3`.

@@ -263,6 +263,8 @@ impl<'a> Trace<'a> {
                 Flags::RUNNING => {
                     "withheld: votes that missed its upload could have made a majority for a sanction".into()
                 }
+                Flags::VALID if set => "given: votes that missed its upload impose no sanction".into(),
+                Flags::EXIT => "follows from the policy in its upload".into(),
                 _ => "taken away: too many relays share its address".into(),
             }
         } else if set != before {

@@ -136,6 +136,17 @@ mod tests {
     }
 
     #[test]
+    fn flags_that_the_merge_gives_without_a_majority_are_not_said_to_be_taken_away() {
+        let mut new = testing::entry(0);
+        new.flags = Flags::VALID | Flags::EXIT;
+        let id = new.id().to_string();
+        let page = page(Vec::new(), vec![new], &id);
+        assert!(!page.contains("taken away"), "{page}");
+        assert!(page.contains("given: votes that missed its upload impose no sanction"));
+        assert!(page.contains("follows from the policy in its upload"));
+    }
+
+    #[test]
     fn flags_that_outlast_a_change_of_role_are_unchanged() {
         let mut cache = testing::entry(0);
         (cache.profile.role, cache.flags) = (Role::Cache, Flags::VALID | Flags::BAD_EXIT);
