@@ -20,10 +20,13 @@ use lanternway_format::{LeanDocument, Period, Trust};
 use crate::Client;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
-use crate::store::Store;
+use crate::store::{Store, Unsaved};
 
 /// A little longer than another client can keep the folder's lock.
 const SWITCH_PATIENCE: Duration = Duration::from_secs(4);
+
+/// How often a save is tried while other clients overtake it. The list must not wait for ever.
+const MAX_TRIES: u32 = 3;
 
 type Work = Box<dyn FnOnce() -> Result<(), FileError> + Send>;
 
@@ -90,6 +93,23 @@ impl Client {
     /// The same on this thread, which it blocks.
     pub(crate) fn save_here(&self, draw: &dyn Fn(&mut Guards)) -> Result<(), FileError> {
         let saved = &mut *(self.0.saved.lock()).unwrap_or_else(PoisonError::into_inner);
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            if let Some(done) = self.try_save(saved, draw, tries < MAX_TRIES) {
+                return done;
+            }
+        }
+    }
+
+    /// `None` if another client overtook it and it `may_repeat`. What it drew is then dropped unused.
+    fn try_save(
+        &self,
+        saved: &mut Saved,
+        draw: &dyn Fn(&mut Guards),
+        may_repeat: bool,
+    ) -> Option<Result<(), FileError>> {
+        let known = saved.memory.clone();
         let store = self.0.settings.store.as_ref();
         let lock = store.and_then(Store::lock);
         let stored = store.map_or(Ok(Memory::default()), Store::load_memory);
@@ -109,6 +129,7 @@ impl Client {
             }
             saved.memory = stored.clone();
         }
+        let undrawn = held.memory.directory_guards.clone();
         draw(&mut held.memory.directory_guards);
         let (mut memory, forsaken_after) = (held.memory.clone(), held.forsaken_after);
         drop(held);
@@ -126,6 +147,13 @@ impl Client {
         });
 
         let mut held = self.held();
+        if may_repeat && matches!(written, Err(Unsaved::Overtaken(_))) {
+            saved.memory = known;
+            if held.memory.directory_guards == memory.directory_guards {
+                held.memory.directory_guards = undrawn;
+            }
+            return None;
+        }
         held.saved_in_use = lists.current_period();
         (held.shown, held.reach, held.guarded) = (lists, reach, guarded);
         held.memory.path_guards = memory.path_guards;
@@ -133,7 +161,7 @@ impl Client {
             held.forsaken_after = None;
         }
         self.0.gained.notify_waiters();
-        written
+        Some(written.map_err(|(Unsaved::Overtaken(error) | Unsaved::Failed(error))| error))
     }
 
     /// The newest list, unless path guards were drawn from it when it was `guarded`.
@@ -165,7 +193,7 @@ impl Saved {
         memory: &Memory,
         lists: &Lists,
         trust: &Trust,
-    ) -> Result<(), FileError> {
+    ) -> Result<(), Unsaved> {
         let newest = lists.newest_period();
         let is_newest_stored = |saved: &Self| {
             newest.is_none_or(|newest| saved.periods.contains(&newest) && store.has(newest))
@@ -181,14 +209,19 @@ impl Saved {
             base,
             ..memory.clone()
         };
-        let guards_written = read.and_then(|()| store.save_memory(&self.memory, &first));
+        let guards_written =
+            (read.map_err(Unsaved::from)).and_then(|()| store.save_memory(&self.memory, &first));
         drop(lock);
         if guards_written.is_ok() {
             self.memory = first;
         } else if memory.base != Base::Newest && memory.base != self.memory.base {
             return guards_written;
         }
-        self.write_documents(store, lists)?;
+        let documents_written = self.write_documents(store, lists);
+        if matches!(guards_written, Err(Unsaved::Overtaken(_))) {
+            return guards_written;
+        }
+        documents_written?;
         guards_written?;
         if base != memory.base && is_newest_stored(self) {
             let _lock = store.lock();
@@ -202,7 +235,7 @@ impl Saved {
         }
         lists.current_period().map_or(Ok(()), |current| {
             let is_base = |period| self.memory.base == Base::Earlier(Some(period));
-            store.forget(|period| period < current && !is_base(period))
+            Ok(store.forget(|period| period < current && !is_base(period))?)
         })
     }
 

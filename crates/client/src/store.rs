@@ -38,6 +38,19 @@ const PARTIAL_FILE: &str = "partial";
 /// Far above what the guards and every server of a network file take.
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
 
+/// Why guards weren't stored.
+pub(crate) enum Unsaved {
+    /// Another client has written them, or begun to, since they were read.
+    Overtaken(FileError),
+    Failed(FileError),
+}
+
+impl From<FileError> for Unsaved {
+    fn from(error: FileError) -> Self {
+        Self::Failed(error)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
     folder: PathBuf,
@@ -147,13 +160,13 @@ impl Store {
     }
 
     /// Writes the files in which `memory` differs from what is `stored`.
-    pub fn save_memory(&self, stored: &Memory, memory: &Memory) -> Result<(), FileError> {
+    pub fn save_memory(&self, stored: &Memory, memory: &Memory) -> Result<(), Unsaved> {
         if !is_stored_alike(stored, memory) {
-            self.save_record(MEMORY_FILE, &binary::encode(memory))?;
+            self.save_record(MEMORY_FILE, &binary::encode(memory), stored)?;
         }
         let addresses = memory.path_guards.addresses();
         if addresses != stored.path_guards.addresses() {
-            self.save_record(ADDRESSES_FILE, &binary::encode(&addresses))?;
+            self.save_record(ADDRESSES_FILE, &binary::encode(&addresses), memory)?;
         }
         Ok(())
     }
@@ -182,12 +195,24 @@ impl Store {
         Ok(None)
     }
 
-    fn save_record(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+    /// Writes a file, unless `guards` has come to hold anything else than `expected`.
+    ///
+    /// The lock may have been taken away during a pause. So the draft is made before the look: whoever
+    /// writes after that look cancels it first.
+    fn save_record(&self, name: &str, content: &[u8], expected: &Memory) -> Result<(), Unsaved> {
         self.make_folder()?;
-        // What a kill left. Whoever writes has the lock, so it is no one's work in progress.
         let path = self.folder.join(name);
+        // What a kill left may take the room that the draft needs.
         Draft::cancel_others(&path, &[]);
-        checked::write(&path, content)
+        let draft = Draft::write(&path, &checked::wrap(content))?;
+        Draft::cancel_others(&path, &[&draft]);
+        let is_changed = self.folder.join(MEMORY_FILE).exists()
+            && (self.load_record(MEMORY_FILE)?).is_some_and(|it| !is_stored_alike(&it, expected));
+        if is_changed || !draft.commit()? {
+            let cause = "another client wrote it at the same time";
+            return Err(Unsaved::Overtaken(FileError::new(&path, cause)));
+        }
+        Ok(())
     }
 
     pub fn load_prefix(&self) -> Option<Prefix> {
