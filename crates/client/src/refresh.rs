@@ -150,6 +150,7 @@ impl Client {
         let job = Job {
             prefix: prefix.as_ref(),
             newest,
+            present: self.schedule().period_at(self.now()),
             held_bytes: self.held().lists.newest().map_or(0, |it| it.text().len()),
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,

@@ -75,16 +75,23 @@ impl Guards {
             return Vec::new();
         }
         if let Some(newest) = newest {
-            // A later date was drawn from a list of the far future.
-            let latest = newest.0.saturating_add(2 * Self::MIN_LIFETIME_PERIODS);
             self.sample.retain(|guard| guard.until > newest.0);
-            for guard in self.sample.iter_mut().filter(|guard| !guard.imposed) {
-                guard.until = guard.until.min(latest);
-            }
         }
         let newest = newest.unwrap_or_default();
         while self.usable(caches).count() < Self::ACTIVE && self.draw(caches, newest, rng) {}
         self.usable(caches).take(Self::ACTIVE).cloned().collect()
+    }
+
+    /// Cuts the dates that were drawn from a list of the far future.
+    ///
+    /// Another client of the folder may have drawn from a far later list than the `newest` held. So this
+    /// counts at least from the one before the `present`, which a client that is up to date holds.
+    pub(super) fn limit_lifetimes(&mut self, newest: Period, present: Period) {
+        let from = newest.0.max(present.0.saturating_sub(1));
+        let latest = from.saturating_add(2 * Self::MIN_LIFETIME_PERIODS);
+        for guard in self.sample.iter_mut().filter(|guard| !guard.imposed) {
+            guard.until = guard.until.min(latest);
+        }
     }
 
     /// Whom to ask for anything else than an update: the guards, then a few of each kind of witness.

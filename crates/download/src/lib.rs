@@ -51,6 +51,8 @@ pub struct Job<'a> {
     pub prefix: Option<&'a Prefix>,
     /// The period to reach. If it is held already, one cache is asked to confirm that.
     pub wanted: Period,
+    /// The period by the clock as the download starts. The machine may have slept since `wanted` was chosen.
+    pub present: Period,
     /// Which of the client's witnesses to ask before doing without `wanted`, by their places in its
     /// stored order. With none, the first "nothing newer" ends the download.
     pub witnesses: Witnesses,
@@ -89,6 +91,7 @@ impl<'a> Job<'a> {
             held_bytes: 0,
             prefix: None,
             wanted,
+            present: wanted,
             witnesses: Witnesses::ALL,
             time_to_top: None,
             policy: &Policy::DIRECT,

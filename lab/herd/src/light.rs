@@ -50,6 +50,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             held_bytes: 0,
             prefix: None,
             wanted: attempt.wanted,
+            present: attempt.wanted,
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
             policy: &policy,

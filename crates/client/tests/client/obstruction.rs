@@ -153,6 +153,68 @@ async fn the_keys_of_a_long_expired_list_do_not_overrule_a_newer_network_file() 
     }
 }
 
+/// Cache 10 has lost the key that the list held has for it, and the network file has none.
+#[tokio::test(start_paused = true)]
+async fn a_server_that_a_new_client_asks_in_plain_text_is_asked_so_once_the_list_has_expired() {
+    // Without `only`, cache 10 is a fallback, or else just a guard.
+    for (fallbacks, is_only) in [(0..0, true), (10..11, false), (0..0, false)] {
+        for (held, is_mirror) in [(96, false), (96, true), (97, false)] {
+            let stage = Stage::with(HOUR, fallbacks.clone(), |file| {
+                file.sealing_keys.remove(&url(10));
+            });
+            let mut listed = [cache(10, true)];
+            let content = holding(&[&stage.list(100, &listed, 0..9)]);
+            let now = stage.now();
+            stage.put(10, move |mut call| {
+                let content = content.clone();
+                async move {
+                    match is_mirror && call.head.starts_with("POST") {
+                        true => call.reply(405, "", &[]).await,
+                        false => answer(call, 10, now, content, NO_QUEUE).await,
+                    }
+                }
+            });
+            listed[0].profile.onion_key = key(999).public();
+            let client = stage.client().holding(stage.list(held, &listed, 0..9));
+            let client = match is_only {
+                true => client.only(crate::mock::address(10).into()),
+                false => client,
+            };
+            let (period, _) = refresh(&client.build().unwrap()).await;
+            let requests = stage.requests.lock().unwrap();
+            let named = (requests.iter()).filter_map(|(_, head)| crate::mock::held(head));
+            let expected = match (held, is_only || !fallbacks.is_empty()) {
+                (96, true) => (Some(100), vec![0]),
+                (96, false) => (None, vec![]),
+                _ => (Some(97), vec![]),
+            };
+            let case = format!("{fallbacks:?}, {is_only}, {held}, {is_mirror}");
+            assert_eq!((period, Vec::from_iter(named)), expected, "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_a_key_in_the_network_file_is_never_asked_in_plain_text() {
+    for is_only in [false, true] {
+        let stage = Stage::new(HOUR, 10..11);
+        for number in (10..11).chain(AUTHORITY..AUTHORITY + 9) {
+            stage.put(
+                number,
+                |mut call| async move { call.reply(400, "", &[]).await },
+            );
+        }
+        let client = (stage.client()).holding(stage.list(5, &[cache(10, true)], 0..9));
+        let client = match is_only {
+            true => client.only(crate::mock::address(10).into()),
+            false => client,
+        };
+        assert_eq!(refresh(&client.build().unwrap()).await.0, None);
+        let requests = stage.requests.lock().unwrap();
+        assert!(!requests.is_empty() && requests.iter().all(|(_, it)| it.starts_with("POST")));
+    }
+}
+
 /// The list has 8,000 relays with one long policy: 9 MB of text, in a snapshot of 400 kB.
 #[tokio::test(start_paused = true)]
 async fn a_client_with_no_list_believes_a_lone_witness_about_a_long_text() {

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lanternway_client::{Builder, Client, Family, Fingerprint, Period, Reach, Via};
@@ -98,6 +98,49 @@ async fn two_clients_that_share_a_folder_share_their_path_guards() {
         let first = guards(start()).await;
         assert_eq!(guards(early.unwrap_or_else(start)).await, first);
     }
+}
+
+/// A save reads the clock after the folder, so the clock stands in for a pause in which the lock is lost.
+#[test]
+fn a_client_that_is_paused_in_a_save_takes_the_guards_that_another_stored_meanwhile() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
+    let start = || stage.client().state_dir(state.path()).holding(list.clone());
+    let (other, first) = (Mutex::new(Some(start())), Arc::new(Mutex::new(Vec::new())));
+    let (lock, time, drawn) = (state.path().join("lock"), stage.now(), first.clone());
+    let pausing = move || {
+        if let Some(other) = other.lock().unwrap().take_if(|_| lock.exists()) {
+            fs::remove_file(&lock).unwrap();
+            *drawn.lock().unwrap() = path_guards(&other.build().unwrap());
+        }
+        time
+    };
+    let paused = path_guards(&start().clock(pausing).build().unwrap());
+    let first = first.lock().unwrap().clone();
+    assert_eq!(path_guards(&start().build().unwrap()), first);
+    assert_eq!(paused, first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_wakes_after_months_keeps_the_directory_guards_that_another_drew() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let caches = Vec::from_iter((0..200).map(|it| cache(it, true)));
+    let start = |period| {
+        let client = stage.client().state_dir(state.path());
+        (client.holding(stage.list(period, &caches, 0..0)).build()).unwrap()
+    };
+    let seen_by = async |client: Client| {
+        stage.dialled.lock().unwrap().clear();
+        let _ = client.refresh().await;
+        let dialled = stage.dialled.lock().unwrap().clone();
+        HashSet::<u16>::from_iter(dialled.into_iter().filter(|it| *it < AUTHORITY))
+    };
+    let sleeper = start(100);
+    stage.sleep_until(stage.top_of(1601)).await;
+    let guards = seen_by(start(1600)).await;
+    assert_eq!(guards.len(), 4);
+    assert_eq!(seen_by(sleeper).await, guards);
+    assert_eq!(seen_by(start(1600)).await, guards);
 }
 
 fn guard(number: u32) -> Entry {
