@@ -15,8 +15,6 @@ use tokio::time::{Instant, timeout_at};
 use self::request::{AnnexRequest, Fault};
 use crate::{Client, Directory};
 
-/// Servers give the sealed annexes of this many documents, their newest.
-const ANNEXES_SERVED: u64 = 2;
 /// After a silence of this many patiences the next server is asked too: 2 s, or 18 s with a proxy.
 const SILENT_PATIENCES: u32 = 6;
 /// So it is after this long, whatever comes, and then after each doubling. A link of 100 kbit/s
@@ -54,7 +52,7 @@ impl Client {
                 return Err(AnnexError::of(fault));
             }
         }
-        if (self.newest_period()).is_some_and(|newest| outdates(newest, document.period())) {
+        if (self.newest_period()).is_some_and(|newest| self.outdates(newest, document.period())) {
             let fault = "none was asked, as later lists have taken this one's place";
             return Err(AnnexError::of(fault));
         }
@@ -143,18 +141,23 @@ impl Client {
             // nothing. No one server is believed about that, nor any that the clock contradicts.
             let possible = self.schedule().round_at(self.now());
             moved_on += u32::from(matches!(fault,
-                Fault::Lacking { newest } if outdates(newest.min(possible), document.period())));
+                Fault::Lacking { newest } if self.outdates(newest.min(possible), document.period())));
             if moved_on >= 2 {
                 return Err(AnnexError { faults });
             }
             asks_next = true;
         }
     }
-}
 
-/// Whether a server with the list of period `newest` may have ceased to give the annex of `period`.
-fn outdates(newest: Period, period: Period) -> bool {
-    newest.0 >= period.0.saturating_add(ANNEXES_SERVED)
+    /// Whether a server with the list of period `newest` may have ceased to give the annex of `period`.
+    ///
+    /// Servers give those of their newest two lists. A period is taken to have had one, unless the newest list held shows otherwise.
+    fn outdates(&self, newest: Period, period: Period) -> bool {
+        let held = self.held();
+        let successor = (held.shown.newest())
+            .filter(|list| list.body().parent.is_some_and(|it| it.period == period));
+        newest > successor.map_or(period.next(), |list| list.period())
+    }
 }
 
 impl AnnexError {

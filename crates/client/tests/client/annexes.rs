@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternway_format::testing::entry;
-use lanternway_format::{Document, Period};
+use lanternway_format::{Body, Document, Period};
 use lanternway_net::seal::{Answer, AnswerKind};
 use tokio::time::{Instant, sleep};
 
@@ -136,4 +136,31 @@ async fn the_annex_comes_from_a_caches_second_address_when_the_first_fails() {
         .unwrap();
     let directory = client.directory().unwrap();
     client.with_annex(&directory, None).await.unwrap();
+}
+
+/// The client has fetched list 103 ahead of its period. Every server says that it lacks the annex.
+#[tokio::test(start_paused = true)]
+async fn an_annex_is_sought_until_two_lists_have_followed_however_many_periods_were_missed() {
+    for (parent, asked) in [(101, 3 + 3), (102, 0)] {
+        let (stage, state) = (Stage::new(HOUR, 10..13), tempfile::tempdir().unwrap());
+        for number in 10..13 {
+            stage.put(number, move |mut call| async move {
+                let kind = AnswerKind::Unchanged { newest: 103 };
+                let opened = key(number).open(&call.body).unwrap();
+                let reply = opened.reply(&Answer { now_s: 0, kind }, &[]);
+                call.reply(200, "", &reply).await
+            });
+        }
+        stage.sleep_until(stage.top_of(103) - 6 * SECOND).await;
+        let mut next = Body::clone(stage.list(103, &[], 0..9).body());
+        next.parent = Some(stage.list(parent, &[], 0..9).id());
+        next.height.0 += 1;
+        let start = |list| stage.client().state_dir(state.path()).holding(list).build();
+        start(stage.list(101, &[], 0..9)).unwrap();
+        let client = start(stage.test.sign(next)).unwrap();
+        let directory = client.directory().unwrap();
+        assert_eq!(directory.period(), Period(101));
+        client.with_annex(&directory, None).await.unwrap_err();
+        assert_eq!(stage.dialled.lock().unwrap().len(), asked);
+    }
 }
