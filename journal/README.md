@@ -202,6 +202,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An upgrade after 0.3 failed to start on a full disk counts as a loss](a-failed-start-of-0-3-counts-as-a-loss.md).
 - [Two leavers of void hand-overs wait for each other](two-void-leavers-wait-for-each-other.md).
 - [After a second voiding a leaver no longer counts its newcomer](a-second-voiding-makes-a-leaver-lost.md).
+- [A note of a loss outlives any time under release 0.3](a-note-of-a-loss-outlives-release-0-3.md).
+- [A pause looked like an overwritten document](a-pause-looked-like-an-overwritten-document.md).
 
 ### Uploads and relays
 
@@ -262,6 +264,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An agent with a clock before the genesis slept for decades](an-agent-slept-until-the-genesis.md).
 - [An agent whose clock is fast is blind after a voiding](a-fast-agent-is-blind-after-a-voiding.md).
 - [An origin that was cut off repeated a retired key's receipt](a-cut-off-origin-repeated-a-retired-keys-receipt.md).
+- [A relay that returned stood down for good](a-returned-relay-stood-down-for-good.md).
+- [A relay took a new identity without a word](a-lost-identity-key-went-unsaid.md).
 
 ### Keys and committees
 
@@ -576,6 +580,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A misspelt name under `sealing_keys` passed](a-misspelt-sealing-name-passed.md).
 - [A withdrawal that came too late was installed, with exit code 0](a-late-withdrawal-was-installed.md).
 - [Four authorities that leave release 0.2 just after a cut cost that period](four-left-on-0-2-at-the-cut.md).
+- ["Safe to reboot" without a usable key or pledge](safe-to-reboot-without-a-key-or-pledge.md).
+- [`status` kept the merge versions of one that had gone back](status-kept-old-merge-versions.md).
 
 ### The checks
 
