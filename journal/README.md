@@ -375,6 +375,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A revoked key counted again when its authority got a seat back](a-revoked-key-came-back-with-its-seat.md).
 - [A bandwidth file with every relay twice withdrew the measurements](repeated-lines-withdrew-the-measurements.md).
 - [A second farewell took an idle spell off a relay's age twice](a-second-farewell-cost-age-twice.md).
+- [A late certificate sent probes to a port that the relay had left](a-late-certificate-misled-probes.md).
+- [A new relay that some votes missed passed for a rejected one](a-missed-upload-passed-for-a-rejection.md).
+- [Founders that come after most others aren't guards at once (open)](late-founders-are-no-guards.md).
 
 ### Clients
 
@@ -424,6 +427,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A test failed when its client drew the right witnesses](a-test-that-drew-honest-witnesses.md).
 - [A stalled state folder stopped the whole client](a-stalled-folder-stopped-the-client.md).
 - [An outdated annex kept the next list out of `--out`](an-old-annex-kept-the-list-out.md).
+- [A running client kept a false proven time](a-client-kept-a-false-proven-time.md).
+- [A program waited beside a void list](a-program-waited-beside-a-void-list.md).
+- [A dormant app went back to an earlier list](a-dormant-app-went-back.md).
+- [A void list stayed in the state folder](a-void-list-stayed-in-the-state-folder.md).
+- [A void list stayed in `--out`](a-void-list-stayed-in-out.md).
+- [No room for the annex ended the client](no-room-for-the-annex-ended-the-client.md).
+- [`wire_bytes` left out the signatures](wire-bytes-left-out-the-signatures.md).
+- [With no free inode, `--out` stayed empty](no-free-inode-kept-out-empty.md).
 
 ### Downloads
 
@@ -591,11 +602,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [No receipts after four lists that each follow a gap](no-receipts-after-four-gaps.md).
 - [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
 - [The model lacked vouches](the-model-lacked-vouches.md).
-- [A running client kept a false proven time](a-client-kept-a-false-proven-time.md).
-- [A program waited beside a void list](a-program-waited-beside-a-void-list.md).
-- [A dormant app went back to an earlier list](a-dormant-app-went-back.md).
-- [A void list stayed in the state folder](a-void-list-stayed-in-the-state-folder.md).
-- [A void list stayed in `--out`](a-void-list-stayed-in-out.md).
-- [No room for the annex ended the client](no-room-for-the-annex-ended-the-client.md).
-- [`wire_bytes` left out the signatures](wire-bytes-left-out-the-signatures.md).
-- [With no free inode, `--out` stayed empty](no-free-inode-kept-out-empty.md).
+- [Three more mutants outlive the simulator, and one model has outgrown the machine](three-more-mutants-outlive-the-simulator.md).

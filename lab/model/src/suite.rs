@@ -81,11 +81,12 @@ pub fn large() -> Vec<Case> {
         round(Committee::NINE, 2, Restarts::Never, None),
         change(Committee::FOUR, 3, 2, None),
         round(Committee::FOUR, 4, Restarts::Never, None),
-        change(Committee::NINE, 2, 2, None),
         rivals(Committee::NINE, 3, false, None),
         moves(2, 4, None),
         moves(3, 3, None),
         voided(Committee::FOUR, 2, None),
+        // Last, since it needs over 100 GB.
+        change(Committee::NINE, 2, 2, None),
     ]
 }
 
