@@ -18,9 +18,10 @@ use tokio::time::Instant;
 use self::watching::Coverage;
 use crate::listing::{self, Truce};
 use crate::probe::Responder;
+use crate::upload::{NoteFailure, upload_noting};
 use crate::{
     Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, UploadError, old_key,
-    succession, upload, upload_order, upload_to_any, vouching,
+    succession, upload, upload_order, vouching,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -61,6 +62,7 @@ pub struct Agent {
     note_revision: Box<dyn Fn(u32) + Send + Sync>,
     noted: Option<u32>,
     note_receipt: Box<NoteReceipt>,
+    note_failure: Box<NoteFailure>,
     /// The last descriptor that got a receipt, in this run or an earlier one.
     promised: Option<Descriptor>,
     /// The document on which an onion key was last uploaded alone in vain.
@@ -96,6 +98,7 @@ impl Agent {
             note_revision: Box::new(|_| {}),
             noted: None,
             note_receipt: Box::new(|_, _| {}),
+            note_failure: Box::new(|_, _| {}),
             promised: None,
             key_alone_failed: None,
         }
@@ -148,6 +151,19 @@ impl Agent {
         Self {
             promised: last,
             note_receipt: Box::new(note),
+            ..self
+        }
+    }
+
+    /// Tells `note` of each authority's failure as it comes. [`Event::Failed`] waits for all of them, which may
+    /// take longer than an owner does.
+    #[must_use]
+    pub fn noting_failures(
+        self,
+        note: impl Fn(&Word, &UploadError) + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            note_failure: Box::new(note),
             ..self
         }
     }
@@ -424,12 +440,13 @@ impl Agent {
         authorities.sort_by_key(|authority| Some(&authority.name) != self.first_choice.as_ref());
         // Only an upload from the relay's own address gets a turn at its range's budget.
         let own = self.signed.profile().address().map(|it| it.ip());
-        upload_to_any(
+        upload_noting(
             &SentFrom(own, &*self.transport),
             &self.trust,
             &authorities,
             &self.signed,
             PATIENCE,
+            &*self.note_failure,
         )
         .await
     }

@@ -56,6 +56,28 @@ pub async fn upload_to_any(
     descriptor: &SignedDescriptor,
     patience: Duration,
 ) -> Result<Acknowledgement, NoReceipt> {
+    upload_noting(
+        transport,
+        trust,
+        authorities,
+        descriptor,
+        patience,
+        &|_, _| {},
+    )
+    .await
+}
+
+pub(crate) type NoteFailure = dyn Fn(&Word, &UploadError) + Send + Sync;
+
+/// As [`upload_to_any`], and tells `note` of each authority's failure as it comes.
+pub(crate) async fn upload_noting(
+    transport: &dyn Transport,
+    trust: &Trust,
+    authorities: &[&Member],
+    descriptor: &SignedDescriptor,
+    patience: Duration,
+    note: &NoteFailure,
+) -> Result<Acknowledgement, NoReceipt> {
     let mut untried = authorities.iter();
     let mut pending = FuturesUnordered::new();
     let mut failures = Vec::new();
@@ -72,6 +94,7 @@ pub async fn upload_to_any(
             Ok(Some((_, Ok(acknowledgement)))) => return Ok(acknowledgement),
             Ok(Some((authority, Err(error)))) => {
                 tracing::debug!(authority = %authority.name, %error, "no receipt");
+                note(&authority.name, &error);
                 failures.push((authority.name.clone(), error));
             }
             Ok(None) => break,

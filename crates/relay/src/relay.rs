@@ -1,10 +1,11 @@
 //! The agent: a probe server, a client and an uploader, run together.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use lanternway_announce::{
@@ -341,7 +342,11 @@ impl Relay {
 
     async fn first_receipt(&self, agent: Agent, limit: Duration) -> Result<Outcome, RelayError> {
         // The first try may outlast the limit, though authorities have answered, even with a receipt.
-        let mut cause = "no authority has given a receipt that could be checked".to_owned();
+        let (note, failures) = mpsc::channel();
+        let agent = agent.noting_failures(move |name, error| {
+            let _ = note.send((error.to_string(), name.to_string()));
+        });
+        let mut cause = None;
         let handle = |event: Event<'_>| match event {
             Event::Acknowledged(signed, acknowledgement) => {
                 ControlFlow::Break(Ok(Outcome::new(signed.descriptor(), acknowledgement)))
@@ -358,14 +363,17 @@ impl Relay {
                 ControlFlow::Break(Err(RelayError::Postponed { cause, retry_at }))
             }
             Event::Failed { error, .. } => {
-                cause = error.to_string();
+                cause = Some(error.to_string());
                 ControlFlow::Continue(())
             }
             Event::Retired(_) => ControlFlow::Break(Err(self.retired())),
             _ => ControlFlow::Continue(()),
         };
         let outcome = timeout(limit, agent.run(|| self.newest(), handle)).await;
-        outcome.map_err(|_| RelayError::TimedOut { limit, cause })?
+        outcome.map_err(|_| RelayError::TimedOut {
+            limit,
+            cause: cause.unwrap_or_else(|| unfinished_try(failures.try_iter())),
+        })?
     }
 
     /// Made at its first use, so that a fault in the settings is named before one in the folder.
@@ -382,6 +390,19 @@ impl Relay {
     fn newest(&self) -> Option<Document> {
         self.documents.get()?.newest()
     }
+}
+
+/// What a try has met so far, given each failure and its authority.
+fn unfinished_try(failures: impl Iterator<Item = (String, String)>) -> String {
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for (cause, name) in failures {
+        by_cause.entry(cause).or_default().push(name);
+    }
+    let mut text = "no authority has given a receipt that could be checked".to_owned();
+    for (cause, names) in by_cause {
+        text += &format!("; {}: {cause}", names.join(", "));
+    }
+    text
 }
 
 impl Outcome {

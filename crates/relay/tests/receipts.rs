@@ -52,6 +52,18 @@ impl World {
     }
 
     async fn run(&self, standing: Standing) -> Result<Outcome, RelayError> {
+        let serve = async {
+            loop {
+                let _ = self.answer(self.authority.accept().await.unwrap().0).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.upload(standing, LIMIT) => outcome,
+            never = serve => never,
+        }
+    }
+
+    async fn upload(&self, standing: Standing, limit: Duration) -> Result<Outcome, RelayError> {
         let network = Network::clone(&self.net.network);
         let relay = Relay::open(network, self.dir(), None, true).unwrap();
         let settings = Settings {
@@ -66,20 +78,9 @@ impl World {
             onion_key: None,
             family_key: None,
         };
-        let work = async {
-            match standing {
-                Standing::Active => relay.list_once(&settings, LIMIT).await,
-                _ => relay.withdraw(standing, Vec::new(), LIMIT).await,
-            }
-        };
-        let serve = async {
-            loop {
-                let _ = self.answer(self.authority.accept().await.unwrap().0).await;
-            }
-        };
-        tokio::select! {
-            outcome = work => outcome,
-            never = serve => never,
+        match standing {
+            Standing::Active => relay.list_once(&settings, limit).await,
+            _ => relay.withdraw(standing, Vec::new(), limit).await,
         }
     }
 
@@ -248,4 +249,31 @@ async fn a_slow_clock_does_not_leave_by_a_list_that_the_held_one_has_replaced() 
     world.run(Standing::Leaving).await.unwrap();
     let (farewell, _) = read_evidence(world.dir()).unwrap();
     assert_eq!(farewell.profile().address(), moved.profile.address());
+}
+
+#[tokio::test]
+async fn a_try_that_outlasts_the_limit_names_the_causes_that_it_has_met() {
+    let world = World::new().await;
+    // The first upload is refused, and the others get no answer.
+    let serve = async {
+        let (mut held, mut has_refused) = (Vec::new(), false);
+        loop {
+            let mut stream = BufReader::new(world.authority.accept().await.unwrap().0);
+            let mut head = String::new();
+            while stream.read_line(&mut head).await.unwrap_or(0) > 2 {}
+            let reply = match head.contains(wire::UPLOAD_PATH) {
+                false => "HTTP/1.1 404 -\r\ncontent-length: 0\r\n\r\n",
+                true if std::mem::replace(&mut has_refused, true) => "",
+                true => "HTTP/1.1 503 -\r\ncontent-length: 10\r\n\r\nno seventh",
+            };
+            let _ = stream.write_all(reply.as_bytes()).await;
+            held.push(stream);
+        }
+    };
+    let error = tokio::select! {
+        outcome = world.upload(Standing::Active, Duration::from_secs(5)) => outcome.unwrap_err(),
+        never = serve => never,
+    };
+    let text = error.to_string();
+    assert!(text.contains(": unavailable: no seventh"), "{text}");
 }
