@@ -20,7 +20,13 @@ impl Checks {
     /// Those that owe a receipt for an upload that was posted then.
     ///
     /// One that has just started, or has just been seated, must first catch up.
-    pub fn owing_receipts(&self, facts: &Facts, posted: Duration) -> Hosts {
+    /// Want of a seventh and too many gaps each excuse a wait, and only the `refusal` that names them.
+    pub fn owing_receipts(
+        &self,
+        facts: &Facts,
+        posted: Duration,
+        refusal: Option<&UploadError>,
+    ) -> Hosts {
         let since = posted.saturating_sub(facts.plan.settle());
         let period = facts.plan.schedule().round_at(ORIGIN + posted).next();
         let six = (self.able).sixes(facts, &self.documents, (period, since), |six| {
@@ -31,9 +37,15 @@ impl Checks {
             let is_pair = |heir, leaver| facts.predecessor(heir) == Some(leaver);
             (six.iter()).any(|other| is_pair(host, other) || is_pair(other, host))
         };
-        let is_possible =
-            self.able.has_seventh(facts, since) && !self.documents.has_had_too_many_gaps(since);
-        let steady = six.filter(|host| is_possible && !is_changing(host));
+        let lacks_seventh = || !self.able.has_seventh(facts, since);
+        let has_gaps = || self.documents.has_had_too_many_gaps(since);
+        let is_excused = match refusal {
+            None => lacks_seventh() || has_gaps(),
+            Some(UploadError::Founding(_)) => lacks_seventh(),
+            Some(UploadError::Gaps) => has_gaps(),
+            Some(_) => false,
+        };
+        let steady = six.filter(|host| !is_excused && !is_changing(host));
         facts.connected(steady, &(since..facts.now))
     }
 
@@ -56,7 +68,7 @@ impl Checks {
         if is_relays_own_doing || !facts.relays.is_running(&profile.identity, facts.now) {
             return Ok(());
         }
-        let owing = self.owing_receipts(facts, *at);
+        let owing = self.owing_receipts(facts, *at, Some(error));
         ensure!(
             !owing.contains(*origin),
             UploadSucceeds,
