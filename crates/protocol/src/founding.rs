@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternway_format::{Body, Height, KeyRecord, Period, PublicKey, Seat};
 
 use crate::{
-    Message, Stored, UploadError,
+    Event, Message, Stored, UploadError,
     context::Context,
     effects::Effects,
     records::{self, FOUNDING, StartError},
@@ -22,20 +22,25 @@ pub(crate) struct Founding {
     seats: BTreeMap<Seat, Period>,
     /// The peers that say that they know of seven.
     sure_peers: BTreeSet<PublicKey>,
-    /// Whether an earlier run has counted the documents on its disk.
+    /// Whether an earlier run has counted the documents on its disk, and no voiding has undone that count.
     pub has_counted: bool,
+    /// What the last [`Event::Founding`] said.
+    reported: Option<usize>,
 }
 
 impl Founding {
     pub fn restore(cx: &Context, stored: &Stored) -> Result<Self, StartError> {
         let seats: Option<BTreeMap<Seat, Period>> = records::read(stored, FOUNDING)?;
-        let has_counted = seats.is_some();
+        // A seat is stored with one period only, so a document that still stands may show a voided seat too.
+        let has_counted = (seats.as_ref())
+            .is_some_and(|seats| !seats.values().any(|it| cx.network().is_void(*it)));
         let mut seats = seats.unwrap_or_default();
         seats.retain(|_, period| !cx.network().is_void(*period));
         Ok(Self {
             seats,
             sure_peers: BTreeSet::new(),
             has_counted,
+            reported: None,
         })
     }
 }
@@ -56,6 +61,15 @@ impl Context {
         match self.is_founded() {
             true => UploadError::NoQuorum,
             false => UploadError::Founding(self.founding_holders()),
+        }
+    }
+
+    /// Tells the operator while only a seventh seat can let six give receipts.
+    pub fn report_founding(&mut self, effects: &mut Effects) {
+        let is_waiting = self.newest().is_some() && !self.is_founded();
+        let holders = is_waiting.then(|| self.founding_holders());
+        if std::mem::replace(&mut self.founding.reported, holders) != holders {
+            effects.emit(Event::Founding(holders));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Receipts from before seven seats have had a document, when a founder can't know that it has run before.
 
 use lanternway_format::{KeyCertificate, Period, Seat, testing};
-use lanternway_protocol::{Message, UploadError};
+use lanternway_protocol::{Event, Message, UploadError};
 
 use crate::{
     memory::of_0_3,
@@ -141,6 +141,42 @@ fn an_upgrade_with_three_down_costs_no_receipt_if_an_old_document_shows_a_sevent
     }
 }
 
+/// A known issue: what these six hold is just what they would if the others had only voted for the first document.
+#[test]
+#[should_panic(expected = "Founding(7)")]
+fn an_upgrade_with_three_down_for_longer_than_the_archive_reaches_costs_no_receipt() {
+    let mut nine = founded_by(9);
+    nine.wait_for_document();
+    leave_six(&mut nine);
+    nine.pass(3);
+    for host in &mut nine.hosts[..6] {
+        of_0_3(&mut host.stored);
+        host.documents.retain(|it| it.body().voters.len() == 6);
+    }
+    restart_six(&mut nine);
+    assert_eq!(refusal(&mut nine, 2), None);
+}
+
+#[test]
+fn a_seventh_that_was_counted_by_a_void_document_is_found_again_in_the_archive() {
+    let mut nine = founded_by(7);
+    nine.wait_for_document();
+    leave_six(&mut nine);
+    nine.pass(2);
+    let last_true = nine.newest(0).period();
+    nine.restart(6);
+    nine.split(&[&ALL[..7]]);
+    nine.restart_ahead(10);
+    nine.pass(3);
+    assert_eq!(nine.newest(0).body().voters.len(), 7);
+    leave_six(&mut nine);
+    (0..6).for_each(|host| of_0_3(&mut nine.hosts[host].stored));
+    restart_six(&mut nine);
+    nine.void(last_true.next(), Period(last_true.0 + 20));
+    nine.pass(22);
+    assert_eq!(refusal(&mut nine, 2), None);
+}
+
 #[test]
 fn a_seventh_that_had_only_void_documents_does_not_count() {
     let mut nine = founded_by(6);
@@ -194,6 +230,20 @@ fn it_takes_the_word_of_three_peers_that_seven_have_had_a_document_and_not_that_
         gives_receipt(rig)
     };
     assert_eq!([2, 3].map(has_receipt), [false, true]);
+}
+
+#[test]
+fn its_operator_is_told_when_receipts_wait_for_a_seventh_and_when_that_ends() {
+    let mut rig = with_six_voters(1);
+    rig.wait(millis(1000));
+    let (period, is_founded) = (Period(START), false);
+    (rig.hear(6, Message::HasDocument { period, is_founded })).unwrap();
+    rig.wait(millis(1000));
+    let told = rig.events().filter_map(|event| match event {
+        Event::Founding(holders) => Some(*holders),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(told), [Some(7), None]);
 }
 
 #[test]
