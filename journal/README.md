@@ -435,6 +435,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [No room for the annex ended the client](no-room-for-the-annex-ended-the-client.md).
 - [`wire_bytes` left out the signatures](wire-bytes-left-out-the-signatures.md).
 - [With no free inode, `--out` stayed empty](no-free-inode-kept-out-empty.md).
+- [A paused client overwrote another's path guards](a-paused-client-overwrote-path-guards.md).
+- [A client that woke after months ended another's directory guards](a-waker-ended-directory-guards.md).
+- [No annex was asked for after a missed period](no-annex-after-a-missed-period.md).
 
 ### Downloads
 
