@@ -204,6 +204,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [After a second voiding a leaver no longer counts its newcomer](a-second-voiding-makes-a-leaver-lost.md).
 - [A note of a loss outlives any time under release 0.3](a-note-of-a-loss-outlives-release-0-3.md).
 - [A pause looked like an overwritten document](a-pause-looked-like-an-overwritten-document.md).
+- [Six that upgraded while three were long down gave no receipts](six-that-upgraded-knew-of-no-seventh.md).
+- [A voiding made six forget a seventh that their archive showed](a-voiding-made-six-forget-the-seventh.md).
+- [`relay --once` hid the cause of slow refusals](a-slow-refusal-was-not-named.md).
 
 ### Uploads and relays
 
