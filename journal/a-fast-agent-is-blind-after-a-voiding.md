@@ -23,3 +23,13 @@ The dispute is heard only while a list is overdue, so that a cache can't make on
 ## Cost
 
 While a list is overdue, lying servers can make a client ask its witnesses the time once a period. If some of those lie too, it asks the authorities as well. The agent may need two periods to recover.
+
+## Two fallbacks with wrong clocks
+
+Another model found on real processes that the fix was incomplete. Of three fallbacks, one was 185 s fast and one 100 s slow. The agent logged every period that a list was signed early, but kept it, and ran on with a retired key.
+
+`Clock::diagnose` dropped the slow answer, which the proven time rules out, and still looked for a majority of three among the other two. So the fast fallback set the agent's clock, and no client goes back beyond its own clock.
+
+This is open. One fix was tried: an answer that is ruled out counted as an earlier one, though its time was never taken. On the client's rig, the case still failed in 13 of 60 runs, and one with two slow fallbacks in 1 of 60, so it was undone. Why they failed is not known. Perhaps a download does not always hear all three fallbacks.
+
+Two fast fallbacks have the same effect, with or without that change. `two_fast_fallbacks_do_not_keep_such_a_client_on_a_void_list` shows it, and is expected to fail. The agent would have to prefer the authorities' sealed time to the servers' majority, and keep to it, or the next download would undo the correction.

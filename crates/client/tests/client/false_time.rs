@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lanternway_client::{Builder, Client, RefreshError, WrongClock};
-use lanternway_format::Period;
+use lanternway_format::{Period, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use crate::scripted::*;
@@ -229,11 +229,22 @@ async fn the_path_does_not_choose_the_time_that_replaces_a_false_one() {
     assert!(client.now() + 12 * SECOND > stage.now());
 }
 
-/// As a relay's agent does, it corrects its clock by the servers, and has followed them twelve periods ahead.
-#[tokio::test(start_paused = true)]
-async fn a_client_whose_clock_followed_the_authorities_ahead_gets_the_true_list_after_a_voiding() {
+/// As a relay's agent does, a client corrects its clock by the servers, and has followed them twelve periods ahead.
+/// This is the list that it uses in period 104, if the clocks of two of three fallbacks are off by these hours.
+async fn period_in_use_beside_wrong_fallbacks(hours_ahead: [i64; 2]) -> Option<Period> {
     let (stage, lead) = (Stage::new(HOUR, 10..13), Arc::new(Mutex::new(12 * HOUR)));
-    publish(&stage, 100);
+    let publish = |period| {
+        publish(&stage, period);
+        for (number, hours) in (10..).zip(hours_ahead) {
+            let content = holding(&[&stage.list(period, &[], 0..9)]);
+            let true_time = stage.clone();
+            stage.put(number, move |call| {
+                let time = Timestamp(true_time.now().0.saturating_add_signed(hours * 3_600_000));
+                answer(call, number, time, content.clone(), NO_QUEUE)
+            });
+        }
+    };
+    publish(100);
     let (true_time, error) = (stage.clone(), lead.clone());
     let clock = move || true_time.now() + *error.lock().unwrap();
     let client = stage.client().clock(clock);
@@ -247,11 +258,26 @@ async fn a_client_whose_clock_followed_the_authorities_ahead_gets_the_true_list_
     }));
     for period in 101..105 {
         stage.sleep_until(stage.top_of(period) - HOUR / 3).await;
-        publish(&stage, period);
+        publish(period);
     }
     stage.sleep_until(stage.top_of(104) + HOUR / 2).await;
     following.abort();
-    assert_eq!(client.directory().unwrap().period(), Period(104));
+    assert!(client.now() >= stage.top_of(104), "it was set back");
+    client.directory().ok().map(|it| it.period())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_clock_followed_the_authorities_ahead_gets_the_true_list_after_a_voiding() {
+    let in_use = period_in_use_beside_wrong_fallbacks([0, 0]).await;
+    assert_eq!(in_use, Some(Period(104)));
+}
+
+// A known issue: most of the servers that it hears bear out its fast clock.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the void list has lasted")]
+async fn two_fast_fallbacks_do_not_keep_such_a_client_on_a_void_list() {
+    let in_use = period_in_use_beside_wrong_fallbacks([11, 11]).await;
+    assert_eq!(in_use, Some(Period(104)), "the void list has lasted");
 }
 
 /// No list comes, and the fallbacks that lie say so with a time that is a day early.
