@@ -207,6 +207,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Six that upgraded while three were long down gave no receipts](six-that-upgraded-knew-of-no-seventh.md).
 - [A voiding made six forget a seventh that their archive showed](a-voiding-made-six-forget-the-seventh.md).
 - [`relay --once` hid the cause of slow refusals](a-slow-refusal-was-not-named.md).
+- [The manual's way back to 0.2 left a marker behind](a-marker-outlived-the-way-back.md).
 
 ### Uploads and relays
 
@@ -474,6 +475,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A hinted cache that ignored ranges was blamed](a-cache-behind-nginx-was-blamed.md).
 - [A slow first download began again at the top of each period](a-snapshot-began-again-at-the-top.md).
 - [Three limits of a client's privacy that remain](what-a-client-cannot-hide.md).
+- [A forged plain answer finds the period that a client holds](a-plain-answer-finds-the-period-held.md).
 
 ### Following and serving
 
@@ -599,6 +601,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Four authorities that leave release 0.2 just after a cut cost that period](four-left-on-0-2-at-the-cut.md).
 - ["Safe to reboot" without a usable key or pledge](safe-to-reboot-without-a-key-or-pledge.md).
 - [`status` kept the merge versions of one that had gone back](status-kept-old-merge-versions.md).
+- [Junk in a pledge can pass for a record of 0.1](junk-passes-for-a-bare-pledge.md).
 
 ### The checks
 

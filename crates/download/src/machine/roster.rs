@@ -46,7 +46,7 @@ pub(super) struct Source {
     pub server: Server,
     pub state: SourceState,
     pub is_guard: bool,
-    /// Whether it has failed to read its key, and is asked as the network file says, or under one that it introduced.
+    /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
     pub uses_other_key: bool,
     /// The first key that it has introduced.
     introduced_key: Option<PublicKey>,
@@ -275,12 +275,11 @@ impl<'a> Roster<'a> {
     }
 
     /// Moves a source that can't read its key to the one that it has introduced, or else to the network
-    /// file's. That is none only if a new client would ask it in plain text. Returns whether it has moved.
+    /// file's. Returns whether that is another.
     pub fn take_other_key(&mut self, id: SourceId) -> bool {
         let file_key = self.caches.file_key(&self[id].server.endpoint);
         let key = self[id].introduced_key.or(file_key);
-        let is_keyless = || (self.caches).is_keyless_without_list(&self[id].server.endpoint);
-        let is_other = (key.is_some() || is_keyless()) && key != self[id].server.key;
+        let is_other = key.is_some() && key != self[id].server.key;
         if is_other {
             (self[id].server.key, self[id].uses_other_key) = (key, true);
         }

@@ -141,7 +141,7 @@ impl<'a> Session<'a> {
         let (job, asked) = (&self.job, &self.roster[source]);
         let is_exposed =
             |base| job.policy.sealed && job.caches.would_expose(&asked.server, base, job.wanted);
-        // A hinted cache is another server's choice, and a key that a list has replaced may be stolen, or be none.
+        // A hinted cache is another server's choice, and a key that a list has replaced may be stolen.
         let is_trusted = self.roster.guide(source).is_none() && !asked.uses_other_key;
         let base = job.base.filter(|base| is_trusted && !is_exposed(*base));
         base.unwrap_or_default().0
@@ -154,7 +154,7 @@ impl<'a> Session<'a> {
         PERIOD_BYTES * if held > 0 { lag + 2 } else { 1 }
     }
 
-    /// How to ask `source` for the update on a stream. The key that the roster has for it is never done without.
+    /// How to ask `source` for the update on a stream. A known key is never done without.
     pub fn update_request(&self, source: SourceId) -> Request {
         let held = self.period_to_name(source);
         let key = self.roster[source]
