@@ -169,30 +169,34 @@ async fn a_client_that_is_steered_to_a_server_without_a_key_names_no_period_of_i
     }
 }
 
-/// A known issue: the path answers in the mirror's place, with a head for period 58, and sees whether the client hangs up.
+/// A known issue: the path answers in the mirror's place, with a head for period 98, and sees whether the client hangs up.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the period held shows")]
 async fn a_forged_head_from_a_mirror_does_not_show_which_list_is_held() {
     let hangs_up = async |held| {
         let stage = Stage::with(HOUR, 10..12, |file| _ = file.sealing_keys.remove(&url(11)));
-        let (seen, mut first) = tokio::sync::mpsc::unbounded_channel();
+        let seen = Arc::new(Mutex::new(Vec::new()));
+        let noted = seen.clone();
         stage.put(11, move |mut call| {
-            let seen = seen.clone();
+            let noted = noted.clone();
             async move {
-                let period = crate::stage::period_header(58);
-                call.begin(200, &period, 400_000).await?;
-                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-                let _ = seen.send(call.write(&[0]).await.is_err());
+                if !call.head.starts_with("GET /v1/update/0 ") {
+                    return call.reply(404, "", &[]).await;
+                }
+                call.begin(200, &period_header(98), 400_000).await?;
+                sleep(Duration::from_millis(100)).await;
+                let has_hung_up = call.write(&[0]).await.is_err();
+                noted.lock().unwrap().push(has_hung_up);
                 Ok(())
             }
         });
         let client = stage.client().holding(stage.list(held, &[], 0..9));
-        assert_eq!(refresh(&client.build().unwrap()).await.0, None);
-        first.recv().await.unwrap()
+        assert_eq!(refresh(&client.build().unwrap()).await.0, Some(held));
+        seen.lock().unwrap().iter().all(|has_hung_up| *has_hung_up)
     };
     assert_eq!(
-        hangs_up(57).await,
-        hangs_up(59).await,
+        hangs_up(97).await,
+        hangs_up(98).await,
         "the period held shows"
     );
 }
