@@ -8,7 +8,7 @@ use lanternway_format::{
     Allowance, Body, Entry, Epoch, Flags, Handover, Height, Period, Profile, Role, Seat, Standing,
     UnverifiedDocument, testing,
 };
-use lanternway_merge::{Opinion, Version, Vote};
+use lanternway_merge::{Opinion, Vote};
 use world::{UP, World, newcomer};
 
 /// A founded network, whose parent has height 100.
@@ -50,7 +50,7 @@ fn revised(entry: Entry, edit: impl FnOnce(&mut Profile)) -> Body {
 
 #[test]
 fn of_a_relays_uploads_the_highest_revision_wins_and_then_the_smaller_digest() {
-    let mut world = founded([], |_| {});
+    let world = founded([], |_| {});
     let upload = |revision, port| {
         world.upload(0, |it| {
             (it.revision, it.probe_port) = (revision, Some(port))
@@ -59,9 +59,7 @@ fn of_a_relays_uploads_the_highest_revision_wins_and_then_the_smaller_digest() {
     let mut twins = [upload(2, 1), upload(2, 2)];
     twins.sort_by_key(|twin| twin.digest());
     let older = upload(1, 3);
-    for version in [Version::V3, Version::V4] {
-        world.only = Some(version);
-        let body = world.merge(&six(&world, UP, |_| {}), &[&twins[1], &twins[0], &older]);
+    for body in world.merge_by_both(&six(&world, UP, |_| {}), &[&twins[1], &twins[0], &older]) {
         assert_eq!(
             (&body.entries[0].profile, body.entries[0].bandwidth),
             (twins[0].profile(), 1000)

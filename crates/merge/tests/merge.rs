@@ -283,7 +283,7 @@ fn twins_and_unknown_parts_of_a_parent_do_not_reach_the_next_document() {
 #[test]
 fn opinions_on_two_revisions_of_a_newcomer_count_together_unless_it_has_moved() {
     for has_moved in [false, true] {
-        let mut world = World::new([]);
+        let world = World::new([]);
         let first = world.upload(99, |_| {});
         let second = world.upload(99, |profile| {
             profile.revision += 1;
@@ -293,9 +293,7 @@ fn opinions_on_two_revisions_of_a_newcomer_count_together_unless_it_has_moved() 
         for (vote, upload) in votes.iter_mut().zip([&first, &second].into_iter().cycle()) {
             vote.newcomers.push(newcomer(upload));
         }
-        for version in [Version::V3, Version::V4] {
-            world.only = Some(version);
-            let merged = world.merge(&votes, &[&first, &second]);
+        for merged in world.merge_by_both(&votes, &[&first, &second]) {
             assert_eq!(merged.entries[0].is_usable(), !has_moved);
         }
     }

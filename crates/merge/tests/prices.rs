@@ -8,7 +8,6 @@ use lanternway_format::{
     limits::{MAX_ANNEX_BYTES, MAX_ENTRIES, entry_bytes},
     testing,
 };
-use lanternway_merge::Version;
 use lanternway_merge::budget::{Budgets, Charge, Footprint, OverBudget, Part};
 use world::World;
 
@@ -186,7 +185,7 @@ fn admission_stops_at_half_the_entries_and_half_the_annex_that_readers_take() {
 #[test]
 fn the_merge_stops_at_seven_eighths_of_an_annex_and_still_takes_what_fits() {
     let wordy = edited(1, with_contact);
-    let mut world = World::new(crowd(
+    let world = World::new(crowd(
         MAX_ANNEX_BYTES / 8 * 7 / entry_bytes(&wordy).1 - 1,
         &wordy,
     ));
@@ -194,9 +193,7 @@ fn the_merge_stops_at_seven_eighths_of_an_annex_and_still_takes_what_fits() {
     relays.sort_by_key(|relay| testing::entry(*relay).id());
     let edits: [fn(&mut Profile); 3] = [with_contact, with_contact, |_| {}];
     let uploads = [0, 1, 2].map(|index| world.upload(relays[index], edits[index]));
-    for version in [Version::V3, Version::V4] {
-        world.only = Some(version);
-        let body = world.merge(&[world.vote(Vec::new())], &uploads.each_ref());
+    for body in world.merge_by_both(&[world.vote(Vec::new())], &uploads.each_ref()) {
         let is_listed = uploads
             .each_ref()
             .map(|upload| body.entry(&upload.profile().identity).is_some());

@@ -104,6 +104,29 @@ impl World {
         newest
     }
 
+    /// By versions 3 and 4, which may differ in `Valid` where votes have missed a new relay, and in nothing else.
+    pub fn merge_by_both(&self, votes: &[Vote], uploads: &[&SignedDescriptor]) -> [Body; 2] {
+        let (network, period) = (&self.test.network, self.parent.period().next());
+        let bodies = [Version::V3, Version::V4].map(|version| {
+            let uploads = uploads.iter().copied();
+            merge_by(
+                version,
+                network,
+                period,
+                Some(&self.parent),
+                &ballots(votes),
+                uploads,
+            )
+        });
+        let [old, new] = bodies.clone().map(|mut body| {
+            (body.entries.iter_mut())
+                .for_each(|entry| entry.flags -= lanternway_format::Flags::VALID);
+            body
+        });
+        assert!(old == as_version_3(new), "versions 3 and 4 disagree");
+        bodies
+    }
+
     /// By the version that the parent calls for, which is 3 after a parent that [`new`](Self::new) made.
     pub fn merge_as_planned(&self, votes: &[Vote], uploads: &[&SignedDescriptor]) -> Body {
         let (network, period) = (&self.test.network, self.parent.period().next());
