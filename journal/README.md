@@ -442,6 +442,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A paused client overwrote another's path guards](a-paused-client-overwrote-path-guards.md).
 - [A client that woke after months ended another's directory guards](a-waker-ended-directory-guards.md).
 - [No annex was asked for after a missed period](no-annex-after-a-missed-period.md).
+- [On a very slow disk, clients that share a folder cancel each other's saves](shared-saves-cancel-each-other.md).
 
 ### Downloads
 
@@ -612,3 +613,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
 - [The model lacked vouches](the-model-lacked-vouches.md).
 - [Three more mutants outlive the simulator, and one model has outgrown the machine](three-more-mutants-outlive-the-simulator.md).
+- [The checker fails `long-absence` for the wait after a lost disk](the-checker-misjudges-a-late-vote-after-a-loss.md).
