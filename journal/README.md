@@ -613,4 +613,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The lab could not judge a run whose ports were saturated](the-lab-could-not-judge-a-saturated-port.md).
 - [The model lacked vouches](the-model-lacked-vouches.md).
 - [Three more mutants outlive the simulator, and one model has outgrown the machine](three-more-mutants-outlive-the-simulator.md).
-- [The checker fails `long-absence` for the wait after a lost disk](the-checker-misjudges-a-late-vote-after-a-loss.md).
+- [The checker fails two scenarios for the wait after a lost disk](the-checker-misjudges-a-late-vote-after-a-loss.md).

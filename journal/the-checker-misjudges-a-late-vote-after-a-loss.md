@@ -1,10 +1,11 @@
-# The checker fails `long-absence` for the wait after a lost disk
+# The checker fails two scenarios for the wait after a lost disk
 
 Found by a model that ran the whole campaign before release 0.4. It is open.
 
 ## How it showed
 
 One authority came back with an old disk, and three others were killed. Two periods were missed, and the checker excused them. The third came 4.7 s late, 0.2 s after the three had returned, and the checker failed it.
+That was `long-absence`. In `forgotten-document` two old disks beside three that were down made three lists late in the same way.
 
 ## Cause
 
@@ -12,8 +13,9 @@ The authority waited for a sixth peer, as it must. The checker takes its vote in
 
 ## Fix
 
-I tried counting it as lost until the span's end. That removed the false verdict, but the run still failed for lack of `in-use` events from the two that were catching up, which I didn't trace. So the checker is unchanged, and errs on the strict side.
+I tried counting it as lost until the span's end. That removed the false verdicts on the deadline, but both runs still failed. Caches got the late list just after its period began, and two authorities that were catching up had no `in-use` events.
+So the checker is unchanged, and errs on the strict side.
 
 ## Test
 
-`checker/scenarios/long-absence.toml` with seed 70107, which CI doesn't run.
+Those two files in `checker/scenarios`, with seed 70107. CI doesn't run them.
