@@ -81,18 +81,7 @@ impl World {
     }
 
     pub fn merge_ballots(&self, ballots: &[Ballot<'_>], uploads: &[&SignedDescriptor]) -> Body {
-        let (network, period) = (&self.test.network, self.parent.period().next());
-        let by = |version| {
-            let uploads = uploads.iter().copied();
-            merge_by(
-                version,
-                network,
-                period,
-                Some(&self.parent),
-                ballots,
-                uploads,
-            )
-        };
+        let by = |version| self.merge_in(version, ballots, uploads);
         if let Some(version) = self.only {
             return by(version);
         }
@@ -104,20 +93,27 @@ impl World {
         newest
     }
 
+    fn merge_in(
+        &self,
+        version: Version,
+        ballots: &[Ballot<'_>],
+        uploads: &[&SignedDescriptor],
+    ) -> Body {
+        let (network, period) = (&self.test.network, self.parent.period().next());
+        merge_by(
+            version,
+            network,
+            period,
+            Some(&self.parent),
+            ballots,
+            uploads.iter().copied(),
+        )
+    }
+
     /// By versions 3 and 4, which may differ in `Valid` where votes have missed a new relay, and in nothing else.
     pub fn merge_by_both(&self, votes: &[Vote], uploads: &[&SignedDescriptor]) -> [Body; 2] {
-        let (network, period) = (&self.test.network, self.parent.period().next());
-        let bodies = [Version::V3, Version::V4].map(|version| {
-            let uploads = uploads.iter().copied();
-            merge_by(
-                version,
-                network,
-                period,
-                Some(&self.parent),
-                &ballots(votes),
-                uploads,
-            )
-        });
+        let bodies =
+            [Version::V3, Version::V4].map(|it| self.merge_in(it, &ballots(votes), uploads));
         let [old, new] = bodies.clone().map(|mut body| {
             (body.entries.iter_mut())
                 .for_each(|entry| entry.flags -= lanternway_format::Flags::VALID);
