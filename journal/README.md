@@ -317,6 +317,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The manual's steps for a rival chain could lose an upload](a-rival-chains-stall-lost-an-upload.md).
 - [An honest peer was shunned for an answer that came a moment late](an-overtaken-answer-was-shunned.md).
 - [A newcomer that restarts at its first cut sits that round out](a-newcomers-restart-costs-its-first-round.md).
+- [Two thieves and an old disk undo a final document](two-thieves-and-an-old-disk-undo-a-final-document.md).
 
 ### Rounds, clocks and links
 

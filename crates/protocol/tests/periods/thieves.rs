@@ -56,6 +56,15 @@ fn a_thief_at_its_victims_address_does_not_stop_publication() {
     assert_free_of(&[Fault::Stopped], &revoked_key_among_three("s"));
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "FinalUndone")]
+fn two_thieves_beside_an_old_disk_undo_no_final_document() {
+    let script = "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
+        5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 document old-disk 4 5; 6 29234 heal -";
+    assert_free_of(&[Fault::FinalUndone], script);
+}
+
 /// The manual's steps for two chains. Returns what goes wrong once the periods from this one on are void.
 fn after_voiding(mut world: World, first: Period) -> Faults {
     assert!(judge(&mut world).contains_key(&Fault::Stopped));
