@@ -444,6 +444,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client that woke after months ended another's directory guards](a-waker-ended-directory-guards.md).
 - [No annex was asked for after a missed period](no-annex-after-a-missed-period.md).
 - [On a very slow disk, clients that share a folder cancel each other's saves](shared-saves-cancel-each-other.md).
+- [A client kept a stand-in after its guard was valid again](a-stand-in-outlasted-its-guards-return.md).
 
 ### Downloads
 
