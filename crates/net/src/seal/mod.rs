@@ -54,13 +54,15 @@ pub enum SealError {
 pub struct SealingKey {
     secret: [u8; KEY_BYTES],
     public: PublicKey,
-    open: Open,
+    open: Box<Open>,
     /// Tried in turn when this one doesn't open a question.
     retired: Vec<SealingKey>,
 }
 
 /// Gives the ask of a question, and the secret for its reply.
-type Open = fn(&SealingKey, &[u8; QUESTION_BYTES]) -> Option<([u8; ASK_BYTES], [u8; KEY_BYTES])>;
+type Open = dyn Fn(&SealingKey, &[u8; QUESTION_BYTES]) -> Option<([u8; ASK_BYTES], [u8; KEY_BYTES])>
+    + Send
+    + Sync;
 
 impl SealingKey {
     /// The key with this RFC 7748 secret.
@@ -69,7 +71,7 @@ impl SealingKey {
         Self {
             secret,
             public,
-            open: |key, question| suite::open_question(&key.secret, question),
+            open: Box::new(|key, question| suite::open_question(&key.secret, question)),
             retired: Vec::new(),
         }
     }

@@ -23,11 +23,24 @@ impl SealingKey {
     #[must_use]
     pub fn dangerously_unsealed(self) -> Self {
         Self {
-            open: |key, question| {
+            open: Box::new(|key, question| {
                 let (id, rest) = question.split_first_chunk::<KEY_BYTES>()?;
                 let (ask, tag) = rest.split_first_chunk::<ASK_BYTES>()?;
                 key.public.0.starts_with(tag).then_some((*ask, *id))
-            },
+            }),
+            ..self
+        }
+    }
+
+    /// The same key, which calls `count` wherever a real one would make a key agreement.
+    #[must_use]
+    pub fn counted_by(self, count: impl Fn() + Send + Sync + 'static) -> Self {
+        let open = self.open;
+        Self {
+            open: Box::new(move |key, question| {
+                count();
+                open(key, question)
+            }),
             ..self
         }
     }
