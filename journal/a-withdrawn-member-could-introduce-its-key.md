@@ -1,5 +1,7 @@
 # A withdrawn member could introduce its sealing key
 
+Overtaken in part: [an introduced server is now no witness](an-introduced-server-was-a-third-liar.md).
+
 A model that tested the fixes to downloads saw this by reading, and tests on the client's rig then showed it. It is only partly fixed.
 
 ## How it showed

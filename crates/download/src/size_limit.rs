@@ -23,6 +23,8 @@ pub struct SizeLimit {
     text_bytes: usize,
     /// Each server that described more, whether the network file names it, and how much text.
     claims: Vec<(Endpoint, bool, usize)>,
+    /// The last server that described more under a key which it had introduced.
+    introduced: Option<Endpoint>,
 }
 
 /// The [`Rejection`](crate::Rejection) of an update that would expand past the limit.
@@ -41,6 +43,7 @@ impl SizeLimit {
                 false => text_bytes,
             },
             claims: Vec::new(),
+            introduced: None,
         }
     }
 
@@ -75,13 +78,24 @@ impl SizeLimit {
         self.claims.push((server.clone(), is_witness, claimed));
     }
 
+    /// The same for a server that has introduced its key. It is nobody's second source, but it is believed
+    /// if there is no other to ask, as a lone mirror is.
+    pub(crate) fn handle_introduced_claim(&mut self, server: &Endpoint, wire_bytes: u64) {
+        if wire_bytes > self.wire_bytes() as u64 {
+            self.introduced = Some(server.clone());
+        }
+    }
+
     /// Takes a lone witness's word, for a client that has no list, unless one of those who `answered`
     /// is another server. Returns that witness if the limit has risen.
     pub(crate) fn believe_lone_witness<'a>(
         &mut self,
         mut answered: impl Iterator<Item = &'a Endpoint>,
     ) -> Option<&Endpoint> {
-        let (witness, ..) = self.claims.iter().rfind(|(_, is_witness, _)| *is_witness)?;
+        let claim = self.claims.iter().rfind(|(_, is_witness, _)| *is_witness);
+        let witness = claim
+            .map(|(server, ..)| server)
+            .or(self.introduced.as_ref())?;
         let is_believed = self.text_bytes < LONE_TEXT_BYTES && answered.all(|it| it == witness);
         is_believed.then(|| {
             self.text_bytes = LONE_TEXT_BYTES;

@@ -1,14 +1,16 @@
 //! A new identity at a URL of the network file, which lacks the file's sealing key.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanternway_client::{RefreshError, WrongClock};
 use lanternway_format::{
     Epoch, Handover, Introduction, Period, Rank, RankedHandover, Seat, SecretKey, testing,
 };
-use lanternway_net::seal::SealingKey;
+use lanternway_net::seal::{Ask, Extent, SealingKey};
 use lanternway_net::wire;
 
+use crate::mock::Content;
 use crate::scripted::*;
 
 /// The number of the newcomer's sealing key.
@@ -75,14 +77,22 @@ fn introduction(stage: &Stage, claim: &Claim) -> Vec<u8> {
 fn stage_of(edit: impl FnOnce(&mut Claim)) -> Stage {
     let (stage, mut claim) = (Stage::new(HOUR, 0..0), Claim::true_one());
     edit(&mut claim);
-    let introduction = Arc::new(introduction(&stage, &claim));
-    let (content, now) = (holding(&[&stage.list(100, &[], 0..9)]), stage.now());
+    introduce(&stage, &claim, holding(&[&stage.list(100, &[], 0..9)]));
+    stage
+}
+
+/// Puts a server that makes this claim at the URL of seat 0.
+fn introduce(stage: &Stage, claim: &Claim, content: Content) {
+    let (introduction, now) = (Arc::new(introduction(stage, claim)), stage.now());
     stage.put(AUTHORITY, move |mut call| {
         let (introduction, content) = (introduction.clone(), content.clone());
         async move {
             let opened = |key: SealingKey| key.open(&call.body).ok();
             match opened(key(NEW)) {
-                Some(question) => assert_eq!(question.ask.held, 0),
+                // It learns that a snapshot is wanted, as a mirror does, and nothing of the list or the clock.
+                Some(question) => {
+                    assert_eq!(question.ask, Ask::update(0).padded(0, 0, Extent::ALL))
+                }
                 None if call.range().is_some() => {}
                 None => {
                     let header = format!("content-type: {}\r\n", wire::INTRODUCTION_TYPE);
@@ -92,7 +102,6 @@ fn stage_of(edit: impl FnOnce(&mut Claim)) -> Stage {
             answer(call, NEW, now, content, NO_QUEUE).await
         }
     });
-    stage
 }
 
 /// Whether a client that holds the list of this period, or none, then gets the present one.
@@ -165,12 +174,85 @@ async fn a_withdrawn_member_gets_no_second_question_from_a_client_that_knows_its
     assert_eq!(questions_to_a_withdrawn_member(true).await, 1);
 }
 
+/// Nothing tells it from a true newcomer, whose clients would otherwise be locked out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it sealed to the withdrawn member")]
-async fn a_withdrawn_member_gets_no_second_question_from_a_new_client() {
-    let questions = questions_to_a_withdrawn_member(false).await;
-    assert!(questions > 0);
-    assert_eq!(questions, 1, "it sealed to the withdrawn member");
+async fn a_new_client_asks_a_withdrawn_member_only_what_it_would_ask_a_mirror() {
+    assert_eq!(questions_to_a_withdrawn_member(false).await, 2);
+}
+
+fn no_list() -> Content {
+    Arc::new(|_| (0, None))
+}
+
+/// An introduced server and so many authorities deny the list. One more has it, and answers after `delay`.
+async fn assert_list_is_found(denials: u16, delay: Duration) {
+    let (stage, holder) = (Stage::new(HOUR, 0..0), AUTHORITY + 8..AUTHORITY + 9);
+    introduce(&stage, &Claim::true_one(), no_list());
+    stage.serve(AUTHORITY + 1..AUTHORITY + 1 + denials, &no_list(), NO_QUEUE);
+    stage.serve(
+        holder.clone(),
+        &holding(&[&stage.list(100, &[], 0..9)]),
+        NO_QUEUE,
+    );
+    stage.delay(holder, delay);
+    // Each client asks in an order of its own.
+    for _ in 0..60 {
+        assert_eq!(refresh(&stage.client().build().unwrap()).await.0, Some(100));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_introduced_servers_denial_is_not_the_third_that_ends_the_wait_for_a_slow_authority() {
+    assert_list_is_found(2, 5 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_introduced_servers_denial_is_not_the_fourth_that_ends_the_search() {
+    assert_list_is_found(3, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_introduced_server_does_not_confirm_a_liars_stale_list() {
+    let stage = Stage::new(HOUR, 10..11);
+    let stale = holding(&[&stage.list(40, &[], 0..9)]);
+    stage.serve(10..11, &stale, NO_QUEUE);
+    introduce(&stage, &Claim::true_one(), stale);
+    let client = stage.client().build().unwrap();
+    assert_eq!(refresh(&client).await.0, None);
+    assert_eq!(client.newest_period(), Some(Period(40)));
+
+    let (sender, named) = std::sync::mpsc::channel();
+    stage.put(10, move |call| {
+        sender
+            .send(key(10).open(&call.body).unwrap().ask.held)
+            .unwrap();
+        async { Ok(()) }
+    });
+    refresh(&client).await;
+    assert_eq!(
+        named.try_recv(),
+        Ok(0),
+        "the liar's period marks the client"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_introduced_server_is_believed_about_a_long_list_only_if_no_other_answers() {
+    for is_alone in [true, false] {
+        let stage = Stage::new(HOUR, 10..12);
+        let mut entries = Vec::from_iter((0..4000).map(testing::entry));
+        for entry in &mut entries {
+            entry.extension = format!(" {}", "x".repeat(2800)).parse().unwrap();
+        }
+        let swollen = holding(&[&stage.list(100, &entries, 0..0)]);
+        if !is_alone {
+            stage.serve(10..11, &swollen, NO_QUEUE);
+            stage.serve(11..12, &no_list(), NO_QUEUE);
+        }
+        introduce(&stage, &Claim::true_one(), swollen);
+        let (period, _) = refresh(&stage.client().build().unwrap()).await;
+        assert_eq!(period, is_alone.then_some(100));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -113,9 +113,10 @@ impl Offer {
         };
         // A cache that ignored the survey is probably down. The authorities' links are thin, and the
         // round needs them.
-        let is_authority = session.roster[holder.source].is_authority();
+        let source = &session.roster[holder.source];
+        let is_spared = source.is_authority() || source.is_introduced();
         let is_last_resort =
-            holder.is_silent || is_authority && !self.lacks_hints() && !holder.is_proved();
+            holder.is_silent || is_spared && !self.lacks_hints() && !holder.is_proved();
         start
             + Carrier::Pull.time_for(backlog_bytes, session)
             + holder.carrier.time_for(bytes, session)

@@ -242,7 +242,7 @@ impl<'a> Download<'a> {
             .independent()
             .any(|source| source.is_witness() && source.is_absent());
         let agreeing = roster.count(|source| source.state == SourceState::Absent(report.held));
-        report.failed_witnesses = roster.count(|it| it.is_witness() && it.has_failed());
+        report.failed_witnesses = roster.failed_witnesses();
         // A server that the user has named is taken at its word, but it must have given one.
         let needed = if job.caches.is_one_server() { 1 } else { 2 };
         report.corroborated = report.held >= Some(job.wanted) || is_witnessed && agreeing >= needed;

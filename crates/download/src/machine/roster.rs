@@ -3,7 +3,7 @@
 //! In order: the guards; then *witnesses*, which are the network file's fallbacks and, when none
 //! of those is merely busy, its authorities. A client that has no list to draw guards from may
 //! also follow hints. What a hinted cache says counts for nothing as evidence, since whoever gave
-//! the hint chose it.
+//! the hint chose it. Nor does the word of a server that has introduced its key, since the path may have.
 
 use std::collections::HashSet;
 use std::ops::{Index, IndexMut};
@@ -48,8 +48,6 @@ pub(super) struct Source {
     pub is_guard: bool,
     /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
     pub uses_other_key: bool,
-    /// The first key that it has introduced.
-    introduced_key: Option<PublicKey>,
     /// Whether it is a witness that was asked out of its turn, as no guard had answered.
     stands_in: bool,
     role: Role,
@@ -62,6 +60,9 @@ enum Role {
     Fallback,
     Authority,
     HintedBy(SourceId),
+    /// It answered at a witness's address, and introduced this key. It may be the member of a withdrawn
+    /// hand-over, and so one liar more than the counts allow for. The witness itself has not been heard.
+    Introduced(PublicKey),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -212,7 +213,7 @@ impl<'a> Roster<'a> {
         let role = Role::HintedBy(self.guide(from).unwrap_or(from));
         // Witnesses that failed don't use up the places of hinted caches, or the snapshot would have to
         // come from the authorities.
-        let hinted = self.sources.len() - self.independent().count();
+        let hinted = self.ids().filter_map(|it| self.guide(it)).count();
         (hinted < HINTS_FOLLOWED || self.sources.len() < MAX_SEEN_BY)
             .then(|| self.add(server, role, false))
     }
@@ -247,7 +248,7 @@ impl<'a> Roster<'a> {
 
     /// The same, of these sources.
     pub fn count_among(&self, sources: impl Iterator<Item = SourceId>) -> usize {
-        let own = sources.filter(|it| self.guide(*it).is_none());
+        let own = sources.filter(|it| self[*it].is_independent());
         let names = own.map(|it| self.caches.name_of(&self[it].server.endpoint));
         HashSet::<_>::from_iter(names).len()
     }
@@ -256,7 +257,7 @@ impl<'a> Roster<'a> {
         (0..self.sources.len()).map(SourceId)
     }
 
-    /// Notes the key of a source's introduction, if that is good. Returns its period if only that is wrong.
+    /// Notes the key of a witness's introduction, if that is good. Returns its period if only that is wrong.
     pub fn handle_introduction(
         &mut self,
         id: SourceId,
@@ -264,21 +265,23 @@ impl<'a> Roster<'a> {
         now: Period,
     ) -> Option<Period> {
         let (caches, source) = (self.caches, &mut self[id]);
-        source.introduced_key.is_none().then_some(())?;
+        source.is_witness().then_some(())?;
         let introduction = Introduction::parse(bytes)?;
         let key = caches.introduced_key(&source.server.endpoint, &introduction)?;
         if !introduction.is_recent(now) {
             return Some(introduction.period());
         }
-        source.introduced_key = Some(key);
+        source.role = Role::Introduced(key);
         None
     }
 
     /// Moves a source that can't read its key to the one that it has introduced, or else to the network
     /// file's. Returns whether that is another.
     pub fn take_other_key(&mut self, id: SourceId) -> bool {
-        let file_key = self.caches.file_key(&self[id].server.endpoint);
-        let key = self[id].introduced_key.or(file_key);
+        let key = match self[id].role {
+            Role::Introduced(key) => Some(key),
+            _ => self.caches.file_key(&self[id].server.endpoint),
+        };
         let is_other = key.is_some() && key != self[id].server.key;
         if is_other {
             (self[id].server.key, self[id].uses_other_key) = (key, true);
@@ -291,6 +294,12 @@ impl<'a> Roster<'a> {
         for source in self.sources.iter().filter(|it| it.has_failed()) {
             self.guards.forget_witness(&source.server.endpoint);
         }
+    }
+
+    /// How many witnesses have failed, or had another answer in their place.
+    pub fn failed_witnesses(&self) -> usize {
+        let replaced = self.sources.iter().filter(|it| it.is_introduced());
+        self.count(|it| it.is_witness() && it.has_failed()) + replaced.count()
     }
 
     /// How many sources of the client's own choice have let their time pass, or have failed.
@@ -308,9 +317,7 @@ impl<'a> Roster<'a> {
 
     /// The sources that the client chose by itself.
     pub fn independent(&self) -> impl Iterator<Item = &Source> {
-        self.sources
-            .iter()
-            .filter(|source| !matches!(source.role, Role::HintedBy(_)))
+        self.sources.iter().filter(|source| source.is_independent())
     }
 
     fn next_other(&mut self) -> Option<SourceId> {
@@ -480,7 +487,6 @@ impl<'a> Roster<'a> {
             state,
             is_guard,
             uses_other_key: false,
-            introduced_key: None,
             stands_in: false,
             role,
             asked_at,
@@ -493,7 +499,12 @@ impl Source {
     /// Whether it has introduced a key. That may be a member's whose hand-over was withdrawn, so what comes
     /// under it is no authority's word.
     pub fn is_introduced(&self) -> bool {
-        self.introduced_key.is_some()
+        matches!(self.role, Role::Introduced(_))
+    }
+
+    /// Whether its word counts as evidence, which it does only if the client chose who gives it.
+    pub fn is_independent(&self) -> bool {
+        !matches!(self.role, Role::HintedBy(_) | Role::Introduced(_))
     }
 
     pub fn is_absent(&self) -> bool {

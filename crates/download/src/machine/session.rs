@@ -231,9 +231,11 @@ impl<'a> Session<'a> {
 
     /// Notes the length of an update that `source` described. A hinted cache's word counts for nothing.
     pub fn handle_claim(&mut self, source: SourceId, wire_bytes: u64) {
-        if self.roster.guide(source).is_none() {
-            let server = &self.roster[source].server.endpoint;
+        let server = &self.roster[source].server.endpoint;
+        if self.roster[source].is_independent() {
             self.limit.handle_claim(self.job.caches, server, wire_bytes);
+        } else if self.roster[source].is_introduced() {
+            self.limit.handle_introduced_claim(server, wire_bytes);
         }
     }
 
