@@ -38,6 +38,7 @@ use super::{
     frame::{FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES, OUTRANKED},
     held::connect_once_answered,
     shared::{Channel, Shared},
+    tls::agreed_version,
 };
 use crate::inbox::Source;
 
@@ -298,7 +299,7 @@ fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
 fn explain(error: &io::Error) -> String {
     match tls_cause(error) {
         Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-            "it speaks another version of the peer protocol, as releases before 0.4 do; all authorities must move to 0.4 together".into()
+            "it speaks another version of the peer protocol; this release links only to releases 0.4 and 0.5".into()
         }
         Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
             "it says that this authority's signing key is revoked".into()
@@ -320,7 +321,10 @@ async fn send_on(
     progress: &watch::Sender<Progress>,
 ) -> io::Error {
     let credential = Credential::of_peer(connection.get_ref().1);
-    channel.outbox().restart(Instant::now());
+    let Some(version) = agreed_version(connection.get_ref().1) else {
+        return io::Error::other("it names no version of the peer protocol");
+    };
+    channel.outbox().restart(Instant::now(), version);
     channel.traffic.connections.fetch_add(1, Relaxed);
     if channel.lane == Lane::Round {
         let connected = Input::Connected(channel.peer);

@@ -6,6 +6,8 @@
 //! An empty frame keeps an idle link open. The listener writes
 //! back, in eight big-endian bytes, how much of the frames it has read.
 //!
+//! TLS also agrees on a [`PeerVersion`](lanternway_protocol::PeerVersion), and the dialler sends only what that can read.
+//!
 //! Those acknowledgements tell a dead link from a slow one, and cost nothing while it is idle.
 //!
 //! A new connection replaces the lane's last, unless that is alive and has a higher number. Peers may all be

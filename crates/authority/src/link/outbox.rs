@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use lanternway_protocol::PeerVersion;
 use tokio::time::Instant;
 
 use super::frame::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES};
@@ -21,6 +22,8 @@ const REPEAT_WINDOW: usize = 32;
 
 #[derive(Default)]
 pub struct Outbox {
+    /// The present connection's. A message may wait for the next, and the peer may have another release by then.
+    version: PeerVersion,
     waiting: VecDeque<Queued>,
     waiting_bytes: usize,
     /// Each with the offset of its end in the connection's stream.
@@ -61,8 +64,12 @@ impl Outbox {
         if unacknowledged + overhead >= MAX_IN_FLIGHT_BYTES {
             return None;
         }
-        let queued = self.pop_waiting()?;
-        let bytes = queued.bytes.clone();
+        let (bytes, queued) = loop {
+            let queued = self.pop_waiting()?;
+            if let Some(bytes) = self.version.translate(&queued.bytes) {
+                break (bytes, queued);
+            }
+        };
         self.started_bytes += (FRAME_HEADER_BYTES + bytes.len()) as u64;
         self.in_flight.push_back((self.started_bytes, queued));
         Some(bytes)
@@ -77,8 +84,9 @@ impl Outbox {
     }
 
     /// Starts a new connection's stream, with the recent messages that the last didn't deliver.
-    pub fn restart(&mut self, now: Instant) {
+    pub fn restart(&mut self, now: Instant, version: PeerVersion) {
         let old = std::mem::take(self);
+        self.version = version;
         let in_flight = old.in_flight.into_iter().map(|(_, queued)| queued);
         for queued in in_flight.chain(old.waiting) {
             if now - queued.offered_at <= MAX_CARRIED_AGE {
@@ -129,7 +137,7 @@ mod tests {
         drain(&mut outbox);
         outbox.acknowledge(8);
         outbox.push("unsent".into(), later);
-        outbox.restart(later);
+        outbox.restart(later, PeerVersion::default());
         assert_eq!(drain(&mut outbox), ["lost", "unsent"]);
     }
 

@@ -18,6 +18,8 @@ use tokio::{
 
 use super::{shared::INBOUND_BUDGET_BYTES, *};
 
+mod versions;
+
 /// Long enough for a busy machine. A test that passes never waits it out.
 const PATIENCE: Duration = Duration::from_secs(30);
 

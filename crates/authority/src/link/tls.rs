@@ -9,9 +9,10 @@ use lanternway_format::{
     Digest, Network, Period, Purpose, Signature, Signer, Statement, Timestamp, binary,
 };
 use lanternway_net::Clock;
+use lanternway_protocol::PeerVersion;
 use rustls::{
-    ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureAlgorithm,
-    SignatureScheme,
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, ServerConfig,
+    SignatureAlgorithm, SignatureScheme,
     client::{
         ResolvesClientCert, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -30,9 +31,6 @@ use super::{
     credential::{Credential, Refusal},
     roster::Roster,
 };
-
-/// Names the peer protocol. Release 0.1 has version 1, whose votes this release would misread.
-const ALPN: &[u8] = b"lanternway-peer/4";
 
 /// A record is readable only when all of it has come, so short ones show a slow link's progress.
 const RECORD_BYTES: usize = 4096;
@@ -65,7 +63,7 @@ pub fn endpoints(
         .with_custom_certificate_verifier(keys.clone())
         .with_client_cert_resolver(keys.clone());
     client.resumption = Resumption::disabled();
-    client.alpn_protocols = vec![ALPN.into()];
+    client.alpn_protocols = PeerVersion::ALL.map(alpn).into();
     client.max_fragment_size = Some(RECORD_BYTES);
 
     let mut server = ServerConfig::builder_with_provider(provider)
@@ -74,9 +72,19 @@ pub fn endpoints(
         .with_client_cert_verifier(keys.clone())
         .with_cert_resolver(keys);
     server.send_tls13_tickets = 0;
-    server.alpn_protocols = vec![ALPN.into()];
+    server.alpn_protocols = PeerVersion::ALL.map(alpn).into();
 
     (Arc::new(client).into(), Arc::new(server).into())
+}
+
+/// The newest version that both ends of a finished handshake know.
+pub fn agreed_version(session: &CommonState) -> Option<PeerVersion> {
+    let agreed = session.alpn_protocol()?;
+    PeerVersion::ALL.into_iter().find(|it| alpn(*it) == agreed)
+}
+
+fn alpn(version: PeerVersion) -> Vec<u8> {
+    format!("lanternway-peer/{}", version as u8).into()
 }
 
 #[derive(Debug)]

@@ -19,6 +19,8 @@ pub(super) struct Peer {
     pub(super) has_reconnected: bool,
     /// Whether that repetition has yet to include our roll.
     pub(super) is_owed_roll: bool,
+    /// The nonce of its last ping, if we answered that before we were ready.
+    pub(super) owed_pong: Option<u64>,
     /// What we named for its catching up: the question's nonce, our document's period, and the uploads.
     pub(super) named: Option<(u64, Period, Vec<Dated>)>,
     /// When it may next be given each of the costly answers.

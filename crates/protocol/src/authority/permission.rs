@@ -1,9 +1,16 @@
 //! When an authority may sign, vote and stamp, and what it tells its operator if it may not.
 
-use lanternway_format::Period;
+use lanternway_format::{Committee, Period};
 
 use super::Authority;
 use crate::{Event, Waiting};
+
+/// What it last told its driver, so that each is said once.
+#[derive(Default)]
+pub(super) struct Reported {
+    waiting: Option<(Period, Waiting)>,
+    obstacle: Option<Result<(), Waiting>>,
+}
 
 impl Authority {
     /// Whether it may act in the open round at all, if only to sign.
@@ -22,19 +29,22 @@ impl Authority {
 
     /// Whether it may vote in the open round, and if not, the reason to give its operator.
     pub(super) fn may_vote(&self) -> Result<(), Waiting> {
-        let require = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
         let period = self.round.period();
         require(!self.cx.network().is_void(period), Waiting::Void)?;
+        self.may_vote_in(period, &self.cx.committee)?;
+        let is_open = self.is_in_round() && !self.seating.awaits_releases(&self.cx, period);
+        require(is_open, Waiting::NotSeated)
+    }
+
+    /// All that a vote in this period and committee asks of the authority itself.
+    fn may_vote_in(&self, period: Period, committee: &Committee) -> Result<(), Waiting> {
         require(
             self.first_round.ok_or(Waiting::Clock)? <= period && self.entered <= period,
             Waiting::SittingOut,
         )?;
         require(
-            self.cx.seat().is_some() && self.is_in_round(),
-            Waiting::NotSeated,
-        )?;
-        require(
-            !self.seating.awaits_releases(&self.cx, period),
+            committee.seat_of(&self.cx.identity).is_some()
+                && self.seating.allows(committee.epoch(), period),
             Waiting::NotSeated,
         )?;
         self.is_current()?;
@@ -75,9 +85,36 @@ impl Authority {
         self.is_current().ok().and(self.first_unentered())
     }
 
+    /// Whether it would cast the next vote that it owes, if nothing changed until then. It owes none in a void period,
+    /// nor while the whole committee waits for releases.
+    fn would_vote(&self) -> Result<(), Waiting> {
+        let cx = &self.cx;
+        require(self.rival.is_none(), Waiting::Displaced)?;
+        self.is_current()?;
+        require(self.clocks.agreed(cx).is_some(), Waiting::Clock)?;
+        if !self.round.is_published(cx) {
+            return self.may_vote_in(self.round.period(), &cx.committee);
+        }
+        let next = cx.newest_period().next();
+        self.may_vote_in(next, &self.seating.committee(cx, next))
+    }
+
+    pub(super) fn report_obstacle(&mut self) {
+        let outcome = self.would_vote();
+        if self.reported.obstacle.replace(outcome) != Some(outcome) {
+            self.effects.emit(Event::Obstacle(outcome.err()));
+        }
+    }
+
     pub(super) fn report(&mut self, period: Period, reason: Waiting) {
-        if period > Period(0) && self.reported.replace((period, reason)) != Some((period, reason)) {
+        if period > Period(0)
+            && self.reported.waiting.replace((period, reason)) != Some((period, reason))
+        {
             self.effects.emit(Event::Waiting { period, reason });
         }
     }
+}
+
+fn require(holds: bool, otherwise: Waiting) -> Result<(), Waiting> {
+    holds.then_some(()).ok_or(otherwise)
 }

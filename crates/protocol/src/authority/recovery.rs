@@ -76,6 +76,7 @@ impl Authority {
             (self.memory).settle(&self.cx, &mut self.effects, first_round, seated);
             // Its key may have changed while it was stopped.
             self.spread_tenure();
+            self.answer_pings_again();
         }
     }
 

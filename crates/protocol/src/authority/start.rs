@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{Document, Period, Trust};
 
-use super::{Authority, seating::Seating};
+use super::{Authority, Reported, seating::Seating};
 use crate::{
     Start, Stored,
     bodies::Coded,
@@ -98,7 +98,7 @@ impl Authority {
             signed: records::read(&stored, SIGNED)?,
             round,
             must_recount: false,
-            reported: None,
+            reported: Reported::default(),
             origin: Origin::default(),
             acceptor: Acceptor::default(),
             ledger,

@@ -111,7 +111,10 @@ fn three_founders_on_new_hosts_beside_three_that_never_started_break_no_receipt(
 fn founders_that_voted_for_the_first_document_and_never_got_it_do_not_count() {
     let (mut nine, _) = upload_to_founders(9);
     nine.is_lost = |_, to, message| {
-        let is_early = matches!(message, Message::Ping { .. } | Message::Pong { .. });
+        let is_early = matches!(
+            message,
+            Message::Ping { .. } | Message::Pong { .. } | Message::UnreadyPong { .. }
+        );
         to >= 6 && !is_early && !matches!(message, Message::Vote(_))
     };
     nine.wait_for_document();

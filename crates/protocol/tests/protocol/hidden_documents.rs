@@ -137,7 +137,9 @@ fn liars_that_are_ready_on_the_older_parent_and_then_stall_cost_no_deadline() {
     LIARS.into_iter().for_each(|liar| nine.start_afresh(liar));
     nine.connect(|from, to, it| match it {
         Message::Claim(it) if LIARS.contains(&from) => matches!(it.claim.topic, Topic::Vote { .. }),
-        Message::Pong { .. } | Message::Propose(_) => !LIARS.contains(&from),
+        Message::Pong { .. } | Message::UnreadyPong { .. } | Message::Propose(_) => {
+            !LIARS.contains(&from)
+        }
         Message::Body { .. } => !LIARS.contains(&to),
         _ => true,
     });

@@ -21,9 +21,9 @@ pub fn is_signature(message: &Message) -> bool {
 /// Whether a message would show its receiver that the sender has this period's document.
 pub fn shows_document(period: u64, message: &Message) -> bool {
     match message {
-        Message::Pong { newest, .. } | Message::Holdings { newest, .. } => {
-            newest.is_some_and(|id| id.period.0 >= period)
-        }
+        Message::Pong { newest, .. }
+        | Message::UnreadyPong { newest, .. }
+        | Message::Holdings { newest, .. } => newest.is_some_and(|id| id.period.0 >= period),
         Message::Published { id, .. } => id.period.0 >= period,
         message => is_signature(message),
     }

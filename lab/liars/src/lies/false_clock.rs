@@ -18,7 +18,9 @@ pub(super) struct FalseClock;
 
 impl Behaviour for FalseClock {
     fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
-        if let Message::Pong { clock, .. } = &mut letter.message {
+        if let Message::Pong { clock, .. } | Message::UnreadyPong { clock, .. } =
+            &mut letter.message
+        {
             let (schedule, mut agreed) = (cabal.schedule(), cabal.agreed("clock"));
             let errors = [
                 schedule.skew() - TICK,

@@ -19,7 +19,9 @@ impl Behaviour for HiddenDocument {
         }
         match &mut letter.message {
             Message::Claim(signed) if signed.claim.purpose() == Purpose::Document => return None,
-            Message::Pong { newest, .. } | Message::Holdings { newest, .. } => {
+            Message::Pong { newest, .. }
+            | Message::UnreadyPong { newest, .. }
+            | Message::Holdings { newest, .. } => {
                 *newest = newest.filter(|id| id.period < cabal.period);
             }
             Message::Published { id, .. } => {

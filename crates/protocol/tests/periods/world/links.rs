@@ -56,7 +56,10 @@ impl World {
             self.record.said(host, message);
             self.tap.iter_mut().for_each(|it| it.push(message.clone()));
         }
-        let is_news = !matches!(message, Message::Pong { .. } | Message::Holdings { .. });
+        let is_news = !matches!(
+            message,
+            Message::Pong { .. } | Message::UnreadyPong { .. } | Message::Holdings { .. }
+        );
         if let Some(step) = step_of(message).filter(|_| is_news) {
             (self.due).extend(self.waiting.extract_if(.., |it| it.when == When::On(step)));
         }
@@ -81,9 +84,9 @@ impl World {
             if step_of(message).is_some_and(is_hidden) {
                 let mut message = message.clone();
                 match &mut message {
-                    Message::Pong { newest, .. } | Message::Holdings { newest, .. } => {
-                        *newest = None
-                    }
+                    Message::Pong { newest, .. }
+                    | Message::UnreadyPong { newest, .. }
+                    | Message::Holdings { newest, .. } => *newest = None,
                     _ => continue,
                 }
                 bytes = message.encode();
@@ -107,9 +110,10 @@ fn step_of(message: &Message) -> Option<Step> {
             Purpose::Document => Step::Document,
             _ => return None,
         },
-        Message::Published { .. } | Message::Pong { .. } | Message::Holdings { .. } => {
-            Step::Document
-        }
+        Message::Published { .. }
+        | Message::Pong { .. }
+        | Message::UnreadyPong { .. }
+        | Message::Holdings { .. } => Step::Document,
         Message::Body { signatures, .. } if !signatures.is_empty() => Step::Document,
         Message::Handover { .. } | Message::Approved(_) => Step::Handover,
         Message::Revocation { .. } => Step::Revocation,
