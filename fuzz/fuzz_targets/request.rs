@@ -47,6 +47,7 @@ fn seeds() -> Vec<String> {
         "document/1",
         "update/0",
         "update/1",
+        "snapshot/2",
         "next/2?now",
         "before/2",
     ];

@@ -15,6 +15,8 @@ pub const ANNEX_PREFIX: &str = "/v1/annex/";
 pub const ANNEX_UPDATE_PREFIX: &str = "/v1/annex-update/";
 /// Followed by the period held, or 0: the document in use as a delta from it, else the next one.
 pub const UPDATE_PREFIX: &str = "/v1/update/";
+/// Followed by a period: that very list as a snapshot, for as long as it is usable.
+pub const SNAPSHOT_PREFIX: &str = "/v1/snapshot/";
 /// Followed by the period held, or 0: waits for a newer document, and gives the newest as a
 /// delta with its annex.
 pub const NEXT_PREFIX: &str = "/v1/next/";
@@ -22,7 +24,7 @@ pub const NEXT_PREFIX: &str = "/v1/next/";
 pub const BEFORE_PREFIX: &str = "/v1/before/";
 /// The query that turns a long poll into a plain question.
 pub const NOW_QUERY: &str = "now";
-/// Followed by a period: the query that asks for the snapshot of that very period.
+/// Followed by a period: the query by which release 0.4 asks for that period's snapshot.
 pub const PERIOD_QUERY: &str = "period=";
 /// The body of a 503 from a server that has what was asked for, and no room to send it.
 pub const BUSY: &str = "busy";
@@ -84,8 +86,14 @@ pub fn update_path(held: u64) -> String {
     format!("{UPDATE_PREFIX}{held}")
 }
 
-/// The path of one period's snapshot. Release 0.3 ignores the query, and sends the one in use.
+/// The path of one period's snapshot.
 pub fn snapshot_path(period: u64) -> String {
+    format!("{SNAPSHOT_PREFIX}{period}")
+}
+
+/// How to ask for that snapshot where its own path is unknown, as it is to release 0.4. A file
+/// server or a proxy may ignore the query, and send the snapshot in use.
+pub fn snapshot_query(period: u64) -> String {
     format!("{}?{PERIOD_QUERY}{period}", update_path(0))
 }
 

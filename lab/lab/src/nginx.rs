@@ -52,6 +52,7 @@ pub fn write_files(stage: &Stage, documents: &[Document]) -> anyhow::Result<()> 
             &update,
         )?;
         if base.is_none() {
+            write(wire::snapshot_path(target.period().0), &update)?;
             // Without an outline a cold client learns of no other cache, and stays with the fallbacks.
             let outline = Outline::of(target.period().0, &update);
             let caches = stage::addresses(stage.prepared.caches())?;

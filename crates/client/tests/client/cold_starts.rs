@@ -322,3 +322,23 @@ fn a_slow_link_finishes_its_snapshot_though_a_newer_one_comes_out() {
         }
     });
 }
+
+/// As a cache of release 0.4 does, this one knows a snapshot only by the query.
+#[tokio::test(start_paused = true)]
+async fn a_server_without_the_snapshots_own_path_still_serves_its_ranges() {
+    use crate::scripted::{HOUR, NO_QUEUE, Stage, answer, holding, refresh};
+    let stage = Stage::new(HOUR, 10..11);
+    let (content, now) = (holding(&[&stage.list(100, &[], 0..900)]), stage.now());
+    stage.put(10, move |mut call| {
+        let content = content.clone();
+        async move {
+            match call.head.contains("/v1/snapshot/") {
+                true => call.reply(404, "", &[]).await,
+                false => answer(call, 10, now, content, NO_QUEUE).await,
+            }
+        }
+    });
+    assert_eq!(refresh(&stage.client().build().unwrap()).await.0, Some(100));
+    let requests = stage.requests.lock().unwrap();
+    assert!(requests.last().unwrap().1.contains("/update/0?period=100 "));
+}

@@ -160,7 +160,7 @@ async fn a_client_that_is_steered_to_a_server_without_a_key_names_no_period_of_i
             .iter()
             .filter_map(|(_, head)| head.split(' ').nth(1));
         // A range names the list in use, as it does for every client.
-        let paths = paths.map(|path| path.trim_end_matches("?period=100"));
+        let paths = paths.map(|path| path.replace("snapshot/100", "update/0"));
         let paths = Vec::from_iter(paths.filter(|path| path.contains("update/")));
         assert!(
             paths.len() > 1 && paths.iter().all(|path| path.ends_with(named)),

@@ -286,6 +286,9 @@ async fn throttle(
 
 /// The period that a plain request for an update names as held.
 pub fn held(head: &str) -> Option<u64> {
+    if head.contains(wire::SNAPSHOT_PREFIX) {
+        return Some(0);
+    }
     let (_, rest) = head.split_once(wire::UPDATE_PREFIX)?;
     Some(rest.split([' ', '?']).next()?.parse().unwrap())
 }

@@ -13,20 +13,41 @@ use super::{News, Outbox, portal};
 use crate::Offence;
 use crate::machine::{Answer, Event, Head, Request};
 
+/// `connect` is awaited if the request has to be made again under another name.
 pub(super) async fn exchange(
     stream: Box<dyn Stream>,
+    connect: impl Future<Output = Result<Box<dyn Stream>, Offence>>,
     server: &Endpoint,
     request: Request,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let mut get = client::get(&match request {
+    let path = match request {
         Request::Outline => wire::OUTLINE_PATH.to_owned(),
         Request::Plain(held) => wire::update_path(held),
         // Another period may have begun since the outline was given.
         Request::Range(period, _) => wire::snapshot_path(period),
         _ => wire::update_path(0),
-    });
-    if let Request::Range(_, range) = &request {
+    };
+    match (get(stream, server, &path, &request, outbox).await, &request) {
+        // Caches upgrade in their own time.
+        (Err(Offence::Status(404)), Request::Range(period, _)) => {
+            outbox.tell(Event::Connected);
+            let path = wire::snapshot_query(*period);
+            get(connect.await?, server, &path, &request, outbox).await
+        }
+        (result, _) => result,
+    }
+}
+
+async fn get(
+    stream: Box<dyn Stream>,
+    server: &Endpoint,
+    path: &str,
+    request: &Request,
+    outbox: Outbox<'_>,
+) -> Result<(), Offence> {
+    let mut get = client::get(path);
+    if let Request::Range(_, range) = request {
         let value = format!("bytes={}-{}", range.start, range.end - 1);
         get.headers_mut()
             .insert(RANGE, value.try_into().expect("plain ASCII"));
@@ -53,7 +74,7 @@ pub(super) async fn exchange(
             });
             Answer::Busy(hints.collect())
         }
-        StatusCode::OK if request == Request::Outline => {
+        StatusCode::OK if *request == Request::Outline => {
             let bytes = body.collect(MAX_ANSWER_BYTES).await?;
             portal::check_start(&bytes)?;
             let outline = Outline::from_bytes(&bytes)?;

@@ -24,12 +24,7 @@ pub(super) async fn exchange(
     request: oneshot::Receiver<Request>,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let endpoints: Vec<_> = super::endpoints(server).collect();
-    let connect = |index| transport.connect(&endpoints[index]);
-    let attempts = (0..endpoints.len()).map(connect);
-    let connected = race::first(attempts, policy.patience).await;
-    let mut stream = connected.map_err(HttpError::Connect)?;
-    outbox.tell(Event::Connected);
+    let mut stream = connect(transport, server, policy, outbox).await?;
     let request = tokio::select! {
         biased;
         Ok(request) = request => request,
@@ -46,13 +41,30 @@ pub(super) async fn exchange(
             range,
         } => (held, key, Some(period), super::narrow(range)),
         request => {
-            return Box::pin(plain::exchange(stream, &server.endpoint, request, outbox)).await;
+            let again = connect(transport, server, policy, outbox);
+            let plain = plain::exchange(stream, again, &server.endpoint, request, outbox);
+            return Box::pin(plain).await;
         }
     };
     let question = transport
         .agree(&key)?
         .seal(&outbox.mailbox.ask(held, 0, range));
     Box::pin(sealed(stream, &server.endpoint, question, period, outbox)).await
+}
+
+async fn connect(
+    transport: &dyn Transport,
+    server: &Server,
+    policy: &Policy,
+    outbox: Outbox<'_>,
+) -> Result<Box<dyn Stream>, Offence> {
+    let endpoints: Vec<_> = super::endpoints(server).collect();
+    let connect = |index| transport.connect(&endpoints[index]);
+    let attempts = (0..endpoints.len()).map(connect);
+    let connected = race::first(attempts, policy.patience).await;
+    let stream = connected.map_err(HttpError::Connect)?;
+    outbox.tell(Event::Connected);
+    Ok(stream)
 }
 
 /// `range_of` is the period that the delta leads to, if only a range of it is asked for.

@@ -55,6 +55,8 @@ pub(super) enum Download {
     AnnexText(Period),
     Update(Period),
     Snapshot(Period),
+    /// The same by a query, as release 0.4 asks for it.
+    QueriedSnapshot(Period),
     AnnexUpdate { target: Period, held: Period },
     Next { held: Period, wait: bool },
     Before(Period),
@@ -91,10 +93,11 @@ impl Download {
         let download = match prefix {
             wire::UPDATE_PREFIX => match uri.query().and_then(|it| it.strip_prefix(PERIOD_QUERY)) {
                 Some(target) if period == Some(Period(0)) => {
-                    target.parse().ok().map(Period).map(Self::Snapshot)
+                    target.parse().ok().map(Period).map(Self::QueriedSnapshot)
                 }
                 _ => period.map(Self::Update),
             },
+            wire::SNAPSHOT_PREFIX => period.map(Self::Snapshot),
             wire::NEXT_PREFIX => period.map(|held| Self::Next {
                 held,
                 wait: uri.query() != Some(NOW_QUERY),
@@ -159,17 +162,20 @@ impl Downloads {
                 Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
                 None => self.unchanged(),
             },
-            // The URL names the period, since a proxy drops `Range` and keeps replies by their URLs.
-            Download::Snapshot(target) => {
-                let in_use = || self.update(Period(0), self.archive.now());
-                match self.replaced_snapshot(target).or_else(in_use) {
-                    Some(item) if item.target == target => {
-                        self.send(item, Lifetime::ForEver, request).await
-                    }
-                    Some(item) => self.send(item, Lifetime::None, request).await,
-                    None => self.unchanged(),
+            Download::Snapshot(target) => match self.snapshot(target) {
+                Some(item) if item.target == target => {
+                    self.send(item, Lifetime::ForEver, request).await
                 }
-            }
+                _ => self.unchanged(),
+            },
+            // A proxy may leave the query out of its key, so only what the bare path gives may be kept.
+            Download::QueriedSnapshot(target) => match self.snapshot(target) {
+                Some(item) if item.target == target => {
+                    self.send(item, Lifetime::WhileInUse, request).await
+                }
+                Some(item) => self.send(item, Lifetime::None, request).await,
+                None => self.unchanged(),
+            },
             Download::Outline => self.plain_outline(head).await,
             Download::TextInUse => {
                 let (schedule, now) = (self.archive.schedule(), self.archive.now());
@@ -222,6 +228,12 @@ impl Downloads {
                 .newest_period()
                 .filter(|newest| *newest > current)?,
         )
+    }
+
+    /// The snapshot of `target` if that is served, and otherwise the one in use.
+    fn snapshot(&self, target: Period) -> Option<Item> {
+        let in_use = || self.update(Period(0), self.archive.now());
+        self.replaced_snapshot(target).or_else(in_use)
     }
 
     /// The snapshot of a list that is usable, though no longer the one in use. Without it a download

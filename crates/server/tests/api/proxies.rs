@@ -110,6 +110,45 @@ async fn check(configure: impl FnOnce(&Path, SocketAddr, SocketAddr) -> Command)
     folder
 }
 
+/// Many CDNs leave the query out of their keys.
+#[tokio::test]
+async fn no_query_changes_a_reply_that_a_proxy_may_keep() {
+    let hour = Duration::from_secs(3600);
+    let test = TestNetwork::new(Clock::system().now() - hour * 5 / 2, hour);
+    let documents = chain(&test, 1..=4, relays(20));
+    let host = Host::open(&test, &documents, Limits::default());
+    let paths = [
+        "document",
+        "document/2",
+        "annex/2",
+        "annex-update/4/3",
+        "update/0",
+        "update/2",
+        "snapshot/2",
+        "next/2",
+        "before/3",
+    ];
+    let mut kept = 0;
+    for path in paths {
+        let bare = fetch(host.address, &format!("/v1/{path}")).await;
+        assert_eq!(bare.status(), StatusCode::OK, "{path}");
+        for query in ["now", "period=1", "period=2", "period=3", "period=4"] {
+            let reply = fetch(host.address, &format!("/v1/{path}?{query}")).await;
+            if reply.headers()["cache-control"] != "no-store" {
+                kept += 1;
+                for name in ["cache-control", "expires", "etag"] {
+                    let values = [&reply, &bare].map(|it| it.headers().get(name));
+                    assert_eq!(values[0], values[1], "{path}?{query}");
+                }
+            }
+        }
+    }
+    assert!(kept > 30, "{kept}");
+    // A client of release 0.4 still goes on past the top.
+    let replaced = fetch(host.address, &wire::snapshot_query(2)).await;
+    assert_rebuilds(&replaced, None, &documents[1]);
+}
+
 #[tokio::test]
 #[ignore = "needs nginx"]
 async fn nginx_as_the_manual_sets_it_up_keeps_only_what_it_may() {

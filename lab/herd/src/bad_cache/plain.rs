@@ -22,7 +22,8 @@ pub(super) async fn reply(
     let (path, how) = (request.uri().path(), conduct.how);
     let held = [wire::UPDATE_PREFIX, wire::NEXT_PREFIX]
         .iter()
-        .find_map(|prefix| path.strip_prefix(prefix)?.parse::<u64>().ok());
+        .find_map(|prefix| path.strip_prefix(prefix)?.parse::<u64>().ok())
+        .or(path.starts_with(wire::SNAPSHOT_PREFIX).then_some(0));
     let range = request
         .headers()
         .get(RANGE)
