@@ -36,7 +36,10 @@ impl SizeLimit {
     /// For a client whose list has `held_bytes` of text. A client that was told to ask one server
     /// has nobody to compare with, and believes it as far as a lone witness.
     pub fn new(caches: &Caches, held_bytes: usize) -> Self {
-        let text_bytes = held_bytes.max(LEAST_HELD_BYTES) * GROWTH;
+        let held_bytes = held_bytes.max(LEAST_HELD_BYTES);
+        // A server can find the limit by trying lengths, and each period's list has a length of its own.
+        // So it rises in steps, of which there are two to a doubling.
+        let text_bytes = held_bytes.next_multiple_of(held_bytes.next_power_of_two() / 4) * GROWTH;
         Self {
             text_bytes: match caches.is_one_server() {
                 true => text_bytes.max(LONE_TEXT_BYTES),

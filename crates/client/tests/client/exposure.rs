@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use lanternway_client::Client;
 use lanternway_client::download::Policy;
 use lanternway_net::seal::{Answer, AnswerKind, Blocks, Hint, Opened, Outline};
 use tokio::time::sleep;
@@ -169,36 +170,70 @@ async fn a_client_that_is_steered_to_a_server_without_a_key_names_no_period_of_i
     }
 }
 
-/// A known issue: the path answers in the mirror's place, with a head for period 98, and sees whether the client hangs up.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the period held shows")]
-async fn a_forged_head_from_a_mirror_does_not_show_which_list_is_held() {
-    let hangs_up = async |held| {
-        let stage = Stage::with(HOUR, 10..12, |file| _ = file.sealing_keys.remove(&url(11)));
-        let seen = Arc::new(Mutex::new(Vec::new()));
-        let noted = seen.clone();
-        stage.put(11, move |mut call| {
-            let noted = noted.clone();
-            async move {
-                if !call.head.starts_with("GET /v1/update/0 ") {
-                    return call.reply(404, "", &[]).await;
-                }
-                call.begin(200, &period_header(98), 400_000).await?;
-                sleep(Duration::from_millis(100)).await;
-                let has_hung_up = call.write(&[0]).await.is_err();
-                noted.lock().unwrap().push(has_hung_up);
-                Ok(())
+/// The path answers in the mirror's place, with a head of its choice. Returns whether the client hung up.
+async fn hangs_up_on_head(stage: &Stage, client: &Client, period: u64, length: usize) -> bool {
+    let seen = Arc::new(Mutex::new(Vec::new()));
+    let noted = seen.clone();
+    stage.put(11, move |mut call| {
+        let noted = noted.clone();
+        async move {
+            if !call.head.starts_with("GET /v1/update/0 ") {
+                return call.reply(404, "", &[]).await;
             }
-        });
-        let client = stage.client().holding(stage.list(held, &[], 0..9));
-        assert_eq!(refresh(&client.build().unwrap()).await.0, Some(held));
-        seen.lock().unwrap().iter().all(|has_hung_up| *has_hung_up)
-    };
-    assert_eq!(
-        hangs_up(97).await,
-        hangs_up(98).await,
-        "the period held shows"
-    );
+            call.begin(200, &period_header(period), length).await?;
+            sleep(Duration::from_millis(100)).await;
+            let has_hung_up = call.write(&[0]).await.is_err();
+            noted.lock().unwrap().push(has_hung_up);
+            Ok(())
+        }
+    });
+    refresh(client).await;
+    sleep(SECOND).await;
+    seen.lock().unwrap().pop().expect("the mirror is asked")
+}
+
+fn with_a_mirror() -> Stage {
+    Stage::with(HOUR, 10..12, |file| _ = file.sealing_keys.remove(&url(11)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forged_head_from_a_mirror_does_not_show_which_list_is_held() {
+    for held in [57, 58, 96, 97, 98] {
+        for period in [57, 58, 59, 96, 97, 98, 99, 100] {
+            let stage = with_a_mirror();
+            let client = stage.client().holding(stage.list(held, &[], 0..9));
+            let client = client.build().unwrap();
+            let has_hung_up = hangs_up_on_head(&stage, &client, period, 400_000).await;
+            let has_expired = period < 97;
+            assert_eq!(has_hung_up, has_expired, "{period}, holding {held}");
+        }
+    }
+}
+
+/// One server gives a new client a stale list of its choice, and looks for that mark later.
+#[tokio::test(start_paused = true)]
+async fn a_forged_head_does_not_show_a_stale_list_that_one_server_chose() {
+    for planted in [97, 98] {
+        let stage = with_a_mirror();
+        let content = holding(&[&stage.list(planted, &[], 0..9)]);
+        stage.serve(11..12, &content, NO_QUEUE);
+        let client = stage.client().build().unwrap();
+        assert_eq!(refresh(&client).await.0, Some(planted));
+        assert!(!hangs_up_on_head(&stage, &client, 98, 400_000).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forged_length_does_not_show_how_long_the_list_held_is() {
+    let stage = with_a_mirror();
+    let lists = [(97, 0..15_000), (98, 0..15_010)].map(|(n, relays)| stage.list(n, &[], relays));
+    let between = lists[0].text().len() + 1;
+    assert!(between > 3 << 19, "shorter lists all have one limit");
+    for list in lists {
+        let client = stage.client().holding(list).build().unwrap();
+        assert!(!hangs_up_on_head(&stage, &client, 100, between).await);
+        assert!(hangs_up_on_head(&stage, &client, 100, between * 3 / 2).await);
+    }
 }
 
 /// If the client remembered that datagrams are dropped, any server that it asked later could see that.

@@ -277,7 +277,9 @@ impl<'a> Download<'a> {
         }
         if Some(period) > report.held {
             (self.deliverer, report.held) = (Some(source), Some(period));
-            self.resumption.prefix = None;
+        }
+        if Some(period) > session.read {
+            (session.read, self.resumption.prefix) = (Some(period), None);
         }
         let sender = &session.roster[source];
         if period >= session.job.wanted {

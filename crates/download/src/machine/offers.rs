@@ -323,8 +323,10 @@ impl Offers {
 }
 
 fn is_useful(offer: &Offer, session: &Session) -> bool {
-    let is_new =
-        |period| Some(period) > session.report.held && !session.premature.contains(&period);
+    let is_new = |period| {
+        (offer.describers.iter()).any(|source| session.is_news(*source, period))
+            && !session.premature.contains(&period)
+    };
     offer.is_alive()
         && offer.length <= Some(session.limit.wire_bytes() as u64)
         && offer.period.is_none_or(is_new)

@@ -352,7 +352,8 @@ impl Questions {
             }
             // The next document isn't wanted yet. Anything further ahead is, as it proves a slow clock.
             Some(period)
-                if Some(period) <= held || held >= Some(wanted) && period == wanted.next() =>
+                if !session.is_news(source, period)
+                    || held >= Some(wanted) && period == wanted.next() =>
             {
                 return self.handle_nothing_new(index, head.period, session);
             }

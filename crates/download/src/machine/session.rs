@@ -40,6 +40,8 @@ pub(super) struct Session<'a> {
     pub budget: Budget,
     /// The periods of the lists that the receiver has set aside. None is read twice.
     pub premature: Vec<Period>,
+    /// The newest period whose list this download has read, whether or not it was held already.
+    pub read: Option<Period>,
     /// The earliest time at which some part has something to do.
     pub wakeup: Duration,
 }
@@ -75,6 +77,7 @@ impl<'a> Session<'a> {
             inflow: Inflow::default(),
             budget: Budget::new(step),
             premature: Vec::new(),
+            read: None,
             roster,
             wakeup: Duration::ZERO,
             job,
@@ -145,6 +148,16 @@ impl<'a> Session<'a> {
         let is_trusted = self.roster.guide(source).is_none() && !asked.uses_other_key;
         let base = job.base.filter(|base| is_trusted && !is_exposed(*base));
         base.unwrap_or_default().0
+    }
+
+    /// Whether to read on if `source` says that it has the list of this period.
+    ///
+    /// Nobody signs that, and whoever says it sees if the client hangs up. So this goes by what the source
+    /// was told, and never by what is held. Where the period was kept from it, the clock alone decides.
+    pub fn is_news(&self, source: SourceId, period: Period) -> bool {
+        let named = Period(self.period_to_name(source));
+        let is_hidden = self.job.base.is_some_and(|base| base != named);
+        Some(period) > self.read && period > named && (!is_hidden || self.is_usable(Some(period)))
     }
 
     /// How long an answer should be, to a question that names `held`. The path can count the datagrams

@@ -57,8 +57,14 @@ pub(super) enum Download {
     Snapshot(Period),
     /// The same by a query, as release 0.4 asks for it.
     QueriedSnapshot(Period),
-    AnnexUpdate { target: Period, held: Period },
-    Next { held: Period, wait: bool },
+    AnnexUpdate {
+        target: Period,
+        held: Period,
+    },
+    Next {
+        held: Period,
+        wait: bool,
+    },
     Before(Period),
     NoPeriod,
 }
