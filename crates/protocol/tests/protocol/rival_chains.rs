@@ -177,7 +177,7 @@ fn old_disk_changes_sides(nine: &mut Nine, snapshot: &[&str]) {
 
 const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
 
-// A known issue: a whole disk, key folder included, comes back old beside two liars. Those who saw the
+// A proven limit: a whole disk, key folder included, comes back old beside two liars. Those who saw the
 // revocation become final can't tell the rival document from a thief's.
 #[test]
 #[should_panic(expected = "1 more are by revoked keys")]
@@ -396,7 +396,7 @@ fn liars_keep_their_signatures(honest: u8) {
     );
 }
 
-/// A known issue: whoever adds the sixth signature chooses who sees the document.
+/// A proven limit: whoever adds the sixth signature chooses who sees the document.
 #[test]
 #[should_panic(expected = "the liars have a document that honest signers lack")]
 fn five_honest_signers_get_the_document_that_liars_complete() {
