@@ -77,13 +77,6 @@ pub fn probe(id: Id) -> [u8; PROBE_BYTES] {
     datagram
 }
 
-/// A probe that goes with a first pull. Only a server that takes no pulls answers it.
-pub fn probe_beside_pull(id: Id) -> [u8; PROBE_BYTES] {
-    let mut datagram = probe(id);
-    datagram[REPLY_HEAD_BYTES] = 1;
-    datagram
-}
-
 /// Reads the answer to a [`probe`]. A server that would refuse says [`NEVER`].
 pub fn read_wait(datagram: &[u8]) -> Option<(Id, Duration)> {
     let (WAIT, id, &[high, low]) = split_reply(datagram)? else {
@@ -239,6 +232,7 @@ impl<'a> Incoming<'a> {
                     token: Some(*rest.first_chunk()?).filter(|token| *token != Token::default()),
                 })
             }
+            // Release 0.4 marks a probe that goes with a pull, and gives up pulling if it is answered.
             ([PROBE, rest @ ..], PROBE_BYTES) if datagram[REPLY_HEAD_BYTES] != 1 => {
                 Some(Self::Probe(*rest.first_chunk()?))
             }

@@ -8,7 +8,7 @@ use lanternway_format::Period;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{AUTHORITY, Net, SNAPSHOT_BYTES, on_both_releases};
+use crate::sim::{AUTHORITY, Net, SNAPSHOT_BYTES, by_both_carriers};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BYTES: u64 = SNAPSHOT_BYTES as u64;
@@ -43,7 +43,7 @@ fn a_cold_start_takes_three_round_trips_or_on_streams_six_and_no_byte_twice() {
 
 #[test]
 fn a_lone_server_with_or_without_a_key_and_a_stock_mirror_give_it_all() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for (conduct, keyed) in [(Honest, true), (Honest, false), (Mirror, false)] {
             let run = Net {
                 keyed,
@@ -61,7 +61,7 @@ fn a_lone_server_with_or_without_a_key_and_a_stock_mirror_give_it_all() {
 
 #[test]
 fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for conduct in [
             Silent,
             Truncated,
@@ -113,7 +113,7 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
 
 #[test]
 fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for datagrams in [true, false] {
             let mut net = net(Queued(4 * SECOND), &[Queued(4 * SECOND)]);
             net.conducts[4..8].fill(Queued(SECOND));
@@ -137,7 +137,7 @@ fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
 
 #[test]
 fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = net(Queued(30 * SECOND), &[Queued(30 * SECOND)]);
         net.conducts[0] = Overdue(8 * SECOND);
         net.change = Some((5 * SECOND, 3, Honest));
@@ -152,7 +152,7 @@ fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
 
 #[test]
 fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::without_guards(&[Full; 4]);
         net.change = Some((60 * SECOND, 0, Honest));
         let run = net.cold(0);
@@ -166,7 +166,7 @@ fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
 
 #[test]
 fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it_within_seconds() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for bad in [
             Silent,
             Busy,
@@ -201,7 +201,7 @@ fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it
 
 #[test]
 fn after_many_dead_fallbacks_an_authority_gives_the_outline_and_hinted_caches_the_rest() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = net(Queued(2 * SECOND), &[Silent; 12]);
         (net.listed, net.authorities) = ((0..12).collect(), Some(Honest));
         let run = net.cold(0);
@@ -242,7 +242,7 @@ fn a_poll_by_a_client_with_no_list_hears_more_witnesses_before_it_fetches_a_stal
 
 #[test]
 fn a_frozen_fallback_does_not_hold_a_cold_client_back() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let run = net(Honest, &[Frozen(90)]).cold(0);
         assert_eq!(
             (run.report.held, run.report.wire_bytes),
@@ -254,7 +254,7 @@ fn a_frozen_fallback_does_not_hold_a_cold_client_back() {
 
 #[test]
 fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_nobody() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for seed in 0..8 {
             let mut net = net(Frozen(97), &[Frozen(97), Honest]);
             net.conducts[..6].fill(Frozen(98));
@@ -274,7 +274,7 @@ fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_
 
 #[test]
 fn in_an_outage_the_newest_stale_snapshot_is_fetched_once() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let run = net(Frozen(98), &[Frozen(97), Frozen(98), Frozen(98)]).cold(0);
         assert_eq!(
             (run.report.held, run.report.corroborated),
@@ -292,7 +292,7 @@ fn in_an_outage_the_newest_stale_snapshot_is_fetched_once() {
 
 #[test]
 fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for bytes_per_second in [4_000, 12_500, 31_250, 100_000] {
             let mut net = net(Honest, &[Honest; 8]);
             net.downlink = bytes_per_second;
@@ -311,7 +311,7 @@ fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
 
 #[test]
 fn a_slow_link_finishes_its_snapshot_though_a_newer_one_comes_out() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for seed in 0..4 {
             // Whichever fallback is asked first, the others then have another list.
             let mut net = net(Honest, &[Honest, Frozen(101)]);

@@ -8,7 +8,7 @@ use lanternway_net::Endpoint;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::*;
-use crate::sim::{AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, on_both_releases, update};
+use crate::sim::{AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, by_both_carriers, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -101,7 +101,7 @@ fn forged_refusals_of_every_datagram_end_in_a_stream() {
 
 #[test]
 fn each_kind_of_bad_guard_is_left_within_about_a_second_and_asked_second_from_then_on() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for conduct in [
             Silent,
             Corrupt,
@@ -133,7 +133,7 @@ fn each_kind_of_bad_guard_is_left_within_about_a_second_and_asked_second_from_th
 
 #[test]
 fn whatever_all_listed_caches_do_an_honest_fallback_is_reached_within_seconds() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for conduct in [
             Busy,
             Silent,
@@ -176,7 +176,7 @@ fn whatever_all_listed_caches_do_an_honest_fallback_is_reached_within_seconds() 
 
 #[test]
 fn a_cache_that_offers_a_list_before_there_is_one_does_not_hide_the_true_one() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[Dripping, Frozen(99)]);
         (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
         let run = net.warm(0);
@@ -196,7 +196,7 @@ fn a_slow_cache_still_wins_when_no_other_is_better() {
 
 #[test]
 fn tries_are_bounded_when_every_cache_is_bad() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for conduct in [Busy, Silent, Corrupt, Truncated, Stalling] {
             for held in [Some(99), None] {
                 let run = Net::without_guards(&[conduct; 100]).download(held, 0);
@@ -237,7 +237,7 @@ fn general_overload_is_met_with_growing_pauses_and_costs_the_authorities_three_l
 
 #[test]
 fn a_general_overload_that_ends_within_nine_seconds_spares_the_authorities() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for (seconds, seed) in (1..=9).zip(0..) {
             let mut net = Net::of(&[Busy; 3]);
             (net.fallbacks, net.authorities) = ((0..3).collect(), Some(Honest));
@@ -251,7 +251,7 @@ fn a_general_overload_that_ends_within_nine_seconds_spares_the_authorities() {
 
 #[test]
 fn a_longer_overload_costs_authorities_that_have_room_one_request() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[Busy; 3]);
         (net.fallbacks, net.authorities) = ((0..3).collect(), Some(Honest));
         let run = net.warm(0);
@@ -265,7 +265,7 @@ fn a_longer_overload_costs_authorities_that_have_room_one_request() {
 
 #[test]
 fn long_queues_at_the_caches_send_no_client_to_the_authorities() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[Queued(20 * SECOND); 12]);
         (net.fallbacks, net.authorities) = ((9..12).collect(), Some(Honest));
         for held in [None, Some(LARGE_BASE)] {
@@ -323,7 +323,7 @@ fn silent_servers_are_not_waited_out_when_three_others_have_nothing_newer() {
 
 #[test]
 fn a_long_delta_comes_once_from_the_guard_with_the_shortest_queue() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let queues = [8, 6, 2, 7, 9].map(|seconds| Queued(seconds * SECOND));
         for mut net in [Net::of(&queues), streams_only(Net::of(&queues))] {
             let run = net.download(Some(LARGE_BASE), 0);
@@ -338,7 +338,7 @@ fn a_long_delta_comes_once_from_the_guard_with_the_shortest_queue() {
 
 #[test]
 fn the_other_guards_tell_their_queues_while_the_first_is_connected_to() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[Queued(4 * SECOND), Queued(SECOND), Honest, Queued(SECOND)]);
         // One period behind, so the delta's size comes as a surprise.
         net.wanted = LARGE_BASE + 1;
@@ -353,7 +353,7 @@ fn the_other_guards_tell_their_queues_while_the_first_is_connected_to() {
 
 #[test]
 fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witnesses() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[Queued(50 * SECOND); 12]);
         net.fallbacks = (4..12).collect();
         let run = net.download(Some(LARGE_BASE), 0);
@@ -368,7 +368,7 @@ fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witn
 
 #[test]
 fn while_every_cache_is_full_a_witness_is_asked_again_far_less_often_than_a_guard() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[Full; 5]);
         net.change = Some((60 * SECOND, 0, Honest));
         let run = net.download(Some(LARGE_BASE), 0);
@@ -380,7 +380,7 @@ fn while_every_cache_is_full_a_witness_is_asked_again_far_less_often_than_a_guar
 
 #[test]
 fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         // The lie is within the size limit of a client that holds either.
         for held_bytes in [2_400_000, 32 << 20] {
             let mut net = Net::of(&[Endless, Endless, Endless, Honest]);
@@ -396,7 +396,7 @@ fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
 
 #[test]
 fn a_huge_delta_that_every_cache_offers_is_read_once() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let run = Net::of(&[Honest; 10]).download(Some(HUGE_BASE), 0);
         assert_eq!(
             (run.report.outcome, run.report.wire_bytes),

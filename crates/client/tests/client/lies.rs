@@ -11,13 +11,13 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::sim::Conduct::*;
-use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, on_both_releases, update};
+use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, by_both_carriers, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_false_outline_that_hints_at_the_honest_fallbacks_does_not_rule_them_out() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for seed in 0..40 {
             let mut net = Net::without_guards(&[Dripping, Frozen(97), Honest, Honest]);
             net.fallbacks = (0..4).collect();
@@ -31,7 +31,7 @@ fn a_false_outline_that_hints_at_the_honest_fallbacks_does_not_rule_them_out() {
 
 #[test]
 fn a_stale_update_that_never_ends_does_not_hide_the_list_that_ends_an_outage() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::of(&[DrippingAs(99), Frozen(98)]);
         (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
         let run = net.download(Some(98), 0);
@@ -42,7 +42,7 @@ fn a_stale_update_that_never_ends_does_not_hide_the_list_that_ends_an_outage() {
 
 #[test]
 fn a_stale_update_that_never_ends_does_not_keep_a_cold_client_from_the_true_stale_one() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for seed in 0..10 {
             let mut net = Net::without_guards(&[Frozen(98); 5]);
             (net.conducts[0], net.fallbacks) = (DrippingAs(99), (0..5).collect());
@@ -58,7 +58,7 @@ fn a_stale_update_that_never_ends_does_not_keep_a_cold_client_from_the_true_stal
 
 #[test]
 fn a_long_wait_that_is_promised_before_there_is_a_list_does_not_hide_the_true_one() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for published in [8, 14, 25, 40].map(|seconds| seconds * SECOND) {
             let mut net = Net::of(&[Queued(60 * SECOND), Frozen(LARGE_BASE)]);
             (net.witnesses, net.change) = (Witnesses::NONE, Some((published, 1, Honest)));
@@ -113,7 +113,7 @@ fn an_absurd_length_in_place_of_a_range_is_refused() {
 
 #[test]
 fn caches_that_hide_their_queues_until_asked_do_not_keep_a_client_from_an_honest_one() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         // Each promises a little less than the last, whichever way round they are asked.
         for waits in [[60, 59, 58, 57], [57, 58, 59, 60], [60; 4]] {
             let mut conducts = waits.map(|wait| Luring(wait * SECOND)).to_vec();
@@ -163,7 +163,7 @@ fn only_the_answer_that_describes_an_update_tells_the_time() {
 /// Every listed cache and seven fallbacks of eight do something bad, and hint at anyone.
 #[test]
 fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         const LISTED: usize = 40;
         let (old, queued) = (Frozen(97), Queued(15 * SECOND));
         let bad = [
@@ -232,7 +232,7 @@ fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
 
 #[test]
 fn one_fallback_among_dead_ones_keeps_no_client_from_the_authorities() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for lie in [Busy, Frozen(0), Frozen(97), Full] {
             for (dead, seed) in [(3, 0), (3, 1), (3, 2), (12, 3)] {
                 let mut net = Net::without_guards(&[vec![lie], vec![Silent; dead]].concat());

@@ -358,7 +358,6 @@ impl Server {
                         send(status.to_bytes());
                     }
                 }
-                // A server of release 0.2 answers the probe that goes with a pull.
                 _ if bytes.len() == datagram::PROBE_BYTES && self.lies() => {
                     send(datagram::wait(
                         *bytes[1..].first_chunk().unwrap(),

@@ -10,7 +10,7 @@ use lanternway_format::testing::entry;
 
 use crate::mock::{self, Cache, Links, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, on_both_releases};
+use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, by_both_carriers};
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ fn a_path_that_carries_one_block_a_connection_finishes_with_no_block_twice() {
 
 #[test]
 fn a_cold_start_that_is_stopped_every_twenty_seconds_finishes_at_the_third_try() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         for datagrams in [true, false] {
             let mut net = stopped_after(20 * SECOND, &[Honest; 16]);
             net.policy.datagrams = datagrams;

@@ -7,7 +7,7 @@ use lanternway_download::{Guards, Outcome, Witnesses};
 
 use crate::mock::ROUND_TRIP;
 use crate::sim::Conduct::*;
-use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, on_both_releases};
+use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, by_both_carriers};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -36,7 +36,7 @@ fn a_spare_connection_is_dropped_unasked_when_the_first_guard_answers() {
 
 #[test]
 fn a_long_queue_everywhere_brings_at_most_one_more_request_a_range() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let mut net = Net::without_guards(&[Queued(4 * SECOND); 17]);
         let run = net.cold(0);
         let ranges = SNAPSHOT_BYTES.div_ceil(net.policy.range_bytes as usize);
@@ -51,7 +51,7 @@ fn a_long_queue_everywhere_brings_at_most_one_more_request_a_range() {
 
 #[test]
 fn second_requests_slow_down_only_while_bytes_keep_coming() {
-    on_both_releases(|| {
+    by_both_carriers(|| {
         let requests_in_three_seconds = |conduct, downlink| {
             let mut net = Net::without_guards(&[conduct; 17]);
             (net.conducts[16], net.downlink) = (Honest, downlink);

@@ -44,7 +44,7 @@ pub(super) async fn exchange(
                 if !bytes.is_empty() {
                     outbox.tell(Event::Chunk { offset, bytes });
                 }
-                return pull::run(&*socket, outgoing, None, outbox).await;
+                return pull::run(&*socket, outgoing, outbox).await;
             };
             outbox.tell_sealed(super::as_body(&answer));
             delta
@@ -100,7 +100,7 @@ async fn ask_in_parts(
             Progress::Partial => {
                 let round_trip = measure().round_trip();
                 let mut patience = PAUSE_BETWEEN_PARTS + round_trip / 2;
-                // A server of release 0.2 sends a reply whole, however few parts came.
+                // An outline is sent whole, however few parts came.
                 let needed_parts = exchange.missing_parts().max().map_or(0, |last| last + 1);
                 if needed_parts > sent_parts {
                     outbox.tell(Event::Continued);

@@ -3,7 +3,7 @@
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use lanternway_net::datagram::{self, DATAGRAM_BYTES};
+use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::pull::{FirstFlight, News, Verdict};
 use lanternway_net::seal::{Blocks, Question};
 use lanternway_net::{Datagrams, Transport};
@@ -17,16 +17,14 @@ use crate::{Offence, Server};
 /// What the puller wants sent on a link.
 pub(super) type Outgoing = UnboundedReceiver<Vec<u8>>;
 
-/// Pulls from a snapshot. A server of release 0.2 ignores pulls, and answers the probe instead.
+/// Pulls from a snapshot.
 pub(super) async fn snapshot(
     transport: &dyn Transport,
     server: &Server,
     outgoing: Outgoing,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let (socket, probe) = (open(transport, server).await?, crate::random::random());
-    send(&*socket, &datagram::probe_beside_pull(probe)).await?;
-    run(&*socket, outgoing, Some(probe), outbox).await
+    run(&*open(transport, server).await?, outgoing, outbox).await
 }
 
 /// Gives the puller what it needs to fetch more of the delta that `question` began.
@@ -43,7 +41,6 @@ pub(super) fn continue_delta(
 pub(super) async fn run(
     socket: &dyn Datagrams,
     mut outgoing: Outgoing,
-    probe: Option<datagram::Id>,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let _farewell = Farewell { socket, outbox };
@@ -58,11 +55,6 @@ pub(super) async fn run(
             length = socket.recv(&mut buffer) => length.map_err(unreachable)?,
         };
         let (now, bytes) = (outbox.mailbox.now(), &buffer[..length]);
-        if let Some((_, wait)) = datagram::read_wait(bytes).filter(|(id, _)| Some(*id) == probe) {
-            outbox.tell(Event::Queue(wait));
-            outbox.tell(Event::StreamsOnly);
-            return Ok(());
-        }
         let news = outbox
             .mailbox
             .puller()

@@ -119,8 +119,6 @@ pub enum Event {
     Connected,
     /// How long the server expects to pass before it starts on a long body.
     Queue(Duration),
-    /// The server takes no pulls, and the link has ended.
-    StreamsOnly,
     /// Bytes that were pulled, or that came with an answer of blocks by datagram. Any order is possible.
     Chunk {
         /// Where they start in the body.

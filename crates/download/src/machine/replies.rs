@@ -124,13 +124,6 @@ impl Offer {
                 return Err(Offence::WrongRange);
             }
             Event::Answer(_) => self.handle_lack(source, None, session),
-            Event::StreamsOnly => {
-                // Such a server took the pull for a probe, so it doesn't count as a request.
-                session.report.requests -= u32::from(self.fetches.iter().any(|it| it.link == id));
-                self.add_holder(source).was_asked = false;
-                session.prepare(source);
-                return Err(Offence::WrongRange);
-            }
             Event::Chunk { offset, bytes } => {
                 self.handle_pull_answer(source);
                 let index = self.fetches.iter().position(|it| it.link == id);
@@ -139,7 +132,16 @@ impl Offer {
                 }
                 self.add_bytes(source, index, offset, &bytes, session);
             }
-            Event::Failed(offence) => return Err(offence),
+            Event::Failed(offence) => {
+                // A pull that can't be delivered costs the server nothing, so the stream takes its place.
+                if (self.fetches.iter()).all(|it| it.link != id || it.received_bytes == 0) {
+                    session.report.requests -=
+                        u32::from(self.fetches.iter().any(|it| it.link == id));
+                    self.add_holder(source).was_asked = false;
+                    session.prepare(source);
+                }
+                return Err(offence);
+            }
             _ => return Err(Offence::WrongRange),
         }
         Ok(())

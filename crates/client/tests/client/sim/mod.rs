@@ -35,10 +35,10 @@ thread_local! {
     static PULLS: Cell<bool> = const { Cell::new(true) };
 }
 
-/// Runs `test` among today's caches, and then among those of release 0.2.
-pub fn on_both_releases(test: impl Fn()) {
+/// Runs `test` with long bodies by datagram, and then with every pull failing, so that they need streams.
+pub fn by_both_carriers(test: impl Fn()) {
     test();
-    eprintln!("Today's caches passed. Those of release 0.2 are next.");
+    eprintln!("It passed with pulls. Streams are next.");
     PULLS.set(false);
     test();
 }
@@ -66,7 +66,7 @@ pub struct Net {
     pub round_trip: Duration,
     /// By default so much that the size limit stops no lie.
     pub held_bytes: usize,
-    /// Whether caches take pulls and describe long deltas, which those of release 0.2 don't.
+    /// Whether pulls get through, and caches describe long deltas.
     pub pulls: bool,
     pub prefix: Option<Prefix>,
     /// Whether caches lack the period held, and so answer as to a cold client.

@@ -1,5 +1,6 @@
 //! How a simulated cache of each conduct answers a request or a pull.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use lanternway_download::Offence;
 use lanternway_download::machine::{Answer, Event, Head, LinkId, Request, Subject};
 use lanternway_format::Period;
+use lanternway_net::http::HttpError;
 use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::seal::Outline;
 
@@ -129,7 +131,8 @@ impl Wire<'_> {
         let wait = conduct.wait(body.len(), is_first);
         if !self.net.pulls {
             self.tell(at, id, Event::Queue(conduct.wait(body.len(), true)));
-            return self.tell(at, id, Event::StreamsOnly);
+            let unreachable = HttpError::Connect(ErrorKind::HostUnreachable.into());
+            return self.tell(at, id, Event::Failed(unreachable.into()));
         }
         self.requests.extend(
             (self.pulled.get(&id).is_none_or(|it| it.is_empty()))
