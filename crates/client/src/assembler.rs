@@ -45,6 +45,7 @@ pub(crate) struct Assembler<'a> {
     pub premature: Vec<(LeanDocument, Via)>,
     /// The latest document that was left because we [doubt](Trust::doubts) it.
     pub doubted: Option<Period>,
+    pub was_misfit: bool,
 }
 
 impl Assembler<'_> {
@@ -64,11 +65,15 @@ impl Assembler<'_> {
 impl Receiver for Assembler<'_> {
     fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection> {
         let update = parts.concat();
-        let via = match lanternway_codec::peek(&update)?.base {
-            Some(_) => Via::Delta,
-            None => Via::Snapshot,
-        };
-        let document = match decode_lean_within(self.base.as_deref(), &update, limit_bytes) {
+        self.was_misfit = false;
+        let from = lanternway_codec::peek(&update)?.base;
+        let via = from.map_or(Via::Snapshot, |_| Via::Delta);
+        let decoded = decode_lean_within(self.base.as_deref(), &update, limit_bytes);
+        // No base accounts for a broken frame.
+        self.was_misfit = decoded.is_err()
+            && (self.base.as_ref()).is_some_and(|base| Some(base.period()) == from)
+            && lanternway_codec::lean_part(&update).is_ok_and(|it| it.len() == update.len());
+        let document = match decoded {
             Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
             document => document?,
         };
@@ -103,6 +108,10 @@ impl Receiver for Assembler<'_> {
         // The save at the end of the download reports any failure.
         drop(self.client.save_with(|_| {}));
         Ok(period)
+    }
+
+    fn was_misfit(&self) -> bool {
+        self.was_misfit
     }
 
     fn is_premature(&self, period: Period) -> bool {

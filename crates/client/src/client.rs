@@ -12,6 +12,7 @@ use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::path_guards::PathGuards;
 use crate::saving::Saved;
+use crate::split::Splits;
 use crate::store::Store;
 use crate::{Directory, Reach, Unusable};
 use lanternway_download::{Caches, Prefix};
@@ -40,7 +41,9 @@ pub(crate) struct Held {
     /// The period that was in use as of the last save. A switch since then is still to be stored.
     pub saved_in_use: Option<Period>,
     /// The document that requests name, while that is not the newest.
-    earlier_base: Option<LeanDocument>,
+    pub earlier_base: Option<LeanDocument>,
+    pub splits: Splits,
+    pub has_split_to_tell: bool,
     pub memory: Memory,
     /// The start of a download that was cut short.
     pub prefix: Option<Prefix>,
@@ -96,7 +99,10 @@ impl Client {
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
         }
+        let splits = settings.store.as_ref().map(|it| it.load_splits(&trust));
         let held = Mutex::new(Held {
+            splits: splits.unwrap_or_default(),
+            has_split_to_tell: false,
             trust,
             lists,
             shown: Lists::default(),
@@ -165,6 +171,7 @@ impl Client {
         let clock = &self.0.settings.clock;
         clock.handle_verified(self.schedule(), document.period());
         let mut held = self.held();
+        held.compare_parent(&document);
         held.trust.learn(&document);
         held.lists.take(document, self.now());
     }
@@ -242,10 +249,11 @@ impl Client {
 
 impl Held {
     pub fn base(&self) -> Option<&LeanDocument> {
-        match self.memory.base {
+        let base = match self.memory.base {
             Base::Newest => self.lists.newest(),
             Base::Earlier(_) => self.earlier_base.as_ref(),
-        }
+        };
+        base.filter(|base| !self.splits.bars(base.id()))
     }
 
     /// Goes on naming the present base, though a newer document is about to be held.

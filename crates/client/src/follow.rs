@@ -85,8 +85,16 @@ impl Client {
             let pacer = retries.get_or_insert_with(Retries::default);
             let attempt = pacer.next_try(&schedule, self.period_reached(), self.now());
             let (result, miss) = self.download(attempt).await;
+            let is_split = (result.as_ref()).is_ok_and(|it| it.report.other_base.is_some());
             observe(result);
             if self.period_reached() >= Some(attempt.wanted) {
+                retries = None;
+                continue;
+            }
+            let top = schedule.valid_after(attempt.wanted);
+            if is_split && self.now() < top {
+                // Only then has every server the wanted list as a snapshot.
+                self.sleep_until(top + schedule.skew()).await;
                 retries = None;
                 continue;
             }

@@ -27,6 +27,7 @@ mod path_guards;
 mod reach;
 mod refresh;
 mod saving;
+mod split;
 mod store;
 
 use lanternway_download::random;
@@ -47,10 +48,11 @@ pub use network::Network;
 pub use path::{ChoiceError, Hop, Path, Route};
 pub use reach::{Family, Reach};
 pub use refresh::{Progress, Refresh};
+pub use split::Split;
 
 /// How a download is set up, and its account of what happened.
 pub mod download {
     pub use lanternway_download::{
-        Fault, Offence, Outcome, Policy, Rejection, Report, ServerTime, Way,
+        Fault, Offence, OtherBase, Outcome, Policy, Rejection, Report, ServerTime, Way,
     };
 }

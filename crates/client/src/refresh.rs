@@ -122,7 +122,7 @@ impl Client {
         }
     }
 
-    async fn run_download(&self, attempt: Try) -> (Via, Report) {
+    pub(crate) async fn download_from_base(&self, attempt: Try) -> (Via, Report) {
         let settings = &self.0.settings;
         let (caches, trust, base, newest, parent) = {
             let held = &mut *self.held();
@@ -173,6 +173,7 @@ impl Client {
             via: Via::Unchanged,
             premature: Vec::new(),
             doubted: None,
+            was_misfit: false,
         };
         let size_of = |prefix: &Prefix| (prefix.outline, prefix.bytes.len());
         let (mut told, mut kept) = (None, prefix.as_ref().map(size_of));
@@ -223,6 +224,9 @@ impl Client {
             .unwrap_or(assembler.via);
         report.source.take_if(|_| via == Via::Unchanged);
         let mut held = self.held();
+        if let Some((base, found)) = assembler.base.zip(report.other_base) {
+            held.handle_other_base(base, found);
+        }
         let is_overtaken = (report.held)
             .is_some_and(|held| self.is_overtaken(held, attempt.wanted, began.elapsed()));
         if report.corroborated && !is_overtaken {
@@ -243,6 +247,7 @@ impl Client {
         let settings = &self.0.settings;
         self.hear_dispute(&report).await;
         let (directory, unsaved) = self.directory_soon().await;
+        self.tell_of_splits();
         let named = report
             .faults
             .iter()
@@ -294,10 +299,11 @@ impl Client {
 }
 
 /// The account of two downloads in a row.
-fn joined(first: Report, second: Report) -> Report {
+pub(crate) fn joined(first: Report, second: Report) -> Report {
     let source = second.source.or(first.source);
     Report {
         source,
+        other_base: second.other_base.or(first.other_base),
         way: second.way.or(first.way),
         requests: first.requests + second.requests,
         hedges: first.hedges + second.hedges,

@@ -132,6 +132,7 @@ impl Client {
         let undrawn = held.memory.directory_guards.clone();
         draw(&mut held.memory.directory_guards);
         let (mut memory, forsaken_after) = (held.memory.clone(), held.forsaken_after);
+        let splits = held.splits.kept.clone();
         drop(held);
 
         if let Some(newest) = self.list_to_draw_from(&lists, guarded) {
@@ -143,7 +144,12 @@ impl Client {
         let written = store.map_or(Ok(()), |store| {
             forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
             let trust = Trust::new(self.0.settings.network.clone());
-            saved.write(store, lock, stored.map(drop), &memory, &lists, &trust)
+            // Evidence can't be fetched again. So it comes before the list that replaces it, and if it
+            // can't be stored, its list's own file stays.
+            let kept = store.save_splits(&splits);
+            saved.write(store, lock, stored.map(drop), &memory, &lists, &trust)?;
+            kept?;
+            Ok(saved.prune(store, &lists)?)
         });
 
         let mut held = self.held();
@@ -233,9 +239,13 @@ impl Saved {
             store.save_memory(&stored, &lifted)?;
             self.memory.base = memory.base;
         }
+        Ok(())
+    }
+
+    fn prune(&self, store: &Store, lists: &Lists) -> Result<(), FileError> {
         lists.current_period().map_or(Ok(()), |current| {
             let is_base = |period| self.memory.base == Base::Earlier(Some(period));
-            Ok(store.forget(|period| period < current && !is_base(period))?)
+            store.forget(|period| period < current && !is_base(period))
         })
     }
 

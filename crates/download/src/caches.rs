@@ -169,6 +169,15 @@ impl Caches {
         self.fallbacks.get(server).is_some() || self.authorities.get(server).is_some()
     }
 
+    pub(super) fn is_authority(&self, server: &Endpoint) -> bool {
+        self.authorities.get(server).is_some()
+    }
+
+    /// How many authorities may lie.
+    pub(super) fn liars(&self) -> Option<usize> {
+        Some(self.network.as_ref()?.founders().liars())
+    }
+
     pub(super) fn schedule(&self) -> Option<&Schedule> {
         Some(self.network.as_ref()?.schedule())
     }

@@ -33,7 +33,7 @@ pub use self::driver::{run, run_observed};
 pub use self::guards::Guards;
 pub use self::machine::Prefix;
 pub use self::policy::Policy;
-pub use self::report::{Fault, Offence, Outcome, Rejection, Report, ServerTime, Way};
+pub use self::report::{Fault, Offence, OtherBase, Outcome, Rejection, Report, ServerTime, Way};
 pub use self::size_limit::{Outsized, SizeLimit};
 
 /// What to download, and from where.
@@ -107,6 +107,11 @@ pub trait Receiver {
     /// It is a snapshot, or a delta from the job's base, whatever was accepted since. If it would
     /// add more than `limit_bytes` of text, the rejection is [`Outsized`].
     fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection>;
+
+    /// Whether the update that was checked last is a delta from the base's period that doesn't fit the base.
+    fn was_misfit(&self) -> bool {
+        false
+    }
 
     /// Whether the list of this period, though true, is set aside because its time hasn't come.
     /// Giving it is then no answer, or a cache could withhold the list in use by giving the next.

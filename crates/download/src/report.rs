@@ -42,6 +42,17 @@ pub struct Report {
     pub times: Vec<ServerTime>,
     /// The period of an authority's introduction that was good, but too far from the wanted one to be used.
     pub introduced_in: Option<Period>,
+    /// Whether it ended because the servers' deltas start from another list than the base.
+    pub other_base: Option<OtherBase>,
+}
+
+/// How sure it is that servers hold another list of the base's period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OtherBase {
+    /// Those who say so could all be liars, or the path, but there is nobody better to ask.
+    Claimed,
+    /// More authorities than can be liars say so under seal.
+    Confirmed,
 }
 
 /// How a download ended.

@@ -32,7 +32,9 @@ lanternway_client *lanternway_open(const char *network, const char *state_dir, c
  *   received_bytes, total_bytes  the download under way; total_bytes is null until it is known
  *   dormant                      see lanternway_set_dormant
  *   error                        why the last download left no usable list, or null
- *   unsaved                      why state_dir couldn't be written, or null */
+ *   unsaved                      why state_dir couldn't be written, or null
+ *   splits                       the lists that the client held while servers held others of the same
+ *                                periods, each with period, digest and confirmed; it should be empty */
 char *lanternway_wait(const lanternway_client *client, uint64_t after_period, uint32_t timeout_ms);
 
 /* Chooses a path to a destination port, from the first of the client's guards. unreachable is NULL,
@@ -52,6 +54,9 @@ char *lanternway_set_reach(const lanternway_client *client, const char *reach);
 
 /* The signed text of the list in use, or NULL if there is none. */
 char *lanternway_document(const lanternway_client *client);
+
+/* The signed text of the list of this period in the status's splits, or NULL if there is none. */
+char *lanternway_split_document(const lanternway_client *client, uint64_t period);
 
 /* A dormant client sends nothing. On waking it catches up at once. */
 void lanternway_set_dormant(const lanternway_client *client, bool dormant);

@@ -12,6 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::{null, null_mut};
 use std::time::Duration;
 
+use lanternway_client::Period;
 use serde_json::json;
 
 use session::Failure;
@@ -83,6 +84,12 @@ pub unsafe extern "C" fn lanternway_set_reach(
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_document(client: &Session) -> *mut c_char {
     let text = contained(|| Ok(client.document()));
+    text.ok().flatten().map_or(null_mut(), give)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_split_document(client: &Session, period: u64) -> *mut c_char {
+    let text = contained(|| Ok(client.split_document(Period(period))));
     text.ok().flatten().map_or(null_mut(), give)
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lanternway_client::download::Policy;
 use lanternway_client::{
     Client, Directory, Family, Fingerprint, LeanEntry, Network, Period, Progress, Reach, Route,
-    Socks5,
+    Socks5, Split,
 };
 use serde_json::{Value, json};
 
@@ -84,12 +84,14 @@ impl Session {
                 self.worker.run(newer, limit);
             }
             let news = lock(&self.news).clone();
-            (client.directory().ok(), client.is_dormant(), news)
+            Self::status(
+                client.directory().ok(),
+                client.is_dormant(),
+                &news,
+                &client.splits(),
+            )
         });
-        match waited {
-            Ok((directory, dormant, news)) => Self::status(directory, dormant, &news),
-            Err(cause) => Self::status_of_failure(&cause),
-        }
+        waited.unwrap_or_else(|cause| Self::status_of_failure(&cause))
     }
 
     pub(crate) fn status_of_failure(cause: &Failure) -> Value {
@@ -97,10 +99,14 @@ impl Session {
             error: Some(cause.to_string()),
             ..News::default()
         };
-        Self::status(None, false, &news)
+        Self::status(None, false, &news, &[])
     }
 
-    fn status(directory: Option<Directory>, dormant: bool, news: &News) -> Value {
+    fn status(directory: Option<Directory>, dormant: bool, news: &News, splits: &[Split]) -> Value {
+        let describe = |split: &Split| {
+            let id = split.document.id();
+            json!({ "period": id.period, "digest": id.digest, "confirmed": split.is_confirmed })
+        };
         json!({
             "period": directory.as_ref().map(|directory| directory.period().0),
             "stale": directory.map(|directory| directory.is_stale()),
@@ -109,6 +115,7 @@ impl Session {
             "dormant": dormant,
             "error": news.error,
             "unsaved": news.unsaved,
+            "splits": Vec::from_iter(splits.iter().map(describe)),
         })
     }
 
@@ -166,6 +173,12 @@ impl Session {
     pub(crate) fn document(&self) -> Option<String> {
         let directory = self.client().ok()?.directory().ok()?;
         Some(String::from_utf8_lossy(directory.document().ok()?.text()).into())
+    }
+
+    pub(crate) fn split_document(&self, period: Period) -> Option<String> {
+        let splits = self.client().ok()?.splits();
+        let split = splits.iter().find(|it| it.document.period() == period)?;
+        Some(String::from_utf8_lossy(split.document.text()).into())
     }
 
     pub(crate) fn set_dormant(&self, dormant: bool) {

@@ -41,6 +41,7 @@ int main(int count, char **arguments) {
     lanternway_client *client = lanternway_open(arguments[1], NULL, NULL, NULL);
     assert(client && has(lanternway_wait(client, 0, 60000), "\"stale\":false"));
     assert(has(lanternway_document(client), "\nsignature "));
+    assert(has(lanternway_wait(client, 0, 0), "\"splits\":[]") && !lanternway_split_document(client, 1));
     assert(has(lanternway_path(client, NULL, 443), "\"onion_key\""));
     assert(has(lanternway_path(client, "nobody", 443), "\"error\""));
     assert(has(lanternway_path(client, NULL, 25), "an exit to port 25"));

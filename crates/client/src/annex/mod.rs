@@ -136,6 +136,13 @@ impl Client {
                     continue;
                 }
             }
+            // The base may be a twin of the server's. A liar gains nothing by this, since it could have
+            // sent the whole at once, and no other server is asked for it.
+            if matches!(fault, Fault::Misfit(_)) {
+                let base = None;
+                open.spawn(AnnexRequest { base, ..asked }.run());
+                continue;
+            }
             faults.push(format!("{}: {fault}", asked.server.endpoint));
             // If the network has moved on, all would decline, and each would have seen the client for
             // nothing. No one server is believed about that, nor any that the clock contradicts.

@@ -41,6 +41,9 @@ pub(super) enum Fault {
     Lacking { newest: Period },
     #[error(transparent)]
     Decode(#[from] DecodeError),
+    /// The same, for a delta from the base's period.
+    #[error(transparent)]
+    Misfit(DecodeError),
     #[error(transparent)]
     Verify(#[from] VerifyError),
 }
@@ -69,7 +72,12 @@ impl AnnexRequest {
         };
         let base = self.base.as_ref().map(|base| &**base.body());
         let whole =
-            lanternway_codec::decode_annex_within(&self.document, base, &update, self.text_bytes)?;
+            lanternway_codec::decode_annex_within(&self.document, base, &update, self.text_bytes);
+        let whole =
+            match base.is_some() && lanternway_codec::peek(&update)?.base == Some(Period(held)) {
+                true => whole.map_err(Fault::Misfit)?,
+                false => whole?,
+            };
         Ok(Trust::new(settings.network.clone()).verify(whole)?)
     }
 
@@ -106,7 +114,9 @@ impl Fault {
     pub fn is_outsized(&self) -> bool {
         matches!(
             self,
-            Self::Http(HttpError::TooLarge { .. }) | Self::Decode(DecodeError::DocumentTooLarge)
+            Self::Http(HttpError::TooLarge { .. })
+                | Self::Decode(DecodeError::DocumentTooLarge)
+                | Self::Misfit(DecodeError::DocumentTooLarge)
         )
     }
 }

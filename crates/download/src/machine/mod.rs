@@ -12,6 +12,7 @@
 //! | `schedule` | Which holder is asked for which blocks |
 //! | `replies`, `blocks` | What the replies come to |
 //! | `forecast`, `fetch`, `inflow` | What to expect of an update, of a request and of the client's link |
+//! | `misfits` | Whether servers hold another list than the base |
 //! | `resumption` | What is kept for the next download |
 //! | `budget` | How many extra requests may be made |
 
@@ -23,6 +24,7 @@ mod forecast;
 mod inflow;
 mod links;
 mod message;
+mod misfits;
 mod offer;
 mod offers;
 mod opinions;
@@ -39,6 +41,7 @@ use lanternway_net::wire::SMALL_BYTES;
 
 pub use self::blocks::Prefix;
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
+use self::misfits::Misfits;
 use self::offers::Offers;
 use self::questions::{Finding, Questions};
 use self::resumption::Resumption;
@@ -56,6 +59,7 @@ pub struct Download<'a> {
     session: Session<'a>,
     questions: Questions,
     offers: Offers,
+    misfits: Misfits,
     resumption: Resumption,
     outcome: Option<Outcome>,
     /// Who gave the newest update.
@@ -69,6 +73,7 @@ impl<'a> Download<'a> {
             session: Session::new(job, guards),
             questions: Questions::default(),
             offers: Offers::default(),
+            misfits: Misfits::default(),
             resumption: Resumption::new(job.prefix.cloned()),
             outcome: None,
             deliverer: None,
@@ -235,6 +240,10 @@ impl<'a> Download<'a> {
         self.questions.finish(&mut self.session);
         self.offers.finish(&mut self.session);
         self.teach_guards();
+        if self.outcome == Some(Outcome::Exhausted) {
+            self.session.report.other_base = (self.misfits.by_authorities(&self.session))
+                .or_else(|| self.misfits.by_all_who_answered(&self.session));
+        }
         let (job, roster) = (self.session.job, self.session.roster);
         let mut report = self.session.report;
         report.outcome = self.outcome.unwrap_or(Outcome::TimedOut);
@@ -258,10 +267,10 @@ impl<'a> Download<'a> {
                 session.handle_claim(source, u64::MAX);
                 return match session.limit.text_bytes() > limit_bytes {
                     true => self.check(delivery, receiver),
-                    false => session.blame(source, Offence::Outsized),
+                    false => self.refuse(&delivery, Offence::Outsized, receiver),
                 };
             }
-            Err(rejection) => return session.blame(source, Offence::Wrong(rejection)),
+            Err(rejection) => return self.refuse(&delivery, Offence::Wrong(rejection), receiver),
         };
         (delivery.suspects.into_iter()).for_each(|liar| session.blame(liar, Offence::FalseRange));
         let (is_premature, report) = (receiver.is_premature(period), &mut session.report);
@@ -293,6 +302,16 @@ impl<'a> Download<'a> {
         } else if session.roster[source].state != SourceState::Absent(Some(period)) {
             let newest = Some(period);
             session.blame(source, Offence::Stale { newest });
+        }
+    }
+
+    fn refuse(&mut self, delivery: &Delivery, offence: Offence, receiver: &dyn Receiver) {
+        self.session.blame(delivery.source, offence);
+        if receiver.was_misfit() {
+            (self.misfits).add(delivery.source, delivery.way, &self.session);
+            if self.misfits.by_authorities(&self.session).is_some() {
+                self.outcome = Some(Outcome::Exhausted);
+            }
         }
     }
 

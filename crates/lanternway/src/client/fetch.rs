@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::Args;
 use lanternway_client::download::{Policy, Way};
 use lanternway_client::{Client, Directory, Via};
-use lanternway_format::{Document, LeanDocument};
+use lanternway_format::{Digest, Document, LeanDocument, Period};
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -85,6 +85,23 @@ struct Fetched {
     clock: Option<String>,
     upgrade: Option<String>,
     annex: bool,
+    splits: Vec<Evidence>,
+}
+
+#[derive(Serialize)]
+struct Followed<'a> {
+    #[serde(flatten)]
+    summary: &'a Summary,
+    splits: Vec<Evidence>,
+}
+
+/// A list that the client held, while servers held another of the same period.
+#[derive(Serialize)]
+struct Evidence {
+    period: Period,
+    digest: Digest,
+    confirmed: bool,
+    file: Option<String>,
 }
 
 pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
@@ -114,6 +131,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     let fetched = Fetched {
         summary,
         annex,
+        splits: evidence(&client),
         via: refresh.via,
         wire_bytes: report.wire_bytes,
         requests: report.requests,
@@ -182,7 +200,11 @@ async fn deliver_each(
         period = Some(document.period().min(own));
         expiry = Some(client.network().schedule().usable_until(document.period()));
         let summary = summarize(client, &document);
-        report_beside(out, output, &summary, &summary)?;
+        let followed = Followed {
+            summary: &summary,
+            splits: evidence(client),
+        };
+        report_beside(out, output, &followed, &summary)?;
         delivered.send_replace(Some(document));
     }
 }
@@ -251,6 +273,16 @@ async fn deliver_annex(
         tracing::warn!("{error:#}");
         false
     })
+}
+
+fn evidence(client: &Client) -> Vec<Evidence> {
+    let splits = client.splits().into_iter();
+    Vec::from_iter(splits.map(|split| Evidence {
+        period: split.document.period(),
+        digest: split.document.digest(),
+        confirmed: split.is_confirmed,
+        file: (client.split_file(&split)).map(|file| file.display().to_string()),
+    }))
 }
 
 fn summarize(client: &Client, document: &LeanDocument) -> Summary {

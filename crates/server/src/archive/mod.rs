@@ -11,6 +11,7 @@ mod hints;
 mod padded;
 mod replies;
 mod shared;
+mod split;
 mod text;
 
 use std::ops::Bound::{Excluded, Unbounded};

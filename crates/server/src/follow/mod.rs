@@ -62,6 +62,8 @@ enum SourceError {
     Busy,
     #[error("its reply can't be decoded: {0}")]
     Decode(#[from] DecodeError),
+    #[error("its delta doesn't fit the document held: {0}")]
+    Misfit(DecodeError),
     #[error("its document is refused: {0}")]
     Verify(#[from] VerifyError),
     #[error("it sent period {0}, which was not asked for")]
@@ -262,10 +264,10 @@ impl Follower {
             let is_newer = |document: &Document| document.period() > period_of(held);
             (self.ask(transfers, source, &path, patience, base, is_newer)).await
         };
-        let may_be_forged = |it| self.archive.trust().may_be_forged(it, self.current());
         match ask_from(held).await {
-            // The delta may start from the true document of that period.
-            Err(SourceError::Decode(_)) if held.is_some_and(may_be_forged) => ask_from(None).await,
+            // The source may hold another document of that period. A liar gains nothing by this, since it
+            // could have sent a snapshot at once, and no other source is asked for one.
+            Err(SourceError::Misfit(_)) => ask_from(None).await,
             answer => answer,
         }
     }
@@ -299,8 +301,12 @@ impl Follower {
 
             let (base, trust) = (base.cloned(), self.trust().clone());
             let check = move |archive: &Archive| {
-                let document =
-                    lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes)?;
+                let decoded = lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes);
+                let from = lanternway_codec::peek(&bytes)?.base;
+                let document = match base.is_some_and(|base| Some(base.period()) == from) {
+                    true => decoded.map_err(SourceError::Misfit)?,
+                    false => decoded?,
+                };
                 let is_newer = Some(document.period()) > archive.newest_period();
                 let before_doubt = archive.trust_before_doubt().filter(|_| is_newer);
                 Ok::<_, SourceError>(before_doubt.unwrap_or(trust).verify(document)?)
@@ -313,7 +319,10 @@ impl Follower {
             }
         };
         answer.await.inspect_err(|error| match error {
-            SourceError::Http(_) | SourceError::Status(_) | SourceError::Busy => {
+            SourceError::Http(_)
+            | SourceError::Status(_)
+            | SourceError::Busy
+            | SourceError::Misfit(_) => {
                 tracing::debug!(%source, "{error}")
             }
             _ => tracing::warn!(%source, "{error}"),
@@ -321,7 +330,11 @@ impl Follower {
     }
 
     async fn store(&self, document: Document) -> bool {
-        let stored = self.archive.work(|archive| archive.insert(document)).await;
+        let insert = |archive: &Archive| {
+            archive.remove_twin_of_parent(&document);
+            archive.insert(document)
+        };
+        let stored = self.archive.work(insert).await;
         stored
             .inspect_err(|error| tracing::error!("can't store a document: {error}"))
             .unwrap_or(false)
@@ -378,7 +391,8 @@ impl Follower {
     /// Anyone can run a listed cache, so what it sends, and what is rebuilt from that, may be only
     /// about twice as long as the list.
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
-        match base {
+        let newest = self.archive.newest();
+        match base.or(newest.as_ref()) {
             Some(base) if !self.is_known(source) => 2 * base.body_bytes() + SPARE_BYTES,
             _ => usize::MAX,
         }

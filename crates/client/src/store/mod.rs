@@ -9,8 +9,11 @@
 //! | `guards` | The [`Memory`] |
 //! | `guard-addresses` | Where each path guard was last listed |
 //! | `document-N.unused` | Nothing. It says that this list hasn't come into use |
+//! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The start of a download that was cut short |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
+
+mod splits;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,188 @@
+//! Evidence that two lists were signed for one period.
+//!
+//! A client that holds one of them can't use the deltas of servers that hold the other. It goes on with
+//! the snapshot of a later list, and keeps its own. It never fetches that one's twin: only a victim
+//! would, so the request would mark it.
+
+use lanternway_codec::DecodeError;
+use lanternway_download::pace::Try;
+use lanternway_download::{Offence, OtherBase, Outcome, Report};
+use lanternway_format::{DocumentId, LeanDocument};
+
+use crate::client::Held;
+use crate::refresh::joined;
+use crate::{Client, Via};
+
+/// One list is proof enough, and each takes megabytes.
+pub(crate) const MAX_SPLITS: usize = 4;
+
+/// A list that this client held, while servers held another of the same period.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Split {
+    /// The list, with its signatures. Beside its twin, it shows who signed both.
+    pub document: LeanDocument,
+    /// Whether a signed list or the authorities' sealed answers showed that there is a twin. If not,
+    /// that is only the word of servers that may lie.
+    pub is_confirmed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Splits {
+    /// The least worth keeping comes first, so that no liar's claims displace what is confirmed.
+    pub kept: Vec<Split>,
+    /// The list that servers claim another in place of, during one refresh. It is kept only once it is
+    /// replaced, and not if its successor shows that they lied.
+    pub disputed: Option<LeanDocument>,
+}
+
+impl Splits {
+    pub fn keep(&mut self, document: LeanDocument, is_confirmed: bool) {
+        let period = document.period();
+        let is_outranked = |it: &Split| it.document.period() == period && !it.is_confirmed;
+        self.kept.retain(|it| !is_outranked(it));
+        if self.kept.iter().all(|it| it.document.period() != period) {
+            self.kept.push(Split {
+                document,
+                is_confirmed,
+            });
+        }
+        (self.kept).sort_by_key(|it| (it.is_confirmed, it.document.period()));
+        (self.kept).drain(..self.kept.len().saturating_sub(MAX_SPLITS));
+    }
+
+    fn find(&self, id: DocumentId) -> Option<&Split> {
+        self.kept.iter().find(|it| it.document.id() == id)
+    }
+
+    /// Whether no delta is to be asked for from this list.
+    pub fn bars(&self, id: DocumentId) -> bool {
+        self.disputed.as_ref().is_some_and(|it| it.id() == id)
+            || self.find(id).is_some_and(|it| it.is_confirmed)
+    }
+}
+
+impl Held {
+    /// Takes up what a download found out about its `base`.
+    pub fn handle_other_base(&mut self, base: LeanDocument, found: OtherBase) {
+        match found {
+            OtherBase::Confirmed => self.keep_split(base, true),
+            OtherBase::Claimed => self.splits.disputed = Some(base),
+        }
+    }
+
+    /// Comes before `successor` is held. Its `parent` line says which list the authorities built on.
+    pub fn compare_parent(&mut self, successor: &LeanDocument) {
+        let parent = successor.body().parent;
+        if let Some(disputed) = (self.splits.disputed.clone()).filter(|it| Some(it.id()) != parent)
+        {
+            self.keep_split(disputed, false);
+        }
+        let is_twin = |held: &&LeanDocument| {
+            parent.is_some_and(|it| it.period == held.period() && it != held.id())
+        };
+        let held = [&self.lists.current, &self.lists.next, &self.earlier_base];
+        let twin = held.into_iter().flatten().find(is_twin).cloned();
+        if let Some(twin) = twin {
+            self.keep_split(twin, true);
+        }
+    }
+
+    fn keep_split(&mut self, document: LeanDocument, is_confirmed: bool) {
+        self.splits.keep(document, is_confirmed);
+        self.has_split_to_tell = true;
+    }
+}
+
+impl Client {
+    /// The lists that this client held while servers held others of the same periods. There should be none.
+    ///
+    /// At most four are kept. Those in the state folder outlast restarts, until their files are removed.
+    pub fn splits(&self) -> Vec<Split> {
+        self.held().splits.kept.clone()
+    }
+
+    /// Where the state folder has that list, if it does.
+    pub fn split_file(&self, split: &Split) -> Option<std::path::PathBuf> {
+        let store = self.0.settings.store.as_ref()?;
+        Some(store.split_path(split.document.period(), split.is_confirmed))
+            .filter(|it| it.is_file())
+    }
+
+    /// One download, and a second for a snapshot if the servers hold another base.
+    pub(crate) async fn run_download(&self, attempt: Try) -> (Via, Report) {
+        // The last refresh may have been dropped in the middle.
+        self.held().splits.disputed = None;
+        let newest = self.held().lists.newest().map(|it| it.id());
+        if let Some(newest) = newest.filter(|it| self.held().splits.bars(*it))
+            && self.would_be_sent_twin()
+        {
+            let is_current = newest.period >= attempt.wanted;
+            let report = Report {
+                outcome: if is_current {
+                    Outcome::Current
+                } else {
+                    Outcome::Exhausted
+                },
+                held: Some(newest.period),
+                other_base: Some(OtherBase::Confirmed),
+                ..Report::default()
+            };
+            return (Via::Unchanged, report);
+        }
+        let (via, mut report) = self.download_from_base(attempt).await;
+        if report.other_base.is_none() {
+            return (via, report);
+        }
+        if self.would_be_sent_twin() {
+            excuse_misfits(&mut report);
+            return (via, report);
+        }
+        let (later_via, later) = self.download_from_base(attempt).await;
+        let splits = &self.held().splits;
+        // Those who only claimed it stay to blame if their snapshot shows a lie, or is withheld.
+        if (splits.disputed.as_ref()).is_none_or(|it| splits.find(it.id()).is_some()) {
+            excuse_misfits(&mut report);
+        }
+        (via.max(later_via), joined(report, later))
+    }
+
+    /// A snapshot is of the list in use, so none is asked for until the period of the one held is over.
+    fn would_be_sent_twin(&self) -> bool {
+        self.period_reached() >= Some(self.schedule().period_at(self.now()))
+    }
+
+    /// Logs them, if one is new.
+    pub(crate) fn tell_of_splits(&self) {
+        if !std::mem::take(&mut self.held().has_split_to_tell) {
+            return;
+        }
+        for split in self.splits() {
+            match self.split_file(&split) {
+                Some(file) => tracing::warn!("{split}; it is kept as {}", file.display()),
+                None => tracing::warn!("{split}"),
+            }
+        }
+    }
+}
+
+fn excuse_misfits(report: &mut Report) {
+    report.faults.retain(|fault| match &fault.offence {
+        Offence::Wrong(cause) => !cause.is::<DecodeError>(),
+        // Read against another base, a delta can seem to describe any number of entries.
+        offence => !matches!(offence, Offence::Outsized),
+    });
+}
+
+impl std::fmt::Display for Split {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if !self.is_confirmed {
+            f.write_str("unless the servers lie, ")?;
+        }
+        let DocumentId { period, digest } = self.document.id();
+        write!(
+            f,
+            "two lists were signed for period {period}, and this client held the one with digest {digest}"
+        )
+    }
+}

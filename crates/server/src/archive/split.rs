@@ -1,0 +1,46 @@
+//! A held document that the chain shows to be a second one of its period.
+
+use lanternway_files::config;
+use lanternway_format::Document;
+
+use super::{Archive, Form, Item};
+
+/// The text of the last such document. A chain is mended backwards, so that is where the two parted.
+const FILE: &str = "split";
+
+impl Archive {
+    /// Stops serving the document of the period of `child`'s parent, if it is not that parent. No client
+    /// on the chain could use a delta from it. The true one is then missing, and is fetched as any is. Blocks.
+    pub(crate) fn remove_twin_of_parent(&self, child: &Document) {
+        let Some(parent) = child.body().parent else {
+            return;
+        };
+        let held = self.shared.read(parent.period).ok().flatten();
+        let Some(twin) = held.filter(|it| it.digest() != parent.digest) else {
+            return;
+        };
+        let (period, path) = (parent.period, self.shared.disk.folder.join(FILE));
+        tracing::error!(
+            "two documents were signed for period {period}; the one that was served here is kept as {}",
+            path.display()
+        );
+        match config::write_atomically(&path, &twin.to_text()) {
+            Ok(()) => self.shared.disk.remove(period),
+            Err(error) => {
+                tracing::error!("its file is set aside instead: {error}");
+                self.shared.disk.set_aside(period);
+            }
+        }
+        let mut index = self.shared.index();
+        index.parents.remove(&period);
+        index.recent.remove(&period);
+        index.replies.retain(|Item { target, form }| {
+            let base = match form {
+                Form::DeltaFrom(base) => Some(base),
+                Form::WholeFrom(base) | Form::AnnexFrom(base) => base,
+                Form::Snapshot | Form::Text | Form::AnnexText => None,
+            };
+            target != period && base != Some(period)
+        });
+    }
+}
