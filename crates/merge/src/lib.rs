@@ -84,7 +84,7 @@ pub fn merge<'a>(
     ballots: &[Ballot<'_>],
     uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) -> Body {
-    merge_by(Version::V4, network, period, parent, ballots, uploads)
+    merge_by(Version::NEWEST, network, period, parent, ballots, uploads)
 }
 
 /// As [`merge`], by the rules of any version that this release has.

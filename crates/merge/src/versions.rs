@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ballot;
 
 /// The version of this crate's [`merge`](crate::merge), which is the newest that it has.
-pub const MERGE_VERSION: u32 = Version::V4 as u32;
+pub const MERGE_VERSION: u32 = Version::NEWEST as u32;
 
 /// The rules that this release has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,9 @@ pub enum Version {
     V3 = 3,
     /// Those of release 0.4.
     V4 = 4,
+    /// Those of release 0.5. All that they add to a document or an annex is in its room to grow, so
+    /// clients and caches of 0.4 carry it.
+    V5 = 5,
 }
 
 impl Version {
@@ -29,13 +32,17 @@ impl Version {
     /// merged votes of another form.
     pub const OLDEST: Self = Self::V3;
 
+    /// The rules that a new network starts with.
+    pub const NEWEST: Self = Self::V5;
+
+    /// All that this release has, ascending.
+    pub const ALL: [Self; 3] = [Self::V3, Self::V4, Self::V5];
+
     /// The rules that made a document, or the nearest that this release has.
     pub fn of<E>(body: &Body<E>) -> Self {
-        if body.merge_version < Self::V4 as u32 {
-            Self::V3
-        } else {
-            Self::V4
-        }
+        (Self::ALL.into_iter())
+            .rfind(|version| *version as u32 <= body.merge_version)
+            .unwrap_or(Self::OLDEST)
     }
 }
 
@@ -45,18 +52,18 @@ pub type MergeFunction =
 
 /// The versions of the merge that an authority can run. The default is those of this release.
 #[derive(Clone, Debug)]
-pub struct Merges(BTreeMap<u32, MergeFunction>);
+pub struct Merges(BTreeMap<u32, Rules>);
+
+#[derive(Clone, Copy, Debug)]
+enum Rules {
+    Own(Version),
+    Added(MergeFunction),
+}
 
 impl Default for Merges {
     fn default() -> Self {
-        let third: MergeFunction = |network, period, parent, ballots, uploads| {
-            let uploads = uploads.iter().copied();
-            crate::merge_by(Version::V3, network, period, parent, ballots, uploads)
-        };
-        let newest: MergeFunction = |network, period, parent, ballots, uploads| {
-            crate::merge(network, period, parent, ballots, uploads.iter().copied())
-        };
-        Self([(Version::V3 as u32, third), (MERGE_VERSION, newest)].into())
+        let own = |version| (version as u32, Rules::Own(version));
+        Self(Version::ALL.map(own).into())
     }
 }
 
@@ -64,7 +71,7 @@ impl Merges {
     /// These and one more.
     #[must_use]
     pub fn with(mut self, version: u32, rules: MergeFunction) -> Self {
-        self.0.insert(version, rules);
+        self.0.insert(version, Rules::Added(rules));
         self
     }
 
@@ -113,10 +120,17 @@ impl Merges {
         if let Some(higher) = offered_by_all(network, ballots).filter(|all| *all > plan.highest) {
             (plan.next, plan.highest, plan.before) = (higher, higher, Some(version));
         }
+        let body = match *rules {
+            Rules::Own(version) => {
+                let uploads = uploads.iter().copied();
+                crate::merge_by(version, network, period, parent, ballots, uploads)
+            }
+            Rules::Added(merge) => merge(network, period, parent, ballots, uploads),
+        };
         Ok(Body {
             merge_version: version,
             merge_plan: Some(plan).filter(|plan| *plan != unchanged(version)),
-            ..rules(network, period, parent, ballots, uploads)
+            ..body
         })
     }
 }

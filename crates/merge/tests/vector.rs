@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, SocketAddrV6};
 use lanternway_format::{
     Body, Digest, Flags, Profile, Role, SignedDescriptor, Standing, UnverifiedDocument, testing,
 };
-use lanternway_merge::{MERGE_VERSION, Newcomer, Opinion, Version, Vote};
+use lanternway_merge::{Newcomer, Opinion, Version, Vote};
 use world::{DOWN, UP, World, newcomer};
 
 const RELAYS: u32 = 400;
@@ -131,8 +131,7 @@ fn digest_after_forty_documents(
 }
 
 #[test]
-fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
-    assert_eq!(MERGE_VERSION, 4);
+fn version_4_ends_in_the_digest_that_release_0_4_did() {
     assert_eq!(
         digest_after_forty_documents(World::merge),
         "36784530a3d7c05ebc3bf820abb55de2cb3ce65052880fa261076f2e0486f4c9"

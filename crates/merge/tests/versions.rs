@@ -6,7 +6,7 @@ use lanternway_format::{
     Digest, MergeOrder, MergePlan, Period, Seat, Signature, Timestamp, UnverifiedDocument,
     testing::TestNetwork,
 };
-use lanternway_merge::{Ballot, MergeOffer, Merges, UnknownVersion, Vote, merge};
+use lanternway_merge::{Ballot, MERGE_VERSION, MergeOffer, Merges, UnknownVersion, Vote, merge};
 
 struct Chain {
     test: TestNetwork,
@@ -15,7 +15,8 @@ struct Chain {
 }
 
 impl Chain {
-    /// A network that release 0.3 has founded, merged by a program that has versions 3 to `highest`.
+    /// A network that release 0.3 has founded, merged by a program that has this release's versions,
+    /// and any more up to `highest`.
     fn new(highest: u32) -> Self {
         let mut chain = Self::unfounded(highest);
         assert_eq!(chain.next(&[3; 9], &[]), Ok(3));
@@ -34,7 +35,7 @@ impl Chain {
                 Duration::from_secs(60),
                 |_| {},
             ),
-            merges: (5..=highest).fold(Merges::default(), add),
+            merges: (MERGE_VERSION + 1..=highest).fold(Merges::default(), add),
             newest: None,
         }
     }
@@ -85,8 +86,24 @@ fn order(version: u32, from: u64, approvals: u8) -> MergeOrder {
 }
 
 #[test]
-fn a_network_starts_with_version_4_if_six_votes_offer_it() {
-    for (offers, version) in [([4, 4, 4, 4, 4, 3, 3], 3), ([4, 4, 4, 4, 4, 4, 3], 4)] {
+fn a_network_of_release_0_4_moves_to_version_5_once_all_nine_offer_it_and_can_be_ordered_back() {
+    let mut chain = Chain::unfounded(5);
+    for offers in [[4; 9], [5, 5, 5, 5, 5, 5, 5, 5, 4], [5; 9]] {
+        assert_eq!(chain.next(&offers, &[]), Ok(4));
+    }
+    assert_eq!(chain.next(&[5; 6], &[]), Ok(5));
+    assert_eq!(chain.next(&[5; 9], &[&order(4, 1, 6)]), Ok(4));
+    assert_eq!(chain.next(&[5; 9], &[]), Ok(4));
+}
+
+#[test]
+fn a_network_starts_with_the_newest_version_that_six_votes_offer() {
+    for (offers, version) in [
+        ([4, 4, 4, 4, 4, 3, 3], 3),
+        ([4, 4, 4, 4, 4, 4, 3], 4),
+        ([5, 5, 5, 5, 5, 4, 4], 4),
+        ([5, 5, 5, 5, 5, 5, 4], 5),
+    ] {
         let mut chain = Chain::unfounded(4);
         assert_eq!(chain.next(&offers, &[]), Ok(version));
         assert_eq!(chain.newest.unwrap().unverified_body().merge_plan, None);
@@ -166,9 +183,9 @@ fn an_order_cannot_be_replayed_and_the_later_of_two_counts() {
 #[test]
 fn a_program_without_the_version_merges_nothing_until_it_is_ordered_back() {
     let mut chain = Chain::new(4);
-    assert_eq!(chain.next(&[5; 9], &[]), Ok(3));
-    assert_eq!(chain.next(&[5; 9], &[]), Err(UnknownVersion(5)));
-    assert_eq!(chain.next(&[5; 9], &[&order(3, 2, 6)]), Ok(3));
+    assert_eq!(chain.next(&[6; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[6; 9], &[]), Err(UnknownVersion(6)));
+    assert_eq!(chain.next(&[6; 9], &[&order(3, 2, 6)]), Ok(3));
 }
 
 #[test]

@@ -98,7 +98,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
         rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
         let offer = rig.opened_vote().settings.merge;
-        assert_eq!(offer.versions, [3, MERGE_VERSION]);
+        assert_eq!(offer.versions, [3, 4, MERGE_VERSION]);
         offer.order.is_some()
     };
     assert!(carries(MERGE_VERSION, (6, ROUND), 6));
