@@ -1,5 +1,7 @@
 # A running client kept a false proven time
 
+Overtaken in part: now [only the authorities settle the time](only-the-authorities-settle-the-time.md).
+
 Found by a model that tested the operator's tools by the manual.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An agent whose clock is fast is blind after a voiding
 
+Overtaken: the open case is fixed, since [only the authorities settle the time](only-the-authorities-settle-the-time.md).
+
 Found by a model that tested the fixes to the client and the agent.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An agent with a fast clock saw no document
 
+Overtaken in part: now [only the authorities settle the time](only-the-authorities-settle-the-time.md).
+
 A model that tested relays on real processes found it.
 
 With a clock ten minutes fast, at periods of a minute, an agent never saw that it was dropped or retired, and logged nothing. Every document had expired by its clock, and that error was logged only for debugging.

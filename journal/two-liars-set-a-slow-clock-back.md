@@ -1,5 +1,7 @@
 # Two liars set a client with a slow clock back
 
+Overtaken: now [only the authorities settle the time](only-the-authorities-settle-the-time.md).
+
 Found by a model that reviewed the client.
 
 ## How it showed

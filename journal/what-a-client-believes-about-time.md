@@ -1,5 +1,7 @@
 # What a client believes about time
 
+Overtaken in part: now [only the authorities settle the time](only-the-authorities-settle-the-time.md).
+
 ## The problem
 
 A client must refuse a list more than three periods old, and its own clock may be wrong by years. It should then work, or say

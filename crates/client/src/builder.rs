@@ -26,6 +26,7 @@ pub(crate) struct Settings {
     pub transport: Arc<dyn Transport>,
     pub policy: Policy,
     pub clock: Clock,
+    pub checks_clock: bool,
     pub store: Option<Store>,
     pub only: Option<Endpoint>,
     pub first: Option<Endpoint>,
@@ -39,6 +40,7 @@ impl Builder {
             transport: Arc::new(Tcp),
             policy: Policy::DIRECT,
             clock: Clock::new(Arc::new(system_time)),
+            checks_clock: false,
             store: None,
             only: None,
             first: None,
@@ -99,6 +101,16 @@ impl Builder {
     /// Reads the time from `clock` instead of the system's.
     pub fn clock(mut self, clock: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
         self.settings.clock = Clock::new(Arc::new(clock));
+        self
+    }
+
+    /// Also lets the authorities settle whether the clock is fast, when a list seems overdue by it.
+    ///
+    /// That gives evidence which no cache can forge: see [`Refresh::clock_settled`](crate::Refresh). It is
+    /// off because it shows each client with a fast clock to the authorities, once a period. Turn it on in
+    /// a program that corrects its clock. See `journal/only-the-authorities-settle-the-time.md`.
+    pub fn checking_clock(mut self) -> Self {
+        self.settings.checks_clock = true;
         self
     }
 

@@ -12,6 +12,7 @@ use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::path_guards::PathGuards;
 use crate::saving::Saved;
+use crate::settlement::Settlement;
 use crate::split::Splits;
 use crate::store::Store;
 use crate::{Directory, Reach, Unusable};
@@ -54,6 +55,7 @@ pub(crate) struct Held {
     pub next_reach: Reach,
     /// Until then the witnesses aren't asked again about the time.
     pub next_doubt: Option<Instant>,
+    pub settlement: Option<Settlement>,
     /// The latest period of which a list was given up.
     latest_forsaken: Option<Period>,
     /// The documents after this period have been given up, and their files are still to be removed.
@@ -114,6 +116,7 @@ impl Client {
             next_reach: reach.clone(),
             reach,
             next_doubt: None,
+            settlement: None,
             latest_forsaken: None,
             forsaken_after: None,
             parent_sought_of: None,

@@ -25,9 +25,9 @@ pub(crate) struct Clock {
 pub enum WrongClock {
     /// The authorities have signed a document that they couldn't have by this clock's time.
     ProvenBehind(Duration),
-    /// The caches' clocks, which nobody signs, are this much later.
+    /// The servers' clocks, which nobody signs, are this much later.
     Behind(Duration),
-    /// The caches' clocks, which nobody signs, are this much earlier.
+    /// The servers' clocks, which nobody signs, are this much earlier.
     Ahead(Duration),
 }
 
@@ -52,19 +52,19 @@ impl Clock {
         }
     }
 
-    /// Judges the machine's clock by the proven time, and by what most servers say the time is.
+    /// Judges the machine's clock by the proven time, and by the `settled` one or else by what most servers say.
     ///
     /// They spoke at some time after they were `asked`, and perhaps long before a paused client heard.
     /// One server's word counts only if the `newest` list is current by its clock and not by ours.
     pub fn diagnose(
         &self,
+        settled: Option<Timestamp>,
         said: &[ServerTime],
         asked: Instant,
         schedule: &Schedule,
         newest: Option<Period>,
     ) -> Option<WrongClock> {
-        let (machine, proven) = ((self.machine)(), self.proven());
-
+        let (machine, proven) = (self.machine_time(), self.proven());
         let mut times: Vec<_> = said
             .iter()
             .filter(|it| !self.is_disputed_by(it))
@@ -82,17 +82,17 @@ impl Clock {
         let majority = said.len() / 2 + 1;
         let (late, early) = (
             times.len().checked_sub(majority).map(|index| times[index]),
-            times.get(majority - 1),
+            times.get(majority - 1).copied(),
         );
         let unheard = said
             .iter()
             .map(|it| it.heard.saturating_duration_since(asked.into_std()));
         let unheard = unheard.max().unwrap_or_default();
-        match (late, early) {
+        match (settled.or(late), settled.or(early)) {
             (Some(late), _) if late > machine + DATE_TOLERANCE => {
                 Some(WrongClock::Behind(late.since(machine)))
             }
-            (_, Some(&early)) if machine > early + unheard + DATE_TOLERANCE => {
+            (_, Some(early)) if machine > early + unheard + DATE_TOLERANCE => {
                 Some(WrongClock::Ahead(machine.since(early)))
             }
             _ => (proven.since(machine).as_secs() > 0)
@@ -140,9 +140,9 @@ impl Clock {
     }
 }
 
-/// Whether a server's clock had not reached `time` when it spoke. It gives whole seconds.
-pub(crate) fn is_short_of(said: &ServerTime, time: Timestamp) -> bool {
-    time.since(Timestamp::from(said.time)) >= Duration::from_secs(1)
+/// Whether a clock that `said` this had not reached `time`. Servers give whole seconds.
+pub(crate) fn is_short_of(said: Timestamp, time: Timestamp) -> bool {
+    time.since(said) >= Duration::from_secs(1)
 }
 
 /// What a server's clock says by now.
@@ -161,12 +161,12 @@ impl fmt::Display for WrongClock {
             ),
             Self::Behind(by) => write!(
                 f,
-                "behind by about {}, going by the caches' clocks",
+                "behind by about {}, going by the servers' clocks",
                 Span::from(by)
             ),
             Self::Ahead(by) => write!(
                 f,
-                "ahead by about {}, going by the caches' clocks",
+                "ahead by about {}, going by the servers' clocks",
                 Span::from(by)
             ),
         }
@@ -192,7 +192,7 @@ mod tests {
             is_sealed: true,
         };
         let (clock, said) = (Clock::new(Arc::new(move || now)), [said.clone(), said]);
-        let verdict = |asked| clock.diagnose(&said, asked, &schedule, None);
+        let verdict = |asked| clock.diagnose(None, &said, asked, &schedule, None);
         assert!(matches!(verdict(heard), Some(WrongClock::Ahead(_))));
         assert_eq!(verdict(heard - pause), None);
     }

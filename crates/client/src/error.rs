@@ -39,6 +39,8 @@ pub struct NoList {
     pub held: Unusable,
     /// Evidence against this machine's clock.
     pub clock: Option<WrongClock>,
+    /// Whether the authorities' clocks were the measure of it. Only then is it fit to set a clock by.
+    pub clock_settled: bool,
     /// Whether any server sent its time, so that no evidence means a good clock.
     pub clock_checked: bool,
     /// What is wrong with the newest list that servers say they have, if it is newer than that.

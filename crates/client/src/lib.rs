@@ -27,6 +27,7 @@ mod path_guards;
 mod reach;
 mod refresh;
 mod saving;
+mod settlement;
 mod split;
 mod store;
 

@@ -25,6 +25,8 @@ pub struct Refresh {
     pub via: Via,
     /// Evidence against this machine's clock.
     pub clock: Option<WrongClock>,
+    /// Whether the authorities' clocks were the measure of it. Only then is it fit to set a clock by.
+    pub clock_settled: bool,
     /// The requests made, and what went wrong with them.
     pub report: Report,
     /// Why the state folder couldn't be written. The list and the guards are then held in memory only.
@@ -245,7 +247,11 @@ impl Client {
         began: Instant,
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
-        self.hear_dispute(&report).await;
+        let settled = self.hear_dispute(&report).await;
+        let (settled, heard) = (
+            settled.or_else(|| self.settled_time(&report.times)),
+            Instant::now(),
+        );
         let (directory, unsaved) = self.directory_soon().await;
         self.tell_of_splits();
         let named = report
@@ -257,7 +263,9 @@ impl Client {
             });
         let newest_named = named.max().filter(|named| Some(*named) > report.held);
         let newest = report.held.or(newest_named);
-        let clock = (settings.clock).diagnose(&report.times, began, self.schedule(), newest);
+        let settled = settled.map(|time| time + heard.elapsed());
+        let clock =
+            (settings.clock).diagnose(settled, &report.times, began, self.schedule(), newest);
         // The path can replay an old introduction, so it counts only if no server has told the time.
         let introduced_in = report.introduced_in.filter(|_| report.times.is_empty());
         let clock = clock.or_else(|| settings.clock.differs_from(self.schedule(), introduced_in?));
@@ -266,12 +274,14 @@ impl Client {
                 directory,
                 via,
                 clock,
+                clock_settled: settled.is_some(),
                 report,
                 unsaved,
             }),
             Err(held) => Err(RefreshError::NoList(Box::new(NoList {
                 held,
                 clock,
+                clock_settled: settled.is_some(),
                 clock_checked: !report.times.is_empty(),
                 elsewhere: newest_named
                     .and_then(|period| self.schedule().check_usable(period, self.now()).err()),

@@ -101,6 +101,11 @@ impl Caches {
         (self.authorities.rows.iter()).any(|(server, _)| server.key.is_some())
     }
 
+    /// Whether both know the authorities by the same addresses and keys.
+    pub fn has_same_authorities(&self, other: &Self) -> bool {
+        self.authorities.rows == other.authorities.rows
+    }
+
     /// One server and no other: its hints are ignored. Its key is used if it is known here.
     #[must_use]
     pub fn only(&self, endpoint: &Endpoint) -> Self {

@@ -23,10 +23,9 @@ pub(crate) struct Documents {
     newest: watch::Sender<Option<Document>>,
 }
 
-/// How far this machine's clock is ahead, going by the servers.
+/// How far this machine's clock is ahead. By a fast clock every document has expired.
 ///
-/// By a fast clock every document has expired. The agent builds no paths, so unlike a client it loses
-/// nothing if the servers lie: they could as well send no document.
+/// Only the authorities can add to it. Other servers can only bring the agent back to the machine's clock.
 #[derive(Clone, Default)]
 struct ClockLead(Arc<Mutex<Duration>>);
 
@@ -36,9 +35,10 @@ impl ClockLead {
     }
 
     /// Takes up evidence against the corrected clock. Returns what is left of it for the client to report.
-    fn correct(&self, evidence: Option<WrongClock>) -> Option<WrongClock> {
+    fn correct(&self, evidence: Option<WrongClock>, is_settled: bool) -> Option<WrongClock> {
         let mut lead = self.get();
         match evidence? {
+            WrongClock::Ahead(_) if !is_settled => return evidence,
             WrongClock::Ahead(by) => {
                 *lead = lead.saturating_add(by);
                 let whole = WrongClock::Ahead(*lead);
@@ -58,7 +58,9 @@ impl Documents {
     pub fn open(network: Arc<Network>, dir: Option<PathBuf>) -> Result<Self, RelayError> {
         let clock_lead = ClockLead::default();
         let lead = clock_lead.clone();
-        let mut builder = Client::builder(network).clock(move || system_time() - *lead.get());
+        let mut builder = Client::builder(network)
+            .checking_clock()
+            .clock(move || system_time() - *lead.get());
         if let Some(dir) = dir {
             builder = builder.state_dir(dir);
         }
@@ -98,8 +100,8 @@ impl Documents {
     pub async fn refresh(&self) -> Option<Directory> {
         let refresh = match self.client.refresh().await {
             Err(RefreshError::NoList(error)) if error.clock.is_some() => {
-                if let Some(slow) = self.clock_lead.correct(error.clock) {
-                    warn!("{slow}; {SET_IT_RIGHT}");
+                if let Some(wrong) = self.clock_lead.correct(error.clock, error.clock_settled) {
+                    warn!("{wrong}; {SET_IT_RIGHT}");
                 }
                 self.client.refresh().await
             }
@@ -114,7 +116,9 @@ impl Documents {
         let mut quiet_until = Instant::now() + 2 * period;
         let following = self.client.clone().follow_with(|refresh| match refresh {
             Ok(mut refresh) => {
-                refresh.clock = self.clock_lead.correct(refresh.clock);
+                refresh.clock = self
+                    .clock_lead
+                    .correct(refresh.clock, refresh.clock_settled);
                 refresh.log();
             }
             Err(RefreshError::NoList(error)) => {
@@ -125,7 +129,7 @@ impl Documents {
                 } else {
                     debug!("{error}");
                 }
-                self.clock_lead.correct(error.clock);
+                self.clock_lead.correct(error.clock, error.clock_settled);
             }
         });
         let annexes = async {
@@ -167,6 +171,15 @@ mod tests {
     use super::*;
 
     const PERIOD: Duration = Duration::from_secs(16);
+
+    #[test]
+    fn only_the_authorities_set_the_agents_clock_back() {
+        for (is_settled, expected) in [(false, Duration::ZERO), (true, PERIOD)] {
+            let lead = ClockLead::default();
+            lead.correct(Some(WrongClock::Ahead(PERIOD)), is_settled);
+            assert_eq!(*lead.get(), expected);
+        }
+    }
 
     /// Sends the whole annex of `list`, and has nothing else.
     async fn answer(server: &TcpListener, list: &Document) -> std::io::Result<()> {

@@ -230,8 +230,10 @@ async fn the_path_does_not_choose_the_time_that_replaces_a_false_one() {
 }
 
 /// As a relay's agent does, a client corrects its clock by the servers, and has followed them twelve periods ahead.
-/// This is the list that it uses in period 104, if the clocks of two of three fallbacks are off by these hours.
-async fn period_in_use_beside_wrong_fallbacks(hours_ahead: [i64; 2]) -> Option<Period> {
+/// This is the list that it uses in period 104, if the clocks of the first of three fallbacks are off by these hours.
+async fn period_in_use_beside_wrong_fallbacks<const N: usize>(
+    hours_ahead: [i64; N],
+) -> Option<Period> {
     let (stage, lead) = (Stage::new(HOUR, 10..13), Arc::new(Mutex::new(12 * HOUR)));
     let publish = |period| {
         publish(&stage, period);
@@ -272,12 +274,93 @@ async fn a_client_whose_clock_followed_the_authorities_ahead_gets_the_true_list_
     assert_eq!(in_use, Some(Period(104)));
 }
 
-// A known issue: most of the servers that it hears bear out its fast clock.
+/// Most of the servers that it hears bear out its fast clock.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the void list has lasted")]
 async fn two_fast_fallbacks_do_not_keep_such_a_client_on_a_void_list() {
     let in_use = period_in_use_beside_wrong_fallbacks([11, 11]).await;
     assert_eq!(in_use, Some(Period(104)), "the void list has lasted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_clocks_of_the_fallbacks_keep_such_a_client_on_a_void_list() {
+    for hours in [
+        [11, -6, 0],
+        [-6, -6, 0],
+        [12, 12, 0],
+        [12, 12, 12],
+        [30, 30, 0],
+    ] {
+        let in_use = period_in_use_beside_wrong_fallbacks(hours).await;
+        assert_eq!(in_use, Some(Period(104)), "{hours:?}");
+    }
+}
+
+/// Every fallback and two authorities echo a clock that is a day slow. The other authorities answer, or not.
+#[tokio::test(start_paused = true)]
+async fn no_number_of_fallbacks_sets_a_client_back() {
+    for honest in [0, 1, 3, 7] {
+        let stage = Stage::new(HOUR, 10..18);
+        let content = holding(&[&stage.list(100, &[], 0..9)]);
+        stage.serve(AUTHORITY + 2..AUTHORITY + 2 + honest, &content, NO_QUEUE);
+        for liars in [10..18, AUTHORITY..AUTHORITY + 2] {
+            stage.serve_behind(liars, &content, NO_QUEUE, 24 * HOUR);
+        }
+        let client = slow_client(&stage, 24 * HOUR, 100);
+        refresh(&client).await;
+        assert_eq!(client.newest_period(), Some(Period(100)), "{honest}");
+    }
+}
+
+/// Its clock is twelve hours fast, and so are those of two of three fallbacks.
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_alone_is_brought_to_the_authorities_only_by_a_program_that_checks_it() {
+    for checks in [false, true] {
+        let stage = Stage::new(HOUR, 10..13);
+        publish(&stage, 100);
+        let true_time = stage.clone();
+        let fast = move || true_time.now() + 12 * HOUR;
+        for number in 10..12 {
+            let (content, fast) = (holding(&[&stage.list(100, &[], 0..9)]), fast.clone());
+            stage.put(number, move |call| {
+                answer(call, number, fast(), content.clone(), NO_QUEUE)
+            });
+        }
+        let client = stage.client().clock(fast);
+        let client = if checks {
+            client.checking_clock()
+        } else {
+            client
+        };
+        let RefreshError::NoList(error) = client.build().unwrap().refresh().await.unwrap_err();
+        let is_ahead = matches!(error.clock, Some(WrongClock::Ahead(by)) if by > 11 * HOUR);
+        let saw_authority = stage
+            .dialled
+            .lock()
+            .unwrap()
+            .iter()
+            .any(|it| *it >= AUTHORITY);
+        assert_eq!([is_ahead, error.clock_settled, saw_authority], [checks; 3]);
+    }
+}
+
+/// The guard gives the same list of the far future at each refresh, and one fallback bears it out.
+#[tokio::test(start_paused = true)]
+async fn a_replayed_list_of_the_far_future_costs_each_authority_one_question_a_period() {
+    let stage = Stage::new(HOUR, 10..13);
+    publish(&stage, 100);
+    stage.serve(0..1, &holding(&[&stage.list(112, &[], 0..9)]), NO_QUEUE);
+    let (time, content) = (stage.top_of(112), holding(&[&stage.list(100, &[], 0..9)]));
+    stage.put(10, move |call| {
+        answer(call, 10, time, content.clone(), NO_QUEUE)
+    });
+    let client = stage.client().first_choice(url(0).parse().unwrap());
+    let client = client.holding(stage.list(100, &[], 0..9)).build().unwrap();
+    for _ in 0..5 {
+        assert_eq!(refresh(&client).await.0, Some(100));
+    }
+    let requests = stage.requests.lock().unwrap();
+    let count = |number| requests.iter().filter(|it| it.0 == number).count();
+    assert_eq!((AUTHORITY..AUTHORITY + 9).map(count).max(), Some(1));
 }
 
 /// No list comes, and the fallbacks that lie say so with a time that is a day early.
