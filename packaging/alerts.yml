@@ -26,7 +26,17 @@ groups:
         expr: lanternway_spare_authorities < 1
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "As {{ $labels.instance }} sees it, the network can take no more failures" }
+        annotations: { summary: "As {{ $labels.instance }} sees it, the network isn't known to be able to take another failure" }
+      - alert: LanternwayLinkBroken
+        expr: max by (from, to) (lanternway_link_broken) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.from }} can't reach {{ $labels.to }}" }
+      - alert: LanternwayLinksUnknown
+        expr: lanternway_links_unknown > 0
+        for: 90m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} doesn't know whether {{ $value }} links work; its health page names them" }
       - alert: LanternwayEquivocation
         expr: max by (authority) (lanternway_peer_equivocations) > 0
         labels: { severity: critical }

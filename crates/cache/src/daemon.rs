@@ -23,7 +23,7 @@ use lanternway_server::{
 use tokio::task::JoinSet;
 
 use crate::Config;
-use crate::status::Status;
+use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
 const DEFAULT_NICKNAME: &str = "cache";
@@ -96,10 +96,10 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         archive: archive.clone(),
         gate: server.gate(),
         checkup: Checkup::new(server.metrics()),
-        listing: Mutex::new(match &addresses {
+        listing: Mutex::new(Listing::Untold(match &addresses {
             Ok(_) => Finding::good("it is asking to be listed"),
             Err(finding) => finding.clone(),
-        }),
+        })),
     });
     let agent = Agent::new(network.clone(), key, description.clone());
     let probes = agent.responder();

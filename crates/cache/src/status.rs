@@ -1,10 +1,10 @@
 //! What a cache says of itself, on its page and at `/health`.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_announce::{Description, Event};
-use lanternway_format::{Flags, Timestamp};
+use lanternway_format::{Document, Flags, Period, Timestamp};
 use lanternway_server::{Archive, Checkup, Finding, Gate};
 use maud::{DOCTYPE, PreEscaped, html};
 
@@ -20,8 +20,18 @@ pub(crate) struct Status {
     pub(crate) archive: Archive,
     pub(crate) gate: Gate,
     pub(crate) checkup: Arc<Checkup>,
-    /// What its uploads and the documents since have shown.
-    pub(crate) listing: Mutex<Finding>,
+    pub(crate) listing: Mutex<Listing>,
+}
+
+/// What its uploads and the documents since have shown.
+#[derive(Clone)]
+pub(crate) enum Listing {
+    /// The agent has said nothing yet, or doesn't run. This holds until it does.
+    Untold(Finding),
+    /// What the agent found at that time.
+    Told(Finding, Timestamp),
+    /// The agent has no complaint, and the newest document says the rest.
+    Listed,
 }
 
 impl Status {
@@ -29,7 +39,7 @@ impl Status {
     pub(crate) fn note(&self, event: &Event<'_>) {
         let finding = match event {
             Event::Acknowledged(_, acknowledgement) => Finding::good(format!(
-                "it has a receipt, and is listed from {}",
+                "it has a receipt, and is to be listed from {}",
                 acknowledgement.listed_at
             )),
             Event::Failed {
@@ -39,7 +49,7 @@ impl Status {
                 false => format!("it can't get listed: {error}"),
             }),
             Event::Listed(_, flags, _) if flags.contains(USABLE) => {
-                Finding::good("it is listed, and the authorities' probes reach it")
+                return *self.listing() = Listing::Listed;
             }
             // The agent gives the reason, and doesn't repeat one that still holds.
             Event::Listed(..) => return,
@@ -52,7 +62,11 @@ impl Status {
             Event::Retired(_) => Finding::bad("its key has been retired for good; make a new one"),
             Event::Outdated(_) => return,
         };
-        *self.listing.lock().expect("no panic under the lock") = finding;
+        *self.listing() = Listing::Told(finding, self.archive.now());
+    }
+
+    fn listing(&self) -> MutexGuard<'_, Listing> {
+        self.listing.lock().expect("no panic under the lock")
     }
 
     /// Whether it can serve clients, and the text for `/health`. Its first line says why.
@@ -143,7 +157,9 @@ impl Status {
             return (is_usable, Finding::bad(text));
         }
         let Some(period) = in_use else {
-            return (true, Finding::good("no document is in use yet"));
+            let text = "no document is in use yet".into();
+            let is_good = current == Period(0);
+            return (true, Finding { is_good, text });
         };
         let serving = format!("serving period {period}");
         match schedule.check_usable(period, now) {
@@ -157,15 +173,26 @@ impl Status {
     }
 
     fn other_findings(&self) -> Vec<(&'static str, Vec<Finding>)> {
-        let told = self
-            .listing
-            .lock()
-            .expect("no panic under the lock")
-            .clone();
-        // The agent speaks of receipts and of the newest list, and clients go by the one in use.
-        let disuse = self.disuse().filter(|_| told.is_good);
-        let mut listing = Vec::from_iter(disuse.into_iter().chain([told]));
-        listing.extend(self.entry_findings());
+        let listing = self.listing().clone();
+        let told = match listing {
+            Listing::Untold(finding) => Some(finding),
+            Listing::Told(finding, at) => Some(finding.as_of(self.archive.now().since(at))),
+            Listing::Listed => None,
+        };
+        let mut listing = Vec::new();
+        if told.as_ref().is_none_or(|told| told.is_good) {
+            // The agent speaks of receipts and of the newest list, and clients go by the one in use.
+            listing.extend(self.disuse().into_iter().chain(self.probes()));
+        }
+        listing.extend(told);
+        if let Some(list) = self.archive.document_in_use() {
+            let age = (self.archive.now()).since(self.archive.schedule().cut(list.period()));
+            listing.extend(
+                self.entry_findings(&list)
+                    .into_iter()
+                    .map(|it| it.as_of(age)),
+            );
+        }
         let mut reach = self.checkup.reach();
         if reach.is_empty() {
             reach.push(Finding::good("no address has been checked"));
@@ -180,6 +207,22 @@ impl Status {
             topics.push(("Disk", vec![Finding::bad(text)]));
         }
         topics
+    }
+
+    /// What the newest list says of the probes, if they passed. That was so when the authorities voted on it.
+    fn probes(&self) -> Option<Finding> {
+        let (list, own) = (self.archive.newest()?, self.description.get().profile);
+        list.body()
+            .entry(&own.identity)
+            .filter(|it| it.is_usable())?;
+        let (schedule, now, period) = (self.archive.schedule(), self.archive.now(), list.period());
+        let text =
+            format!("it is listed in period {period}, and the authorities' probes reached it");
+        let found = Finding::good(text).as_of(now.since(schedule.cut(period)));
+        Some(match now < schedule.valid_until(period) {
+            true => found,
+            false => Finding::bad(format!("{}, but no later list has come", found.text)),
+        })
     }
 
     /// Why the list in use sends no clients to it, if it lacks a usable entry.
@@ -197,15 +240,9 @@ impl Status {
     }
 
     /// What the authorities, which are outside the firewall, have found of a running cache.
-    fn entry_findings(&self) -> Vec<Finding> {
-        let (own, in_use) = (
-            self.description.get().profile,
-            self.archive.document_in_use(),
-        );
-        let entry = in_use
-            .as_ref()
-            .and_then(|list| list.body().entry(&own.identity));
-        let Some(entry) = entry.filter(|entry| entry.is_usable()) else {
+    fn entry_findings(&self, list: &Document) -> Vec<Finding> {
+        let own = self.description.get().profile;
+        let Some(entry) = list.body().entry(&own.identity).filter(|it| it.is_usable()) else {
             return Vec::new();
         };
         let capacity = match entry.weight {
@@ -227,7 +264,8 @@ impl Status {
             let now = self.archive.now();
             let top = schedule.valid_until(schedule.period_at(now));
             tokio::time::sleep(top.since(now) + schedule.length / 60).await;
-            let mut problems = self.entry_findings();
+            let in_use = self.archive.document_in_use();
+            let mut problems = in_use.map_or_else(Vec::new, |list| self.entry_findings(&list));
             problems.push(self.current().1);
             problems.retain(|finding| !finding.is_good);
             let news = problems.iter().filter(|finding| !told.contains(*finding));

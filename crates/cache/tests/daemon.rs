@@ -88,6 +88,16 @@ impl Cache {
         text(self.address, "/").await
     }
 
+    /// An entry that lists it as a usable cache.
+    async fn entry(&self) -> lanternway_format::Entry {
+        self.first_answer("/metrics").await;
+        let key = read_key(&self.folder.path().join("keys/identity.key")).unwrap();
+        let mut entry = relays(1).remove(0);
+        (entry.profile.role, entry.profile.identity) =
+            (lanternway_format::Role::Cache, key.public());
+        entry
+    }
+
     /// The first reply to `path` that isn't a refusal.
     async fn first_answer(&self, path: &str) -> http::Response<bytes::Bytes> {
         let mut answer = None;
@@ -457,14 +467,38 @@ async fn a_listed_cache_says_if_it_fails_its_test_downloads() {
     let address = free_address();
     let test = network(2, address, &[]);
     let cache = Cache::start(&test, &[]);
-    cache.first_answer("/metrics").await;
     let mut entries = relays(20);
-    let key = read_key(&cache.folder.path().join("keys/identity.key")).unwrap();
-    let profile = &mut entries[0].profile;
-    (profile.role, profile.identity) = (lanternway_format::Role::Cache, key.public());
+    entries[0] = cache.entry().await;
     entries[0].weight = 0;
     let _authority = authority(address, &test, &chain(&test, 1..=2, entries));
     cache.says("problem: no clients are sent to it").await;
+}
+
+#[tokio::test]
+async fn a_cache_says_how_old_its_word_of_the_probes_is() {
+    let reached = "it is listed in period 2, and the authorities' probes reached it";
+    for (current, line) in [
+        (2, format!("ok: {reached} (as of 35 minutes ago)")),
+        (
+            4,
+            format!("problem: {reached} (as of 2.6 hours ago), but no later list has come"),
+        ),
+    ] {
+        let address = free_address();
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let test = network(current, silent.local_addr().unwrap(), &[address]);
+        let cache = Cache::start(&test, &[]);
+        let _fallback = authority(
+            address,
+            &test,
+            &chain(&test, 1..=2, vec![cache.entry().await]),
+        );
+        let page = cache.says(&line).await;
+        assert!(page.contains(" kB/s (as of "), "{page}");
+        cache
+            .says(&format!("ok: {} answers over TCP (as of ", cache.address))
+            .await;
+    }
 }
 
 #[tokio::test]
@@ -476,11 +510,7 @@ async fn a_cache_is_not_well_while_the_list_in_use_keeps_clients_away() {
         let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let test = network(2, silent.local_addr().unwrap(), &[address]);
         let cache = Cache::start(&test, &[]);
-        cache.first_answer("/metrics").await;
-        let key = read_key(&cache.folder.path().join("keys/identity.key")).unwrap();
-        let mut entries = relays(1);
-        let profile = &mut entries[0].profile;
-        (profile.role, profile.identity) = (lanternway_format::Role::Cache, key.public());
+        let mut entries = vec![cache.entry().await];
         let next = test.body(Period(3), None, entries.clone());
         entries[0].flags = flags;
         let mut documents = chain(&test, 1..=2, entries);

@@ -87,6 +87,12 @@ impl Finding {
         }
     }
 
+    /// Adds how long ago it was found.
+    pub fn as_of(mut self, age: Duration) -> Self {
+        self.text += &format!(" (as of {} ago)", Span::from(age));
+        self
+    }
+
     /// Writes it to the log, as a warning if it is bad.
     pub fn log(&self) {
         match self.is_good {
@@ -118,8 +124,14 @@ impl Checkup {
         Arc::new(Self { metrics, state })
     }
 
-    /// How each announced address answered, over TCP and over UDP. Empty until the first check.
+    /// How each announced address answered, over TCP and over UDP, and when. Empty until the first check.
     pub fn reach(&self) -> Vec<Finding> {
+        let checked = self.state().tallies.back().expect("one from the start").at;
+        let dated = |finding: Finding| finding.as_of(checked.elapsed());
+        self.ways().into_iter().map(dated).collect()
+    }
+
+    fn ways(&self) -> Vec<Finding> {
         let recent = self.recent();
         let is_blocked = recent.streams >= TELLING_STREAMS && recent.datagrams == 0;
         let text = "clients come over TCP, and none over UDP; check that the firewall passes UDP";
@@ -156,7 +168,7 @@ impl Checkup {
                 state.tallies.retain(|old| tally.at - old.at < WINDOW);
                 state.tallies.push_back(tally);
             }
-            let reach = self.reach();
+            let reach = self.ways();
             let news = reach.iter().filter(|finding| !told.contains(*finding));
             news.for_each(Finding::log);
             let failing = reach.iter().filter(|finding| !finding.is_good).count();

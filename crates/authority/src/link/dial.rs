@@ -84,6 +84,8 @@ pub(super) async fn maintain(
         next_complaint: Instant::now() + DIAL_TIMEOUT,
         complained: false,
     };
+    // The task that dialled the peer's last address was stopped with its link up.
+    channel.traffic.up.store(false, Relaxed);
     let mut patience = PATIENCE;
     let mut connection = dialler.dial().await;
     loop {

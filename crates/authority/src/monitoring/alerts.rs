@@ -1,151 +1,17 @@
 //! Decides what needs an operator's attention.
 
-use std::time::Duration;
-
-use lanternway_format::{Epoch, KeyRecord, Period, PublicKey, Seat, Timestamp};
-use lanternway_protocol::{Timing, Waiting};
+use lanternway_format::{KeyRecord, Seat};
+use lanternway_protocol::Waiting;
 
 use super::{
-    Alert, Freshness, Level, Outcome, Peer, SittingOut, Span, Status, gather::STALE_PINGS,
-    participation::last_owed,
+    Alert, Freshness, Level, Outcome, Peer, Span, Status,
+    health::{offset, wrong_clock},
+    reports,
 };
 use crate::{
     record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE},
     state::State,
 };
-
-/// A busy disk can take a second or two, and that should not fail a health check.
-const HUNG_WRITE: Duration = Duration::from_secs(5);
-
-/// Whether the authority serves the current list and can take part. Cheap enough for any rate.
-///
-/// `linked` names the peers to which it has a link.
-pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<String, String> {
-    seat(state, now)?;
-    let newest = state.newest_period();
-    let schedule = state.network.schedule();
-    let (current, round) = (schedule.period_at(now), schedule.round_at(now));
-    let key = state.signer.borrow().certificate;
-    let isolation = isolation(state, linked);
-    let owed = last_owed(&state.network, current);
-    let record = state.record();
-    let sitting_out = SittingOut::of(&record, now);
-    let used = newest.max(record.entered_before_start);
-    if record.is_refused_as_revoked {
-        Err("its peers refuse its signing key as revoked; restore newer `keys`, or run `keys rotate`".into())
-    } else if record.problems.contains_key(STORAGE) {
-        Err("its disk refuses writes".into())
-    } else if record.write_lasts() > HUNG_WRITE {
-        Err("its disk has not finished a write, and it is silent until then".into())
-    } else if record.is_outranked {
-        Err(
-            "another host has taken its seat, so its peers refuse this one; stop one of the two"
-                .into(),
-        )
-    } else if let Some(recovery) = &record.recovery {
-        Err(recovery.describe(&record.trust))
-    } else if !record.caught_up {
-        Err("catching up".into())
-    } else if let Some(ms) = record
-        .wrong_clock_ms
-        .filter(|_| record.first_round.is_none() || used > round.next())
-    {
-        Err(wrong_clock(ms))
-    } else if used > round.next().next() {
-        let start = schedule.valid_after(used);
-        Err(format!(
-            "period {used}, which starts at {start}, was used ahead of time; see \"Periods signed ahead of time\" in the manual"
-        ))
-    } else if !key.covers(schedule, round.max(Period(1))) {
-        Err("its signing key is not certified for this period".into())
-    } else if key.serial < record.trust.revoked_below(&record.identity) {
-        Err(
-            "every signing key that it has is revoked; give it the new one, or run `keys rotate`"
-                .into(),
-        )
-    } else if record.first_round.is_none() {
-        Err("it doesn't vote until it has checked its clock against its peers'".into())
-    } else if let Some(out) = sitting_out.filter(|out| newest < out.through) {
-        Err(out.to_string())
-    } else if newest < owed && now >= schedule.deadline(owed) {
-        Err(format!("no document for period {owed}"))
-    } else if let Some(isolation) = isolation {
-        Err(isolation)
-    } else if let Some(lack) = lack_of_a_list(state, now) {
-        Err(match owed < current {
-            true => format!("period {current} is void, and {lack}"),
-            false => lack,
-        })
-    } else if owed < current {
-        Ok(format!("serving period {newest}; period {current} is void"))
-    } else if let Some(out) = sitting_out {
-        Ok(format!("serving period {newest}; {out}"))
-    } else if newest == Period(0) {
-        Ok(format!(
-            "waiting for the first period, at {}",
-            schedule.genesis
-        ))
-    } else {
-        Ok(format!("serving period {newest}"))
-    }
-}
-
-/// Why clients can't use the list of the present period. A newer one that is signed is of no use until it starts.
-fn lack_of_a_list(state: &State, now: Timestamp) -> Option<String> {
-    let (schedule, newest) = (state.network.schedule(), state.list.borrow().clone()?);
-    let mut held = [newest.period]
-        .into_iter()
-        .chain(newest.parent.map(|it| it.period));
-    let in_use = held.find(|it| *it <= schedule.period_at(now))?;
-    Some(schedule.check_usable(in_use, now).err()?.to_string())
-}
-
-/// One link is enough to copy each document, and it takes a quorum's to help make one.
-fn isolation(state: &State, linked: &[PublicKey]) -> Option<String> {
-    let list = state.list.borrow().clone()?;
-    let record = state.record();
-    let committee = record.trust.committee_at(list.epoch())?;
-    let own = committee.seat_of(&record.identity)?;
-    let seats = linked.iter().filter_map(|peer| committee.seat_of(peer));
-    let (peers, needed) = (
-        seats.filter(|seat| *seat != own).count(),
-        committee.quorum() - 1,
-    );
-    (peers < needed && !list.voters.contains(&own)).then(|| {
-        format!("it reaches {peers} of its peers and needs {needed}, so the newest document lacks its vote; check its network and firewall")
-    })
-}
-
-/// Whether the network has this authority as a member.
-pub fn seat(state: &State, now: Timestamp) -> Result<(), String> {
-    let epoch = state.list.borrow().as_ref().map(|list| list.epoch());
-    let record = state.record();
-    let (trust, identity) = (&record.trust, &record.identity);
-    let is_in = |epoch| {
-        trust
-            .committee_at(epoch)
-            .is_some_and(|it| it.seat_of(identity).is_some())
-    };
-    let (epoch, newest) = (epoch.unwrap_or(Epoch(0)), trust.committee());
-    let has_been_seated = (0..epoch.0).map(Epoch).any(is_in);
-    // We hold a new document a moment before we record its hand-over, so go by the earlier epoch.
-    if is_in(epoch.min(newest.epoch())) {
-        Ok(())
-    } else if is_in(newest.epoch()) {
-        match newest.from() {
-            from if from > state.network.schedule().round_at(now) => Err(format!(
-                "it waits for its seat, which it gets from period {from}"
-            )),
-            _ => Ok(()),
-        }
-    } else if has_been_seated {
-        Err("its seat has been handed over; stop it, and destroy its keys".into())
-    } else {
-        Err(format!(
-            "its identity key, {identity}, has no seat in this network; check `keys` and `network`, or install its hand-over"
-        ))
-    }
-}
 
 /// Whether peers reach this authority. They answer its questions about the time on links that they dial.
 pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
@@ -154,7 +20,7 @@ pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
         .iter()
         .filter(|peer| peer.identity != status.identity);
     let linked: Vec<_> = others.filter(|peer| peer.connected).collect();
-    let patience = Timing::new(state.network.schedule()).ping * STALE_PINGS;
+    let patience = reports::lifetime(state.network.schedule());
     // While its disk refuses or holds up writes it asks nothing, and peers don't answer a revoked key.
     let has_asked = {
         let record = state.record();
@@ -185,12 +51,15 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
     }
+    alerts.0.extend(status.links.alerts());
     alerts.on_revocations(state, status, record);
     alerts.0.extend(status.accusations());
     let lagging = status.caches.iter().filter(|cache| !cache.keeps_up());
     if let lagging @ 1.. = lagging.count() {
         let asked = status.caches.len();
-        let text = format!("{lagging} of {asked} caches lag or don't answer");
+        let text = format!(
+            "{lagging} of {asked} caches lagged or didn't answer when they were last asked"
+        );
         alerts.add(Level::Warning, text);
     } else if (status.caches.iter()).any(|cache| cache.list != Some(Freshness::Current)) {
         let text = "when they were last asked, caches had no current list to serve";
@@ -286,16 +155,9 @@ impl Alerts {
                 ),
             );
         }
-        let waiting = status.rounds.first().and_then(|round| {
-            round.waiting.filter(|reason| match reason {
-                // Once the round is over nothing says that these have passed. `health` knows if they haven't.
-                Waiting::Clock | Waiting::CatchingUp | Waiting::NoDocument | Waiting::Lost => {
-                    round.digest.is_none()
-                }
-                Waiting::SittingOut | Waiting::Void => false,
-                Waiting::NotSeated | Waiting::Key | Waiting::Displaced => true,
-            })
-        });
+        // A wait for a hand-over's releases is the whole committee's, so it fails nobody's health.
+        let open = status.rounds.first().filter(|round| round.digest.is_none());
+        let waiting = open.and_then(|round| round.waiting.filter(|it| *it == Waiting::NotSeated));
         if let Some(text) = status
             .sitting_out
             .map(|out| out.to_string())
@@ -315,13 +177,23 @@ impl Alerts {
         let Some(round) = ended.next() else { return };
         let (period, outcome) = (round.period, round.outcome);
         match outcome {
+            Outcome::Overdue if status.outlook.may_be_outdated() => self.add(
+                Level::Critical,
+                format!("period {period} is overdue here, though the others may have published it"),
+            ),
+            Outcome::Unseen if period > status.newest => self.add(
+                Level::Critical,
+                format!(
+                    "period {period} has no document here, though the others may have published it"
+                ),
+            ),
             Outcome::Overdue | Outcome::Missed => {
                 self.add(
                     Level::Critical,
                     format!("period {period} is {outcome}{}", round.hindrance()),
                 );
             }
-            Outcome::Late => self.add(Level::Warning, format!("period {period} was late")),
+            Outcome::Late => self.add(Level::Warning, format!("period {period} was late here")),
             Outcome::Void => self.add(
                 Level::Notice,
                 format!("the network file declares period {period} void"),
@@ -418,6 +290,11 @@ impl Alerts {
     fn on_peer(&mut self, status: &Status, peer: &Peer, skew_ms: u64) {
         let name = &peer.name;
         match peer.missed_rounds {
+            // Its own alert gives the cause.
+            0 if peer.identity == status.identity => {}
+            0 if peer.connected && peer.cannot_vote => {
+                self.add(Level::Warning, format!("{name} says that it can't vote"))
+            }
             0 if peer.connected => {}
             0 => self.add(Level::Warning, format!("the link to {name} is down")),
             1 => self.add(
@@ -445,10 +322,17 @@ impl Alerts {
                 left @ Span(1..) => (Level::Warning, format!("expires in {left}")),
                 _ => (Level::Critical, "has expired".into()),
             };
+            let own = peer.identity == status.identity;
+            // A peer's new key shows only in the next document that it signs.
+            let unless = if own {
+                ""
+            } else {
+                ", unless that was done since it last signed"
+            };
             self.0.push(Alert {
                 level,
-                own: peer.identity == status.identity,
-                text: format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`"),
+                own,
+                text: format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`{unless}"),
             });
         }
     }
@@ -460,13 +344,4 @@ impl Alerts {
             text,
         });
     }
-}
-
-fn wrong_clock(ahead_ms: i64) -> String {
-    format!("its clock is {} its peers'", offset(ahead_ms))
-}
-
-fn offset(ahead_ms: i64) -> String {
-    let direction = if ahead_ms > 0 { "ahead of" } else { "behind" };
-    format!("{} {direction}", Span(ahead_ms.saturating_abs()))
 }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
+    Body, Committee, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
 };
-use lanternway_protocol::{Step, Timing, Waiting};
+use lanternway_protocol::{Step, Timing, Waiting, message::Report};
 
 use super::{
-    Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span, Status,
-    alerts, participation, rounds,
+    NextList, Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span,
+    Status, alerts, health,
+    mesh::{End, Mesh},
+    participation, reports, rounds,
 };
 use crate::{
     record::{MAX_PERIODS, Record},
@@ -19,14 +21,12 @@ use crate::{
 /// A signing key is due this long before it expires, or for the last third of a shorter life.
 const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 
-/// After this many unanswered comparisons, a peer's clock is unknown.
-pub const STALE_PINGS: u32 = 4;
-
 /// An authority that has missed a vote may have gone back to a release that can't talk to this one.
 const STALE_OFFER_PERIODS: u32 = 2;
 
-/// `linked` names the peers to which this authority has a link.
-pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
+/// `own` is what this authority would now report to its peers.
+pub fn status(state: &State, own: &Report, now: Timestamp) -> Status {
+    let linked = &own.reaches;
     note_missing_links(&mut state.record(), linked, now);
     let record = state.record().clone();
     let list = state.list.borrow().clone();
@@ -43,6 +43,12 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
     let epoch = list.as_ref().map_or(0, |list| list.handovers.len());
     let committee =
         (record.trust.committee_at(Epoch(epoch as u32))).unwrap_or(record.trust.committee());
+    let is_recent = |at| now.since(at) < reports::lifetime(schedule);
+    let report_of = |identity: &PublicKey| match record.reports.get(identity) {
+        _ if *identity == record.identity => Some(own),
+        Some((at, report)) if is_recent(*at) => Some(report),
+        _ => None,
+    };
     let peers = committee.seats().zip(committee.members());
     let authorities = peers.map(|(seat, member)| {
         let is_self = member.identity == record.identity;
@@ -58,12 +64,12 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
             .find_map(|it| it.signers.get(&seat).copied());
         let own_key = is_self.then(|| state.signer.borrow().certificate);
         let key = own_key.or(used_key).or(listed_key);
-        let clock = (record.clocks.get(&member.identity))
-            .filter(|clock| now.since(clock.at) < Timing::new(schedule).ping * STALE_PINGS);
+        let clock = (record.clocks.get(&member.identity)).filter(|clock| is_recent(clock.at));
         Peer {
             name: member.name.clone(),
             identity: member.identity,
             connected: is_self || linked.contains(&member.identity),
+            cannot_vote: report_of(&member.identity).is_some_and(|it| !it.can_vote),
             clock_offset_ms: clock.map(|clock| clock.offset_ms),
             round_trip_ms: clock.map(|clock| clock.round_trip.as_millis() as u64),
             key_until: key.map(|key| Timestamp::from_secs(key.until)),
@@ -88,13 +94,22 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         peer.connected && !peer.is_working() && was_away
     };
     let returned = authorities.iter().enumerate().filter(has_returned).count();
+    let ends = authorities.iter().map(|peer| End {
+        peer,
+        report: report_of(&peer.identity),
+    });
+    let mesh = Mesh {
+        ends: ends.collect(),
+        identity: record.identity,
+        own,
+    };
     let outlook = outlook(
         schedule,
         list.as_deref(),
-        &authorities,
+        &mesh,
         returned,
         voters,
-        committee.quorum(),
+        committee,
         now,
     );
     let history = rounds.iter().rev().map(|round| sample(&record, round));
@@ -119,13 +134,14 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         newest,
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
         merge_version: lanternway_merge::plan_after(list.as_deref()).next,
-        unhealthy: alerts::health(state, linked, now).err(),
+        unhealthy: health::health(state, linked, now).err(),
         outlook,
         sitting_out: SittingOut::of(&record, now),
         reboot: Reboot::of(&record, newest, now),
         unfit_file: participation::unfit_file(&record).map(String::from),
         used_through: newest.max(record.entered_before_start),
         alerts: Vec::new(),
+        links: mesh.faults(committee.liars()),
         authorities,
         rounds,
         history,
@@ -154,10 +170,10 @@ fn note_missing_links(record: &mut Record, linked: &[PublicKey], now: Timestamp)
 fn outlook(
     schedule: &Schedule,
     list: Option<&Body>,
-    peers: &[Peer],
+    mesh: &Mesh,
     returned: usize,
     voters: Option<usize>,
-    quorum: usize,
+    committee: &Committee,
     now: Timestamp,
 ) -> Outlook {
     let in_use = list.and_then(|list| match list.valid_after <= now {
@@ -166,18 +182,31 @@ fn outlook(
     });
     let in_use = in_use.filter(|period| *period <= schedule.period_at(now));
     let in_use = in_use.unwrap_or_default();
-    let working = peers.iter().filter(|peer| peer.is_working()).count();
-    let unreached = peers.iter().filter(|peer| !peer.connected).count();
+    let newest = list.map_or(Period(0), |list| list.period);
+    // One that was signed ahead of time is to be voided, and promises nothing.
+    let is_coming = newest > in_use && newest <= schedule.round_at(now);
+    let working = mesh.largest_unbroken();
+    let able = mesh.ends.iter().filter(|end| end.peer.is_working()).count();
+    let at_most = voters.unwrap_or(usize::MAX);
+    let reports = mesh.ends.iter().filter_map(|end| end.report);
     Outlook {
         now,
         in_use,
         valid_until: schedule.valid_until(in_use),
         usable_until: schedule.usable_until(in_use),
-        working: working.min(voters.unwrap_or(usize::MAX)),
+        next: is_coming.then(|| NextList {
+            period: newest,
+            valid_after: schedule.valid_after(newest),
+            usable_until: schedule.usable_until(newest),
+        }),
+        working: working.min(at_most),
+        proven: mesh.largest_proven().min(at_most),
+        left_out: able.min(at_most).saturating_sub(working),
         // While a round lacks votes, whoever is back has had the chance to give one.
         returned: voters.map_or(returned, |_| 0),
-        quorum,
-        is_cut_off: unreached >= quorum,
+        quorum: committee.quorum(),
+        is_cut_off: mesh.out_of_touch() >= committee.quorum(),
+        is_behind: reports.filter(|it| it.newest > newest).count() > committee.liars(),
     }
 }
 

@@ -4,13 +4,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector};
 
-use super::{Level, Outcome, Peer, Reboot, Status};
+use super::{Level, Outcome, Peer, Status};
 use crate::{link::Links, state::State};
 
 pub fn render(status: &Status, state: &State, links: &Links) -> String {
     let families = Families::default();
     families.of_network(status);
     families.of_peers(status);
+    families.of_mesh(status);
     families.of_work(state);
     families.of_links(links);
     families.text()
@@ -26,7 +27,7 @@ impl Families {
             .expect("named, non-empty families")
     }
 
-    fn of_network(&self, status: &Status) {
+    pub(super) fn of_network(&self, status: &Status) {
         let gauge = |name, help, value: Option<f64>| {
             let family = self.gauges(name, help, &[]);
             value.inspect(|value| family.with_label_values::<&str>(&[]).set(*value));
@@ -40,8 +41,10 @@ impl Families {
             .iter()
             .rev()
             .filter(|sample| sample.outcome != Outcome::Open);
-        let unpublished =
-            ended.take_while(|sample| matches!(sample.outcome, Outcome::Overdue | Outcome::Missed));
+        let unpublished = ended.take_while(|sample| match sample.outcome {
+            Outcome::Unseen => sample.period > status.newest,
+            outcome => matches!(outcome, Outcome::Overdue | Outcome::Missed),
+        });
         let margin_ms = status
             .history
             .iter()
@@ -68,21 +71,22 @@ impl Families {
         gauge(
             "safe_to_reboot",
             "Whether a prompt reboot would cost it no round, and the network can spare it.",
-            flag(
-                matches!(status.reboot, Reboot::SafeIfBackBy(_))
-                    && status.outlook.spare() > 0
-                    && status.unfit_file.is_none(),
-            ),
+            flag(status.may_reboot().is_ok()),
         );
         gauge(
             "spare_authorities",
-            "How many more authorities may fail; below zero, how many must return.",
+            "How many more authorities are known to be able to fail; below zero, how many must return.",
             Some(status.outlook.spare() as f64),
         );
         gauge(
             "list_expiry_timestamp_seconds",
-            "When clients will refuse the document in use.",
+            "When clients will have no list, if no more is signed.",
             list_expiry(status),
+        );
+        gauge(
+            "links_unknown",
+            "Links between running authorities that may or may not work.",
+            count(status.links.unknown()),
         );
         gauge(
             "merge_version",
@@ -190,6 +194,19 @@ impl Families {
         });
     }
 
+    pub(super) fn of_mesh(&self, status: &Status) {
+        let help = "Whether one running authority says that it can't reach another.";
+        let family = self.gauges("link_broken", help, &["from", "to"]);
+        let names = || status.authorities.iter().map(|peer| &peer.name);
+        for from in names() {
+            for to in names().filter(|to| *to != from) {
+                let mut broken = status.links.broken.iter();
+                let is_broken = broken.any(|it| it.from == *from && it.to == *to);
+                (family.with_label_values(&[from.as_str(), to.as_str()])).set(is_broken.into());
+            }
+        }
+    }
+
     fn of_work(&self, state: &State) {
         let help = "Time spent here on each step of making the newest document.";
         let family = self.gauges("round_work_seconds", help, &["step"]);
@@ -236,7 +253,7 @@ impl Families {
 fn list_expiry(status: &Status) -> Option<f64> {
     match status.outlook.in_use.0 {
         0 => (status.newest > status.period.next()).then_some(0.0),
-        _ => Some(status.outlook.usable_until.as_secs() as f64),
+        _ => Some(status.outlook.runs_out().as_secs() as f64),
     }
 }
 

@@ -12,12 +12,15 @@ mod causes;
 pub(crate) mod evidence;
 mod explanation;
 mod gather;
+mod health;
 mod limits;
+mod mesh;
 mod metrics;
 mod outlook;
 mod page;
 mod participation;
 mod plot;
+pub(crate) mod reports;
 mod results;
 pub(crate) mod rounds;
 mod search;
@@ -31,11 +34,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
-use lanternway_format::{Digest, Period, Span, binary};
+use lanternway_format::{Digest, Period, Span, Timestamp, binary};
 use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
     STYLE_PATH,
 };
+use lanternway_protocol::message::Report;
 use lanternway_server::{Archive, Finding, Metrics, text_reply};
 use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
@@ -48,7 +52,8 @@ pub use caches::newest_period;
 use evidence::EvidenceFolder;
 pub use evidence::MAX_EVIDENCE_BYTES;
 pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
-pub use outlook::Outlook;
+pub use mesh::{Link, LinkFaults};
+pub use outlook::{NextList, Outlook};
 pub use participation::{Reboot, SittingOut};
 pub use search::{Match, named_key, search};
 pub use status::*;
@@ -66,7 +71,7 @@ pub(crate) struct Monitor {
     pub runtime: Handle,
     pub allowances: Allowances,
     pub refused_uploads: RefusedUploads,
-    pub glance: watch::Sender<vigil::Glance>,
+    pub glance: watch::Sender<Option<vigil::Glance>>,
 }
 
 /// Apart, so that a flood of one kind of request leaves the others working.
@@ -161,9 +166,24 @@ impl Monitor {
     }
 
     fn status(&self) -> Status {
+        let now = self.state.clock.now();
+        gather::status(&self.state, &self.report(now), now)
+    }
+
+    fn recent_glance(&self, now: Timestamp) -> Option<vigil::Glance> {
+        let lifetime = reports::lifetime(self.state.network.schedule());
+        let glance = self.glance.borrow().clone();
+        glance.filter(|it| now.since(it.outlook.now) < lifetime)
+    }
+
+    fn report(&self, now: Timestamp) -> Report {
+        // It has been paused, and has asked its peers nothing. So their silence is no sign of a closed port.
+        if self.recent_glance(now).is_none() {
+            self.state.record().speaks_since = tokio::time::Instant::now();
+        }
         self.state.record().is_refused_as_revoked = self.links.is_refused_as_revoked();
         self.state.record().is_outranked = self.links.is_outranked();
-        gather::status(&self.state, &self.links.linked(), self.state.clock.now())
+        reports::own(&self.state, &self.links.linked(), now)
     }
 
     fn results(&self, query: &str) -> maud::Markup {
@@ -186,16 +206,22 @@ impl Monitor {
 
     fn health(&self) -> Response<Bytes> {
         let (now, newest) = (self.state.clock.now(), self.state.newest_period());
-        let (code, verdict) = match alerts::health(&self.state, &self.links.linked(), now) {
+        let (code, verdict) = match health::health(&self.state, &self.links.linked(), now) {
             Ok(serving) => (StatusCode::OK, serving),
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
         };
         let reboot = Reboot::of(&self.state.record(), newest, now);
-        let glance = self.glance.borrow().clone();
+        let glance = self.recent_glance(now);
         let unfit_file = participation::unfit_file(&self.state.record());
-        let reboot = reboot.advice(glance.can_be_spared, unfit_file);
+        let outlook = glance.as_ref().map(|it| &it.outlook);
+        let (Ok(reboot) | Err(reboot)) = reboot.advice(outlook, unfit_file);
         let mut findings = self.state.port_findings();
-        findings.extend(glance.peer_port.map(Finding::bad));
+        findings.extend(
+            glance
+                .into_iter()
+                .flat_map(|it| it.link_faults)
+                .map(Finding::bad),
+        );
         let port: String = findings.iter().map(|line| format!("\n{line}")).collect();
         text_reply(code, format!("{verdict}\n{reboot}{port}"))
     }

@@ -203,7 +203,7 @@ fn authorities(status: &Status) -> Markup {
         section #authorities {
             h2 { "Authorities" }
             div.scroll { table {
-                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Key expires in"]))
+                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Last seen key expires in"]))
                 @for peer in &status.authorities {
                     tr {
                         th { (peer.name) }
@@ -231,7 +231,7 @@ fn caches(status: &Status) -> Markup {
             p { (status.cache_summary()) "." }
             @if !lagging.is_empty() {
                 div.scroll { table {
-                    (head(&["Address", "Nickname", "State"]))
+                    (head(&["Address", "Nickname", "When asked"]))
                     @for cache in lagging {
                         tr { th { (cache.address) } td { (or_dash(cache.nickname.as_ref())) } td.warning { (cache) } }
                     }

@@ -5,6 +5,7 @@ use std::fmt;
 use lanternway_format::{Network, Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::Outlook;
 use crate::record::{CONFIGURATION, KEYS, NETWORK_FILE, Record};
 
 /// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
@@ -41,17 +42,25 @@ impl SittingOut {
 
 impl Reboot {
     /// A reboot that overruns costs a round, which the network must be able to bear.
-    pub(crate) fn advice(self, can_be_spared: bool, unfit_file: Option<&str>) -> String {
+    /// The advice is an error unless a reboot is safe. `outlook` is `None` if there is no recent one.
+    pub(crate) fn advice(
+        self,
+        outlook: Option<&Outlook>,
+        unfit_file: Option<&str>,
+    ) -> Result<String, String> {
         if let Some(file) = unfit_file {
-            return format!(
+            return Err(format!(
                 "not safe to reboot, since trouble with its {file} may keep it from starting"
-            );
+            ));
         }
-        match self {
-            Self::SafeIfBackBy(_) if !can_be_spared => {
-                "not safe to reboot while it knows of no authority to spare".into()
-            }
-            _ => self.to_string(),
+        let lack = outlook.map_or(
+            Some("it has no recent view of the network"),
+            Outlook::lack_of_a_spare,
+        );
+        match (self, lack) {
+            (Self::Costs(_), _) => Err(self.to_string()),
+            (Self::SafeIfBackBy(_), Some(lack)) => Err(format!("not safe to reboot while {lack}")),
+            (Self::SafeIfBackBy(_), None) => Ok(self.to_string()),
         }
     }
 

@@ -12,7 +12,7 @@ use lanternway_format::{
 use lanternway_protocol::{Equivocation, Step, Waiting};
 use serde::{Deserialize, Serialize};
 
-use super::{Outlook, Reboot, SittingOut, Span};
+use super::{LinkFaults, Outlook, Reboot, SittingOut, Span};
 pub use crate::cache_reading::{CacheReading, Freshness};
 
 /// What `/v1/status` gives.
@@ -56,6 +56,9 @@ pub struct Status {
     pub alerts: Vec<Alert>,
     /// The committee, itself included, in order of seat.
     pub authorities: Vec<Peer>,
+    /// The links between them that aren't known to work. Release 0.4 doesn't say.
+    #[serde(default)]
+    pub links: LinkFaults,
     /// The latest rounds, newest first.
     pub rounds: Vec<Round>,
     /// A longer series, oldest first.
@@ -88,7 +91,13 @@ impl Status {
 
     /// Whether to reboot the authority now, given what the network has to spare.
     pub fn reboot_advice(&self) -> String {
-        (self.reboot).advice(self.outlook.spare() > 0, self.unfit_file.as_deref())
+        let (Ok(advice) | Err(advice)) = self.may_reboot();
+        advice
+    }
+
+    /// The same advice, as an error unless a reboot is safe.
+    pub fn may_reboot(&self) -> Result<String, String> {
+        (self.reboot).advice(Some(&self.outlook), self.unfit_file.as_deref())
     }
 
     /// An alert for each authority that its proofs convict.
@@ -170,6 +179,9 @@ pub struct Peer {
     pub identity: PublicKey,
     /// Whether the link to it is up.
     pub connected: bool,
+    /// Whether it has lately said that it can't vote.
+    #[serde(default)]
+    pub cannot_vote: bool,
     /// How far its clock is ahead of the reporter's, if they were compared lately.
     pub clock_offset_ms: Option<i64>,
     /// The round trip of that comparison.
@@ -187,7 +199,7 @@ pub struct Peer {
 impl Peer {
     /// Whether the next round can count on it.
     pub fn is_working(&self) -> bool {
-        self.connected && self.missed_rounds == 0
+        self.connected && !self.cannot_vote && self.missed_rounds == 0
     }
 }
 
@@ -228,7 +240,7 @@ pub enum Outcome {
     Overdue,
     /// The next round opened without it.
     Missed,
-    /// The reporter was down or catching up, and can't tell.
+    /// The reporter was down, paused, cut off or catching up, and can't tell.
     Unseen,
     /// The network file declares that the period has no document.
     Void,

@@ -7,11 +7,15 @@ use lanternway_format::{
     testing::{self, TestNetwork},
 };
 use lanternway_net::Clock;
-use lanternway_protocol::{Claim, Equivocation, Event, Topic};
+use lanternway_protocol::{Claim, Equivocation, Event, Topic, Waiting, message::Report};
 
-use super::{CacheReading, Freshness, Refusal, Status, causes, gather, metrics, page, results};
+use super::{
+    CacheReading, Freshness, Refusal, Status, causes, gather, metrics, page, reports, results,
+};
 use crate::{Config, judge::Thresholds, prober::Question, state::State};
 
+mod ages;
+mod links;
 mod present;
 
 const PERIOD: Period = Period(7);
@@ -57,6 +61,7 @@ impl Scene {
         {
             let mut record = state.record();
             (record.caught_up, record.first_round) = (true, Some(Period(1)));
+            record.obstacle = None;
             record.add_publication(&document, schedule.cut(PERIOD) + Duration::from_secs(1));
         }
         let members = net.network.founders().members();
@@ -95,7 +100,28 @@ impl Scene {
     }
 
     fn status(&self) -> Status {
-        gather::status(&self.state, &self.linked, self.now)
+        self.status_with(|_, report| Some(report))
+    }
+
+    /// Each seat that is linked reports that it reaches the others, unless `edit` has it say otherwise or nothing.
+    fn status_with(&self, edit: impl Fn(usize, Report) -> Option<Report>) -> Status {
+        let own = Report {
+            answered_by: self.linked.clone(),
+            ..reports::own(&self.state, &self.linked, self.now)
+        };
+        for (seat, signer) in self.net.signers.iter().enumerate().skip(1) {
+            let (peer, well) = (
+                signer.identity,
+                Report {
+                    can_vote: true,
+                    ..own.clone()
+                },
+            );
+            if let Some(report) = edit(seat, well).filter(|_| self.linked.contains(&peer)) {
+                self.tell(Event::Report { peer, report });
+            }
+        }
+        gather::status(&self.state, &edit(0, own).unwrap(), self.now)
     }
 
     fn page(&self) -> String {
@@ -154,6 +180,7 @@ fn a_signing_key_is_named_for_its_last_30_days_and_after() {
         "This authority: the signing key of authority0 expires in 30 days",
     );
     let expired = with_hours_left(-2);
+    expired.tell(Event::Obstacle(Some(Waiting::Key)));
     expired.assert_alert(
         "critical",
         "This authority: the signing key of authority0 has expired",

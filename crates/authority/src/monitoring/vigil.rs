@@ -4,16 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use tracing::{info, warn};
 
-use super::{Monitor, alerts};
+use super::{Monitor, Outlook, alerts, health};
 
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What the status said a moment ago. `/health` has no limit on its rate, so it can't work that out itself.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Glance {
-    pub can_be_spared: bool,
-    /// Why peers can't reach this authority, if they can't.
-    pub peer_port: Option<String>,
+    pub outlook: Outlook,
+    /// What is wrong with its peer port, and with the links between all authorities.
+    pub link_faults: Vec<String>,
 }
 
 pub(crate) async fn keep(monitor: Arc<Monitor>) {
@@ -22,12 +22,12 @@ pub(crate) async fn keep(monitor: Arc<Monitor>) {
     loop {
         let status = monitor.status();
         let peer_port = alerts::peer_port(&monitor.state, &status).err();
-        let seat = alerts::seat(&monitor.state, status.now).err();
+        let seat = health::seat(&monitor.state, status.now).err();
         let faults: Vec<_> = seat.into_iter().chain(peer_port.clone()).collect();
-        monitor.glance.send_replace(Glance {
-            can_be_spared: status.outlook.spare() > 0,
-            peer_port,
-        });
+        monitor.glance.send_replace(Some(Glance {
+            link_faults: peer_port.into_iter().chain(status.links.lines()).collect(),
+            outlook: status.outlook,
+        }));
         for fault in faults.iter().filter(|fault| !told.contains(*fault)) {
             warn!("{fault}");
         }

@@ -88,6 +88,9 @@ impl Accounts {
 
     /// One that was cut off blames everybody, and a liar anybody. So this is the account that differs
     /// least from the others in its news, and then the one whose verdicts on the rounds are shared most.
+    ///
+    /// Liars can make honest accounts differ, by failing for only some of them. So first of all, the account
+    /// must have no more to spare than some honest one has.
     pub fn most_agreed(&self) -> (&Endpoint, &Account) {
         let accounts: Vec<_> = self.answered().collect();
         let statuses = || accounts.iter().map(|(_, account)| &account.status);
@@ -100,7 +103,11 @@ impl Accounts {
                 .map(|other| news.symmetric_difference(other).count());
             let shared = (all_verdicts.iter().flatten())
                 .filter(|(period, verdict)| own.get(period) == Some(verdict));
+            let (_, account) = accounts[*index];
+            let spare = account.status.outlook.spare();
+            let as_hopeful = statuses().filter(|other| other.outlook.spare() >= spare);
             (
+                as_hopeful.count() > account.sitting.liars(),
                 std::cmp::Reverse(differences.sum::<usize>()),
                 shared.count(),
             )
@@ -163,7 +170,9 @@ fn news(status: &Status) -> BTreeSet<String> {
         format!("epoch {}", status.epoch),
         format!("spare {} {:?}", outlook.spare(), outlook.level()),
     ];
-    let alerts = status.alerts.iter().filter(|alert| !alert.own);
+    // Links are counted one by one, since a liar can tell each peer of other broken ones.
+    let links = BTreeSet::from_iter(status.links.lines());
+    let alerts = (status.alerts.iter()).filter(|alert| !alert.own && !links.contains(&alert.text));
     let alerts = alerts.map(|alert| format!("{}: {}", alert.level, alert.text));
     let accused = (status.proofs.iter()).map(|proof| format!("accused {}", proof.accused));
     figures.into_iter().chain(alerts).chain(accused).collect()

@@ -7,14 +7,14 @@ use std::{
 
 use clap::Args;
 use lanternway_authority::monitoring::{
-    Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status,
+    Alert, Level, LinkFaults, Peer, Proof, Reboot, Round, SittingOut, Status,
 };
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
 use super::{
-    accounts::Accounts,
+    accounts::{Account, Accounts},
     proofs,
     source::Servers,
     table::{joined, or_dash, printable, table},
@@ -97,10 +97,23 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         wrong_sealing_keys,
         clocks_ahead_ms,
         source,
-        status: &with_all_proofs(agreed.status.clone(), &accounts).await,
+        status: &with_all_proofs(with_shared_links(agreed, &accounts), &accounts).await,
         answers: answers.collect(),
     };
     output.report(&report, &report)
+}
+
+/// The account, with the faulty links that some honest authority names, if enough have answered to tell.
+fn with_shared_links(agreed: &Account, accounts: &Accounts) -> Status {
+    let (mut status, liars) = (agreed.status.clone(), agreed.sitting.liars());
+    let all = Vec::from_iter(accounts.answered().map(|(_, it)| &it.status.links));
+    if all.len() > 2 * liars {
+        let told = BTreeSet::from_iter(status.links.lines());
+        status.alerts.retain(|alert| !told.contains(&alert.text));
+        status.links = LinkFaults::shared_by(&all, liars);
+        status.alerts.extend(status.links.alerts());
+    }
+    status
 }
 
 /// A proof speaks for itself, so one holder is enough.
@@ -141,10 +154,10 @@ impl fmt::Display for Report<'_> {
         )?;
         writeln!(f, "{}", status.outlook)?;
         match status.newest {
-            Period(0) => writeln!(f, "There is no document yet\n")?,
+            Period(0) => writeln!(f, "It has no document yet\n")?,
             newest => writeln!(
                 f,
-                "The newest document is of period {newest}, and lists {} relays\n",
+                "Its newest document is of period {newest}, and lists {} relays\n",
                 status.relays
             )?,
         }
@@ -156,7 +169,7 @@ impl fmt::Display for Report<'_> {
             "Serves",
             "Link",
             "Clock ahead",
-            "Key expires in",
+            "Last seen key expires in",
             "Merge versions",
         ];
         writeln!(

@@ -74,6 +74,7 @@ impl Nine {
             name: member.name.clone(),
             identity: member.identity,
             connected: true,
+            cannot_vote: false,
             clock_offset_ms: None,
             round_trip_ms: None,
             key_until: None,
@@ -98,6 +99,7 @@ impl Nine {
                 in_use: period,
                 valid_until: schedule.valid_until(period),
                 working: 9,
+                proven: 9,
                 quorum: 6,
                 ..Outlook::default()
             },
@@ -108,6 +110,7 @@ impl Nine {
             unhealthy: None,
             alerts: Vec::new(),
             authorities,
+            links: Default::default(),
             rounds: Vec::new(),
             history: Vec::new(),
             handovers: handovers.into(),
@@ -180,6 +183,46 @@ fn two_liars_in_the_first_seats_neither_hide_an_alert_nor_invent_one() {
         text.contains("warning: true") && !text.contains("invented"),
         "{text}"
     );
+}
+
+#[test]
+fn two_liars_that_tell_each_peer_of_other_links_neither_hide_a_break_nor_add_a_spare() {
+    let nine = Nine::new();
+    let link = |from: usize, to: usize| {
+        let [from, to] = [from, to].map(|seat| format!("authority{seat}").parse().unwrap());
+        lanternway_authority::monitoring::Link { from, to }
+    };
+    for (seat, group) in [9, 9, 8, 8, 7, 7, 6, 6].into_iter().enumerate() {
+        nine.tell(seat, &[], 0, |status| {
+            status.links.broken = match seat {
+                0 | 1 => vec![link(4, 5), link(4, 5)],
+                _ => vec![link(7, 8), link(0, seat)],
+            };
+            status.alerts = status.links.alerts();
+            (status.outlook.working, status.outlook.proven) = (group, group);
+        });
+    }
+    let text = nine.status();
+    let named = Vec::from_iter(text.lines().filter(|line| line.contains("can't reach")));
+    assert_eq!(named, ["warning: authority7 can't reach authority8"]);
+    assert!(text.contains("can take 2 more failures"), "{text}");
+}
+
+#[test]
+fn an_account_that_knows_no_links_between_peers_is_not_taken_for_leave_to_reboot() {
+    for (proven, advice) in [
+        (9, "is safe to reboot"),
+        (0, "is not safe to reboot while it doesn't know"),
+    ] {
+        let nine = Nine::new();
+        for seat in 0..9 {
+            nine.tell(seat, &[], 0, |status| {
+                (status.reboot, status.outlook.proven) = (Reboot::SafeIfBackBy(status.now), proven);
+            });
+        }
+        let text = nine.status();
+        assert!(text.contains(advice), "{text}");
+    }
 }
 
 #[test]

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Committee, Epoch, Period, Schedule, Seat, Timestamp, Trust};
+use lanternway_format::{Committee, Epoch, Period, PublicKey, Schedule, Seat, Timestamp, Trust};
 use lanternway_protocol::{Event, Step, Timing, Waiting};
 
-use super::{Lapse, Outcome, Part, Round, Span};
+use super::{Lapse, Outcome, Part, Round, Span, reports};
 use crate::record::{PeriodRecord, Record};
 
 /// The steps that need a quorum, in order.
@@ -132,8 +132,23 @@ impl<'a> Timeline<'a> {
             None if next_document.is_some_and(|next| next.parent >= self.period) => Outcome::Unseen,
             None if self.now < deadline => Outcome::Open,
             None if self.now < next_cut => Outcome::Overdue,
-            None => Outcome::Missed,
+            None if next_document.is_some() || self.was_witnessed(record) => Outcome::Missed,
+            None => Outcome::Unseen,
         }
+    }
+
+    /// Whether it would have heard of a document: those that answered it at the round's end, and claim
+    /// none since, leave too few others to sign one.
+    fn was_witnessed(&self, record: &Record) -> bool {
+        let end = self.schedule.cut(self.period.next());
+        let is_witness = |peer: &PublicKey| {
+            let (heard, report) = (self.seen.heard.get(peer), record.reports.get(peer));
+            heard.is_some_and(|at| end.since(*at) < reports::lifetime(self.schedule))
+                && report.is_none_or(|(_, report)| report.newest < self.period)
+        };
+        let members = self.committee.members().iter().map(|it| &it.identity);
+        let others = members.filter(|it| **it != record.identity && !is_witness(it));
+        others.count() < self.committee.quorum()
     }
 
     fn stalled_at(&self) -> Option<Step> {
@@ -170,7 +185,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// An authority that started with too few peers in reach opens no round, and so sees no vote.
-    /// It still knows who didn't answer.
+    /// It still knows who didn't answer, unless those are enough to have held the round without it.
     fn is_unheard(&self, seat: Seat) -> bool {
         let lacks_clocks = |(_, event): &(_, Event)| {
             matches!(
@@ -182,7 +197,14 @@ impl<'a> Timeline<'a> {
             )
         };
         let identity = &self.committee.members()[seat.index()].identity;
-        self.seen.events.iter().any(lacks_clocks) && !self.seen.heard.contains(identity)
+        let unheard = self
+            .committee
+            .members()
+            .len()
+            .saturating_sub(self.seen.heard.len() + 1);
+        self.seen.events.iter().any(lacks_clocks)
+            && unheard < self.committee.quorum()
+            && !self.seen.heard.contains_key(identity)
     }
 
     fn failed_to_lead(&self, seat: Seat) -> bool {

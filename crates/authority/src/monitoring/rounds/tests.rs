@@ -55,6 +55,18 @@ impl Seen {
         self
     }
 
+    fn hear(&mut self, seats: Range<usize>, ms: u64) {
+        for peer in self.0.signers[seats].iter().map(|it| it.identity) {
+            let (offset_ms, round_trip) = (0, Duration::ZERO);
+            let event = Event::Clock {
+                peer,
+                offset_ms,
+                round_trip,
+            };
+            self.1.add_event(event, self.at(ms));
+        }
+    }
+
     fn verdict(&self, ms: u64) -> (Outcome, String) {
         let round = round(&self.1, PERIOD, self.at(ms));
         let lapses: Vec<_> = round
@@ -82,9 +94,26 @@ fn nobody_is_missing_until_the_deadline_and_then_only_at_the_step_that_stalled()
             .map(|seat| format!("{seat}: no commit in 14 s"))
             .join("; ")
     );
+    seen.hear(1..5, 59_000);
     let (outcome, lapses) = seen.verdict(999_000);
     assert_eq!(outcome, Outcome::Missed);
     assert!(lapses.starts_with("5: no commit in 59 s"), "{lapses}");
+}
+
+#[test]
+fn a_period_is_missed_only_if_three_peers_lacked_its_document_at_the_end_or_the_next_skips_it() {
+    for (seats, ms, outcome) in [
+        (1..4, 59_000, Outcome::Missed),
+        (1..3, 59_000, Outcome::Unseen),
+        (1..9, 100, Outcome::Unseen),
+    ] {
+        let mut seen = Seen::new();
+        seen.step(Step::Vote, 0..9, 10).hear(seats, ms);
+        assert_eq!(seen.verdict(61_000).0, outcome);
+        let next = seen.0.sign(seen.0.body(PERIOD.next(), None, Vec::new()));
+        seen.1.add_publication(&next, seen.at(61_000));
+        assert_eq!(seen.verdict(61_000).0, Outcome::Missed);
+    }
 }
 
 #[test]
@@ -170,17 +199,9 @@ fn an_authority_that_restarts_during_an_outage_names_the_peers_that_are_away() {
     let (period, reason) = (PERIOD, Waiting::Clock);
     seen.1
         .add_event(Event::Waiting { period, reason }, seen.at(100));
-    for peer in seen.0.signers[1..5].iter().map(|signer| signer.identity) {
-        let (offset_ms, round_trip) = (0, Duration::ZERO);
-        seen.1.add_event(
-            Event::Clock {
-                peer,
-                offset_ms,
-                round_trip,
-            },
-            seen.at(200),
-        );
-    }
+    seen.hear(1..3, 200);
+    assert_eq!(seen.verdict(20_000).1, "0: no vote in 20 s");
+    seen.hear(3..5, 200);
     let hindrance = round(&seen.1, PERIOD, seen.at(20_000)).hindrance();
     assert!(
         hindrance

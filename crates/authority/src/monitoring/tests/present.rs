@@ -91,10 +91,34 @@ fn an_authority_whose_keys_are_all_revoked_is_unhealthy() {
     scene.play_round(1..9, |body| {
         (body.keys[0].revoked_below, body.keys[0].revoked_since) = (u32::MAX, Height(1));
     });
+    scene.tell(Event::Obstacle(Some(Waiting::Key)));
     scene.assert_alert(
         "critical",
         "This authority: every signing key that it has is revoked",
     );
+}
+
+#[test]
+fn it_is_unhealthy_and_no_spare_for_just_as_long_as_the_protocol_would_not_vote() {
+    use Waiting::{CatchingUp, Displaced, Key, Lost, NoDocument, NotSeated, SittingOut};
+    let scene = Scene::new();
+    for reason in [
+        Waiting::Clock,
+        CatchingUp,
+        SittingOut,
+        NoDocument,
+        NotSeated,
+        Key,
+        Lost,
+        Displaced,
+    ] {
+        scene.tell(Event::Obstacle(Some(reason)));
+        let status = scene.status();
+        assert!(status.unhealthy.is_some(), "{reason}");
+        assert_eq!(status.outlook.spare(), 2);
+        scene.tell(Event::Obstacle(None));
+        scene.assert_well();
+    }
 }
 
 #[test]
@@ -260,7 +284,7 @@ fn it_is_not_healthy_once_its_last_list_expires_among_void_periods() {
     net.network = Arc::new(Network::new(file).unwrap());
     let scene = Scene::of(net, |signer| signer);
     let after =
-        |hours| super::super::alerts::health(&scene.state, &scene.linked, scene.now + HOUR * hours);
+        |hours| super::super::health::health(&scene.state, &scene.linked, scene.now + HOUR * hours);
     assert_eq!(after(3).unwrap(), "serving period 7; period 10 is void");
     assert!(after(4).unwrap_err().contains("has expired"));
 

@@ -89,6 +89,58 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     });
 }
 
+#[test]
+fn a_link_that_is_broken_one_way_is_named_everywhere_and_ends_the_leave_to_reboot() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    let await_health = |parts: &[&str]| {
+        await_some(parts[0], || {
+            let text = get(&all[0], "/health").1;
+            parts.iter().all(|part| text.contains(part)).then_some(())
+        })
+    };
+    net.cluster.kill(&all[7..]);
+    await_alert(&net, &all[0], "authority9 was missing");
+    await_health(&["\nsafe to reboot"]);
+
+    let broken = "authority5 can't reach authority6";
+    all[4]
+        .configure(toml::toml! { peer_addresses = { authority6 = "127.0.0.1:1" } })
+        .unwrap();
+    await_health(&["\nnot safe to reboot while a link is broken", broken]);
+    assert_has(&get(&all[0], "/").1, broken);
+    assert_has(&run(net.dir(), &format!("status {NETWORK}")).stdout, broken);
+    assert_has(
+        &get(&all[0], "/metrics").1,
+        r#"link_broken{from="authority5",to="authority6"} 1"#,
+    );
+
+    all[4]
+        .configure(toml::toml! { peer_addresses = {} })
+        .unwrap();
+    await_health(&["\nsafe to reboot"]);
+}
+
+#[test]
+fn an_authority_that_wakes_from_a_pause_calls_no_period_missed_and_no_port_closed() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.await_everyone(&all[0]);
+    net.cluster.process(&all[0]).unwrap().pause();
+    let published = net.await_document(&all[1], "a document", |_| true).period();
+    net.await_document(&all[1], "another", |_| true);
+    // Nobody tells it what has happened meanwhile.
+    for node in &all[1..] {
+        net.cluster.process(node).unwrap().pause();
+    }
+    net.cluster.process(&all[0]).unwrap().resume();
+    let text = get(&all[0], "/v1/status").1;
+    let status: Value = serde_json::from_str(&text).unwrap();
+    let round = items(&status["rounds"]).find(|round| round["period"] == published.0);
+    assert_ne!(round.unwrap()["outcome"], "missed");
+    assert!(!text.contains("none reaches it"), "{text}");
+}
+
 pub fn give_key_with_20_days_left(node: &lanternway_testnet::Node) {
     let identity = config::read_key(&node.identity_file()).unwrap();
     let (key, day) = (SecretKey::generate(), Duration::from_secs(86_400));
