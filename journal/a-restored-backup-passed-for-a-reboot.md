@@ -1,5 +1,7 @@
 # A restored backup passed for a reboot
 
+Overtaken in part: the upload that a snapshot forgets is now [listed late](a-forgotten-upload-is-posted-again.md), and no longer lost.
+
 Found by a model that reviewed the design for lost disks. It was then held to have no fix, and a model that had not written that argument tried to refute it.
 
 ## How it showed

@@ -4,14 +4,18 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Epoch, Format,
-    Handover, HandoverError, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES,
-    Network, Period, Revoked, Signature, SignedDescriptor, Statement, Trust, Voidings, binary,
+    BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Entry, Epoch,
+    Format, Handover, HandoverError, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD,
+    MAX_DESCRIPTOR_BYTES, Network, Period, Revoked, Signature, SignedDescriptor, Statement,
+    Timestamp, Trust, Voidings, binary,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Acceptance, Batch, Certificate};
+use crate::{
+    context::Context,
+    message::{Acceptance, Batch, Certificate},
+};
 
 /// How many hand-overs a certificate outlives.
 ///
@@ -103,6 +107,19 @@ impl Basis {
     }
 }
 
+impl Context {
+    /// The height that counts for a batch, on our newest document.
+    pub fn counted_height(&self, batch: Date) -> Height {
+        let count = |body: &Body| body.voidings.counted_height(batch.period, batch.height);
+        self.newest_body().map_or(batch.height, count)
+    }
+
+    /// Whether the next document would have an upload of this date, had it been listed at once and never run.
+    pub fn would_still_list(&self, batch: Date) -> bool {
+        self.height().since(self.counted_height(batch)) < Entry::IDLE_DOCUMENTS
+    }
+}
+
 /// A descriptor, to be proved by a certificate that [outlasts](Date::outlasts) a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dated {
@@ -165,7 +182,45 @@ impl Certified {
 
     /// Checks it as the proof of what a vote on this parent names.
     pub(crate) fn verify_on(&self, trust: &Trust, parent: &Basis) -> Result<(), CertificateError> {
-        let revoked = parent.revoked(self.date);
+        self.verify_as_seated(trust, parent.revoked(self.date))
+    }
+
+    /// Checks it as the proof, at any age, that relays signed its descriptors. Returns those that it proves.
+    ///
+    /// Keys that have expired or were revoked may be in anybody's hands. So more acceptances than there are
+    /// liars must be by keys that still count. One of those is honest, and its signer checked the relay's.
+    pub(crate) fn verify_for_renewal(&self, cx: &Context) -> Result<Vec<Digest>, CertificateError> {
+        self.verify_as_seated(&cx.trust, Revoked::Ignored)?;
+        let still_counts = |acceptance: &&Acceptance| {
+            let Endorsement {
+                seat,
+                certificate: key,
+                ..
+            } = &acceptance.endorsement;
+            let signed = [self.signed(&cx.trust, acceptance)];
+            key.until > cx.now.wall.as_secs()
+                && (cx.committee.member(*seat))
+                    .is_some_and(|it| !cx.distrusted.has(&it.identity, key))
+                && (cx.trust.check(cx.committee.epoch(), Revoked::ByNow, signed)).is_ok()
+        };
+        let Certificate { batch, acceptances } = &self.certificate;
+        let counted = Vec::from_iter(acceptances.iter().filter(still_counts));
+        let mask = accepted_by(cx.committee.liars() + 1, counted.into_iter());
+        Ok(bits(mask & self.mask)
+            .map(|bit| batch.header.descriptors[bit])
+            .collect())
+    }
+
+    /// When so many of its keys have expired that it can't be [renewed](Self::verify_for_renewal).
+    pub(crate) fn renewable_until(&self, liars: usize) -> Timestamp {
+        let acceptances = self.certificate.acceptances.iter();
+        let mut ends = Vec::from_iter(acceptances.map(|it| it.endorsement.certificate.until));
+        ends.sort_unstable();
+        Timestamp::from_secs(ends.into_iter().nth_back(liars).unwrap_or(0))
+    }
+
+    /// Checks its acceptances, in the committee that any hand-overs which it carries have seated.
+    fn verify_as_seated(&self, trust: &Trust, revoked: Revoked) -> Result<(), CertificateError> {
         let (Some(first), Some(last)) = (self.handovers.first(), self.handovers.last()) else {
             return self.verify(trust, revoked);
         };

@@ -209,3 +209,14 @@ fn a_script_is_reduced_to_what_its_failure_needs() {
         "\n[[moves]]\nmove = \"upload\"\nports = 4\n"
     );
 }
+
+#[test]
+fn receipts_that_a_snapshot_beside_two_liars_makes_late_are_listed() {
+    let text = include_str!("../scripts/snapshot-while-its-fellow-stampers-are-away.toml");
+    let mut script: Script = toml::from_str(text).unwrap();
+    let counts = play(&script).result.unwrap().counts;
+    assert!(counts.get(Counter::ReceiptsLate) >= 3);
+    script.may_list_late = false;
+    let failure = script.plan().play(false, None).result.unwrap_err();
+    assert_eq!(failure.check, Check::ReceiptHonoured);
+}

@@ -21,7 +21,7 @@ use crate::{
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::{Distrusted, Revocations},
     round::Round,
-    uploads::{Acceptor, Holdings, Ledger, Origin, Reserve, Spreader, Stamper, Undone},
+    uploads::{Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Spreader, Stamper, Undone},
     witness::Witness,
 };
 
@@ -78,6 +78,8 @@ impl Authority {
         let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
         let mut held = Holdings::restore(&cx, &mut effects, &stored, undone)?;
         let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
+        let mut reposter = Reposter::default();
+        reposter.start_again(&cx, &held, &reserve);
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
@@ -104,6 +106,7 @@ impl Authority {
             ledger,
             held,
             reserve,
+            reposter,
             stamper: Stamper::restore(&cx, &stored)?,
             spreader: Spreader::default(),
             fetcher: Fetcher::default(),

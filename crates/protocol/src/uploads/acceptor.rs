@@ -5,20 +5,22 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Seat, SignedDescriptor};
+use lanternway_format::{
+    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
+};
 
 use super::{
-    Ledger, Target,
+    Dropped, Ledger, Target,
     ledger::{Admitted, Source},
     quota::PeerQuotas,
     tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
-    Message,
+    CertificateError, Certified, Message,
     certified::check_shape,
     context::Context,
     effects::Effects,
-    message::{Acceptance, Batch},
+    message::{Acceptance, Batch, Certificate},
     offence::{Offence, require},
 };
 
@@ -51,6 +53,31 @@ struct Open {
     tell: Option<Duration>,
 }
 
+/// What an origin asks us to accept.
+#[derive(Clone, Copy)]
+pub(crate) enum Offer<'a> {
+    /// Descriptors with their relays' signatures.
+    Signed(&'a Batch),
+    /// Those of a certificate that is to be [renewed](super::reposter).
+    Renewal {
+        header: &'a BatchHeader,
+        old: &'a Certificate,
+        dropped: &'a Dropped,
+    },
+}
+
+impl<'a> Offer<'a> {
+    fn checked_header(self) -> Result<&'a BatchHeader, CertificateError> {
+        match self {
+            Self::Signed(batch) => check_shape(batch).map(|()| &batch.header),
+            Self::Renewal { header, .. } if header.descriptors.len() <= MAX_BATCH_DESCRIPTORS => {
+                Ok(header)
+            }
+            Self::Renewal { .. } => Err(CertificateError::Shape),
+        }
+    }
+}
+
 impl Acceptor {
     pub fn handle_batch(
         &mut self,
@@ -59,16 +86,16 @@ impl Acceptor {
         ledger: &mut Ledger,
         next: Period,
         from: PublicKey,
-        batch: &Batch,
+        offer: Offer<'_>,
     ) -> Result<(), Offence> {
+        let header = offer.checked_header()?;
         let BatchHeader {
             epoch,
             origin,
             period,
             height,
             descriptors: ref digests,
-        } = batch.header;
-        check_shape(batch)?;
+        } = *header;
         // A certificate's life is counted from its batch's height, and its keys are judged by that
         // height and period. A batch dated far ahead would never expire. Honest authorities are
         // often a document apart, though, so a small difference is allowed and a large one is no
@@ -87,7 +114,7 @@ impl Acceptor {
             cx.committee.seat_of(&from) == Some(origin),
             Offence::OtherOrigin(origin),
         )?;
-        let digest = batch.header.digest();
+        let digest = header.digest();
         if let Some(open) = self.open.get_mut(&digest) {
             // The origin repeats a batch when our answer was lost. It isn't charged twice.
             open.tell = Some(cx.now.monotonic);
@@ -95,22 +122,37 @@ impl Acceptor {
         }
         let mut open = Open {
             origin: (origin, from),
-            source: Source::Peer { origin, height },
+            source: Source::Peer {
+                origin,
+                height,
+                is_renewal: matches!(offer, Offer::Renewal { .. }),
+            },
             period,
             mask: 0,
             probes: 0,
             tell: Some(cx.now.monotonic),
         };
-        if from == cx.identity {
+        if from == cx.identity && matches!(offer, Offer::Signed(_)) {
             // Each was admitted on its way into the batch.
             self.signed.extend(digests);
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
-            for (bit, descriptor) in well_signed(cx, &mut self.signed, batch) {
+            let (proven, probed) = match offer {
+                Offer::Signed(batch) => (well_signed(cx, &mut self.signed, batch), false),
+                Offer::Renewal { old, dropped, .. } => {
+                    let old = Certified::unchecked(old, cx.committee.quorum())?;
+                    // Its first probe serves for as long as its entry would have lasted without another.
+                    (
+                        renewable(cx, effects, dropped, header, &old)?,
+                        cx.would_still_list(old.date),
+                    )
+                }
+            };
+            for (bit, descriptor) in proven {
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_OPEN_UPLOADS)
-                    .then(|| ledger.admit(cx, effects, &descriptor, false, open.source))
+                    .then(|| ledger.admit(cx, effects, &descriptor, probed, open.source))
                 {
                     Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
@@ -198,6 +240,36 @@ impl Open {
             effects.send(self.origin.1, Message::Accept { batch, acceptance });
         }
     }
+}
+
+/// The descriptors of the header that an old certificate proves and no document has listed, with their bits.
+/// The origin is told of those that have been dropped.
+fn renewable(
+    cx: &Context,
+    effects: &mut Effects,
+    dropped: &Dropped,
+    header: &BatchHeader,
+    old: &Certified,
+) -> Result<Vec<(usize, SignedDescriptor)>, CertificateError> {
+    let proven = old.verify_for_renewal(cx)?;
+    let (mut good, mut gone) = (Vec::new(), Vec::new());
+    for (bit, digest) in header.descriptors.iter().enumerate() {
+        let descriptor = old.descriptors.iter().find(|it| it.digest() == *digest);
+        let descriptor = descriptor.ok_or(CertificateError::Shape)?;
+        let profile = descriptor.profile();
+        if dropped.has(cx, profile.identity.id(), profile.rank(), old.date) {
+            gone.push(*digest);
+        } else if proven.contains(digest)
+            && dropped.can_judge(cx, profile, old.date)
+            && !cx.newest_body().is_some_and(|it| it.supersedes(profile))
+        {
+            good.push((bit, descriptor.clone()));
+        }
+    }
+    if !gone.is_empty() {
+        effects.send(cx.identity_of(header.origin), Message::Dropped(gone));
+    }
+    Ok(good)
 }
 
 /// The descriptors that are what the header names and whose signatures are good, with their bits.

@@ -18,7 +18,7 @@ use lanternway_format::{
     binary::{self, BinaryError},
 };
 
-use super::{Bundle, Proof, Reserve, Undone, may_recover, proof::oldest};
+use super::{Bundle, Proof, Reserve, Undone, may_recover, proof::oldest, reposter::Missing};
 use crate::{
     Certified, Stored,
     certified::{Basis, Date, Dated},
@@ -216,7 +216,8 @@ impl Holdings {
         Some(proof)
     }
 
-    /// Drops what a new document has made needless, and what it has voided or made expire.
+    /// Drops what a new document has made needless, and what it has voided or made expire. What was stamped
+    /// goes to the reserve, which keeps it for as long as it is owed.
     pub fn prune(&mut self, cx: &Context, effects: &mut Effects, reserve: &mut Reserve) {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
         self.basis = Basis::of(newest);
@@ -396,6 +397,34 @@ impl Holdings {
         };
         let bundle: Bundle = self.unlisted.iter().filter_map(stamped).collect();
         bundle.into_digests().collect()
+    }
+
+    /// The relay and rank of each unlisted upload that we have stamped.
+    pub(super) fn stamped_ranks(&self) -> impl Iterator<Item = (Fingerprint, u64)> {
+        let unlisted = self.unlisted.iter().map(|digest| &self.uploads[digest]);
+        (unlisted.filter(|it| it.stamped().next().is_some())).map(|it| (it.relay, it.rank))
+    }
+
+    /// The stamped uploads that our vote for the newest document's period would have named, and that it lacks.
+    pub(super) fn missing(&self, cx: &Context) -> impl Iterator<Item = Missing> {
+        // A recovered stamp has no period, but its batch has that of its origin's.
+        let was_due = |proof: &&Arc<Proof>| {
+            proof.stamped_from.max(Some(proof.date.period)) <= Some(cx.newest_period())
+        };
+        let mut by_certificate = BTreeMap::new();
+        for upload in self.unlisted.iter().map(|digest| &self.uploads[digest]) {
+            let latest = upload.stamped().max_by_key(|it| self.basis.count(it.date));
+            if let Some(proof) = latest.filter(was_due) {
+                let missing = by_certificate
+                    .entry(&proof.record)
+                    .or_insert_with(|| Missing {
+                        certificate: proof.stored(),
+                        uploads: Vec::new(),
+                    });
+                missing.uploads.push((upload.relay, upload.rank));
+            }
+        }
+        by_certificate.into_values()
     }
 
     /// What the peer in this seat must hold to have caught up with us: all that we stamped, or it told us

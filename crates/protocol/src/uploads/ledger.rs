@@ -70,7 +70,12 @@ pub(crate) enum Source {
     /// Its relay, so we are the origin.
     Relay(Sender),
     /// An origin, in a batch of this height.
-    Peer { origin: Seat, height: Height },
+    Peer {
+        origin: Seat,
+        height: Height,
+        /// Whether the batch [renews](super::reposter) a certificate.
+        is_renewal: bool,
+    },
 }
 
 impl Source {
@@ -154,7 +159,14 @@ impl Ledger {
         if descriptor.is_version_1() {
             return Err(DescriptorError::Outdated.into());
         }
-        admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
+        let posted = match source {
+            // Its date was judged when it was first accepted.
+            Source::Peer {
+                is_renewal: true, ..
+            } => descriptor.descriptor().published,
+            _ => cx.now.wall,
+        };
+        admission::check(descriptor.descriptor(), cx.network(), posted)?;
         let is_listed_retired = (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id));
         match profile.standing {
             Standing::Retired if is_listed_retired => return self.restate(descriptor, part),

@@ -4,12 +4,14 @@
 //! it accepts ([`acceptor`], by the rules in [`ledger`]). A quorum's acceptances certify it; every
 //! authority then stores the certificate ([`holdings`]) and stamps it ([`stamper`]); a quorum's stamps
 //! are the receipt ([`receipts`]). Before the cut, whoever lacks a stamped upload fetches it
-//! ([`spreader`]), and [`share`] keeps that from taking long.
+//! ([`spreader`]), and [`share`] keeps that from taking long. If a document lacks one all the same, its holders
+//! post it again ([`reposter`]), unless it has been listed and [`dropped`] since.
 //!
 //! Every limit on the way is divided: by seat among peers, and by address among [`senders`].
 
 mod acceptor;
 mod backing;
+mod dropped;
 mod holdings;
 mod lacking;
 mod ledger;
@@ -20,6 +22,7 @@ mod queue;
 mod quota;
 mod receipts;
 mod repeats;
+mod reposter;
 mod reserve;
 mod retirements;
 mod revisions;
@@ -35,12 +38,14 @@ use std::net::SocketAddr;
 
 use lanternway_format::PublicKey;
 
-pub(crate) use acceptor::Acceptor;
+pub(crate) use acceptor::{Acceptor, Offer};
+pub(crate) use dropped::Dropped;
 pub(crate) use holdings::{Ground, Holdings, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
 pub(crate) use proof::{Bundle, Proof};
+pub(crate) use reposter::Reposter;
 pub use reserve::reserve_void_evidence;
 pub(crate) use reserve::{Reserve, may_recover};
 pub(crate) use share::{Backlog, Rate};

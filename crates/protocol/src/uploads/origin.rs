@@ -344,7 +344,10 @@ impl Origin {
 }
 
 /// Our seat, and the period and height that we date a batch with, or why we can give no receipt.
-fn heading(cx: &Context, next: Option<Period>) -> Result<(Seat, Period, Height), UploadError> {
+pub(super) fn heading(
+    cx: &Context,
+    next: Option<Period>,
+) -> Result<(Seat, Period, Height), UploadError> {
     let next = next.ok_or(UploadError::NotReady)?;
     let (_, seat) = cx.signer(next).ok_or(UploadError::NotReady)?;
     // After several gaps nobody stamps a batch of our own height, but peers accept one that is a little lower.

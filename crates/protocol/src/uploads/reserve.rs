@@ -2,18 +2,22 @@
 //!
 //! Any document may have been signed ahead of time, by clocks that nobody knew to be wrong. If operators then
 //! void it, the list goes on from an earlier one, and all that it made us drop is owed again.
+//!
+//! An upload also comes here if its certificate expires unlisted, and a rival chain may undo the document that
+//! listed one. Whatever the newest document lacks in such a way is [posted again](super::reposter), and stays.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
+use bytes::Bytes;
 use lanternway_format::{
-    Digest, Fingerprint, Height, Network, Period,
+    Digest, Fingerprint, Height, Network, Period, Standing, Timestamp,
     binary::{self, BinaryError},
 };
 
-use super::{Ground, Holdings, RECOVERED, stamper::is_too_far_ahead};
+use super::{Dropped, Ground, Holdings, RECOVERED, reposter::Missing, stamper::is_too_far_ahead};
 use crate::{
     Certified, Evidence, Stored, Topic,
     certified::Date,
@@ -26,19 +30,35 @@ use crate::{
 /// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
 const DOCUMENTS_KEPT: u64 = 168;
 
+/// The most that is kept for longer because it is still owed. That is 150,000 ordinary uploads in full batches.
+const MAX_OVERDUE_BYTES: usize = 32 << 20;
+
 /// The period and height of the document that made us drop it, and a certificate.
 type Reserved = (Period, Height, Certificate);
 
-#[derive(Default)]
-pub(crate) struct Reserve(Vec<Lot>);
+pub(crate) struct Reserve {
+    lots: Vec<Lot>,
+    pub dropped: Dropped,
+}
 
 /// One stored certificate.
 struct Lot {
     record: Record,
     dropped_at: Height,
     date: Date,
-    /// The relay and rank of each upload for which it is still needed.
-    uploads: Vec<(Fingerprint, u64)>,
+    renewable_until: Timestamp,
+    /// The record's value.
+    sealed: Bytes,
+    /// Those for which it is still needed.
+    uploads: Vec<Upload>,
+}
+
+struct Upload {
+    relay: Fingerprint,
+    rank: u64,
+    standing: Standing,
+    /// Whether our newest document should show it, and doesn't.
+    is_owed: bool,
 }
 
 impl Reserve {
@@ -49,7 +69,10 @@ impl Reserve {
         stored: &Stored,
         held: &mut Holdings,
     ) -> Result<Self, StartError> {
-        let mut reserve = Self::default();
+        let mut reserve = Self {
+            lots: Vec::new(),
+            dropped: Dropped::restore(cx, effects, stored)?,
+        };
         for (record, (period, height, certificate)) in
             records::read_all::<Reserved>(stored, RESERVE)?
         {
@@ -61,9 +84,13 @@ impl Reserve {
                 held.hold(cx, effects, &certified, &certified.descriptors, ground);
                 effects.forget(record);
             } else {
-                reserve.0.push(Lot::new(record, height, &certified));
+                let sealed = stored[&record.clone().into_name()].clone();
+                reserve
+                    .lots
+                    .push(Lot::new(cx, record, sealed, height, &certified));
             }
         }
+        reserve.mark_owed(cx);
         Ok(reserve)
     }
 
@@ -79,42 +106,114 @@ impl Reserve {
             let certified =
                 Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
             let record = record_of(period, &certificate);
-            self.0.push(Lot::new(record.clone(), height, &certified));
-            effects.store(record, &(period, height, certificate));
+            let sealed =
+                Bytes::from(binary::seal(&(period, height, certificate)).into_boxed_slice());
+            effects.store_sealed(record.clone(), sealed.clone());
+            self.lots
+                .push(Lot::new(cx, record, sealed, height, &certified));
         }
+        self.dropped.handle_document(cx, effects);
+        self.mark_owed(cx);
         self.thin_out(effects, height);
     }
 
-    /// Forgets what is old, and what a later upload of the same relay stands in for. A voiding that takes back
-    /// the earlier takes back the later too. So the reserve grows with the relays, and not with their uploads.
+    /// The uploads that are owed.
+    pub(super) fn missing(&self) -> impl Iterator<Item = Missing> {
+        self.lots.iter().filter(|lot| lot.is_owed()).map(|lot| {
+            let (_, _, certificate): Reserved = binary::open(&lot.sealed).expect("read before");
+            let owed = lot.uploads.iter().filter(|it| it.is_owed);
+            let uploads = owed.map(|it| (it.relay, it.rank)).collect();
+            Missing {
+                certificate,
+                uploads,
+            }
+        })
+    }
+
+    fn mark_owed(&mut self, cx: &Context) {
+        let Some(body) = cx.newest_body() else { return };
+        let mut left = BTreeSet::new();
+        for lot in &mut self.lots {
+            for upload in &mut lot.uploads {
+                let Upload { relay, rank, .. } = *upload;
+                upload.is_owed = !body.shows_rank(relay, rank)
+                    && lot.renewable_until > body.valid_after
+                    && !self.dropped.has(cx, relay, rank, lot.date);
+                if upload.is_owed && body.find(relay).is_none() {
+                    match upload.standing {
+                        // The list is as this farewell would have left it, and the relay's earlier uploads too.
+                        Standing::Leaving if !cx.would_still_list(lot.date) => {
+                            left.insert((relay, rank));
+                        }
+                        // Nearly all such are of relays that were dropped, and no peer could tell us which.
+                        Standing::Active | Standing::Leaving => {
+                            upload.is_owed = !self.dropped.began_after(cx, lot.date);
+                        }
+                        Standing::Retired => {}
+                    }
+                }
+            }
+        }
+        for upload in self.lots.iter_mut().flat_map(|lot| &mut lot.uploads) {
+            let from_rank = (upload.relay, upload.rank)..=(upload.relay, u64::MAX);
+            upload.is_owed &= left.range(from_rank).next().is_none();
+        }
+    }
+
+    /// Forgets what is old and not owed, and what a later upload of the same relay stands in for. A voiding that takes
+    /// back the earlier takes back the later too. So the reserve grows with the relays, and not with their uploads.
     fn thin_out(&mut self, effects: &mut Effects, height: Height) {
-        (self.0).sort_by_key(|lot| Reverse((lot.dropped_at, lot.date)));
+        (self.lots).sort_by_key(|lot| Reverse((lot.dropped_at, lot.date)));
         let mut later = BTreeMap::<Fingerprint, Vec<(u64, Date)>>::new();
-        for Lot { date, uploads, .. } in &mut self.0 {
-            uploads.retain(|&(relay, rank)| {
+        for Lot { date, uploads, .. } in &mut self.lots {
+            uploads.retain(|&Upload { relay, rank, .. }| {
                 let kept = later.entry(relay).or_default();
                 let is_needed = !kept.iter().any(|it| it.0 >= rank && it.1.outlasts(*date));
                 kept.extend(is_needed.then_some((rank, *date)));
                 is_needed
             });
         }
-        let is_needless =
-            |lot: &mut Lot| lot.uploads.is_empty() || lot.dropped_at.after(DOCUMENTS_KEPT) < height;
-        for lot in self.0.extract_if(.., is_needless) {
+        let mut overdue_bytes = 0;
+        let is_needless = |lot: &mut Lot| {
+            let is_old = lot.dropped_at.after(DOCUMENTS_KEPT) < height;
+            if is_old && lot.is_owed() {
+                overdue_bytes += lot.sealed.len();
+                return overdue_bytes > MAX_OVERDUE_BYTES;
+            }
+            is_old || lot.uploads.is_empty()
+        };
+        for lot in self.lots.extract_if(.., is_needless) {
             effects.forget(lot.record);
         }
     }
 }
 
 impl Lot {
-    fn new(record: Record, dropped_at: Height, certified: &Certified) -> Self {
+    fn new(
+        cx: &Context,
+        record: Record,
+        sealed: Bytes,
+        dropped_at: Height,
+        certified: &Certified,
+    ) -> Self {
         let profiles = certified.descriptors.iter().map(|each| each.profile());
         Self {
             record,
             dropped_at,
             date: certified.date,
-            uploads: profiles.map(|it| (it.identity.id(), it.rank())).collect(),
+            renewable_until: certified.renewable_until(cx.committee.liars()),
+            sealed,
+            uploads: Vec::from_iter(profiles.map(|it| Upload {
+                relay: it.identity.id(),
+                rank: it.rank(),
+                standing: it.standing,
+                is_owed: false,
+            })),
         }
+    }
+
+    fn is_owed(&self) -> bool {
+        self.uploads.iter().any(|it| it.is_owed)
     }
 }
 

@@ -452,7 +452,8 @@ fn a_restart_refills_no_budget_and_charges_are_forgotten_with_their_certificates
     rig.pass(1);
     rig.restart();
     assert_eq!(accepted(&mut rig, 7..=12, true), 2);
-    for (documents, charges) in [(13, 8), (1, 2), (2, 0)] {
+    rig.publish(|body| list(body, 7..=8));
+    for (documents, charges) in [(12, 8), (1, 2), (2, 0)] {
         rig.pass(documents);
         assert_eq!(rig.records(StoragePlace::Disk, "charge-"), charges);
     }

@@ -128,8 +128,8 @@ fn a_copy_is_no_loss_beside_a_journal_that_it_fits() {
     assert!(publish(&mut nine, &ALL[..6]));
 }
 
-/// A known issue: if a snapshot of the disk goes back to after its last vote, the authority has signed nothing since
-/// that these peers hold. It can't tell the restore from a reboot.
+/// A limit: if a snapshot of the disk goes back to after its last vote, the authority has signed nothing since
+/// that these peers hold. It can't tell the restore from a reboot. The upload is then [listed late](crate::reposts).
 #[test]
 #[should_panic(expected = "a document lacks the upload")]
 fn a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt() {

@@ -49,6 +49,8 @@ pub struct Script {
     pub slow_clocks: Vec<usize>,
     /// Whether its honest relays upload nothing.
     pub is_quiet: bool,
+    /// Whether a receipt [may be listed late](Plan::may_list_late).
+    pub may_list_late: bool,
     /// Limits on the run's readings, by name, for a fault that no check is strict enough to show.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub at_most: BTreeMap<String, u64>,
@@ -118,6 +120,7 @@ impl Default for Script {
             liars_ahead_ms: 0,
             slow_clocks: Vec::new(),
             is_quiet: false,
+            may_list_late: false,
             at_most: BTreeMap::new(),
             moves: Vec::new(),
         }
@@ -141,7 +144,7 @@ impl Script {
                 true => self.liars_ahead_ms,
                 false => SLOW_CLOCK_MS * i64::from(self.slow_clocks.contains(&host)),
             }),
-
+            may_list_late: self.may_list_late,
             has_caches: true,
             script: Some(self.clone()),
             ..Plan::default()

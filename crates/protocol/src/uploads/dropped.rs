@@ -1,0 +1,167 @@
+//! The entries that an authority has seen leave the list.
+//!
+//! A document lacks an upload that was never listed just as it lacks one that was listed and then dropped. Only
+//! the first may be [renewed](super::reposter). So an authority notes each entry in the last document that can
+//! list it, before it votes on that document. Four honest authorities cast such a vote for every entry that is
+//! dropped, and they leave no quorum for a renewal. One that may have lost its note must refuse as if it had it.
+
+use std::collections::BTreeSet;
+
+use lanternway_format::{Entry, Fingerprint, Height, Period, Profile, Standing};
+use lanternway_merge::is_expired;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::listed;
+use crate::{
+    Stored,
+    certified::Date,
+    context::Context,
+    effects::Effects,
+    records::{self, DROPPED, Record, StartError, WATCH},
+};
+
+/// As many as the annex has retired keys. Past that the oldest are forgotten.
+const MAX_NOTES: usize = 100_000;
+
+pub(crate) struct Dropped {
+    notes: BTreeSet<Note>,
+    watch: Watch,
+}
+
+/// A relay had been listed with this rank, by this document.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Note {
+    relay: Fingerprint,
+    rank: u64,
+    by: Place,
+}
+
+/// Where a document is in the chain.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Place {
+    height: Height,
+    period: Period,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Watch {
+    /// When this disk began to take notes.
+    began: Place,
+    /// Since when our seat has lost none.
+    whole_since: Place,
+}
+
+impl Dropped {
+    /// Forgets what void documents have shown.
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+    ) -> Result<Self, StartError> {
+        let is_true = |place: &Place| !cx.network().is_void(place.period);
+        let known: Option<Watch> = records::read(stored, WATCH)?;
+        let or_now = |place: Option<Place>| place.filter(is_true).unwrap_or(Place::newest(cx));
+        let watch = Watch {
+            began: or_now(known.map(|it| it.began)),
+            whole_since: or_now(known.map(|it| it.whole_since)),
+        };
+        if known != Some(watch) {
+            effects.store(WATCH, &watch);
+        }
+        let mut notes = BTreeSet::new();
+        for (record, note) in records::read_all::<Note>(stored, DROPPED)? {
+            if is_true(&note.by) {
+                notes.insert(note);
+            } else {
+                effects.forget(record);
+            }
+        }
+        let mut dropped = Self { notes, watch };
+        dropped.handle_document(cx, effects);
+        Ok(dropped)
+    }
+
+    /// Notes the entries that the next document may drop.
+    pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects) {
+        let is_due = |since| cx.height().next().since(since) >= Entry::IDLE_DOCUMENTS;
+        for entry in cx.newest_body().iter().flat_map(|body| &body.entries) {
+            if entry.idle_since.is_some_and(is_due) {
+                self.note(cx, effects, entry.id(), entry.profile.rank());
+            }
+        }
+        self.keep_at_most(effects, MAX_NOTES);
+    }
+
+    pub fn note(&mut self, cx: &Context, effects: &mut Effects, relay: Fingerprint, rank: u64) {
+        let by = Place::newest(cx);
+        let note = Note { relay, rank, by };
+        if self.notes.insert(note) {
+            effects.store(note.record(), &note);
+        }
+    }
+
+    fn keep_at_most(&mut self, effects: &mut Effects, most: usize) {
+        while self.notes.len() > most
+            && let Some(oldest) = self.notes.iter().map(|it| it.by).min()
+        {
+            let height = oldest.height.next();
+            let whole_since = self.watch.whole_since.max(Place { height, ..oldest });
+            self.set_whole_since(effects, whole_since);
+            for note in self.notes.extract_if(.., |it| it.by == oldest) {
+                effects.forget(note.record());
+            }
+        }
+    }
+
+    /// For as long as we are lost: our seat may have taken notes that we lack.
+    pub fn handle_loss(&mut self, cx: &Context, effects: &mut Effects) {
+        self.set_whole_since(effects, Place::newest(cx));
+    }
+
+    fn set_whole_since(&mut self, effects: &mut Effects, place: Place) {
+        if self.watch.whole_since != place {
+            self.watch.whole_since = place;
+            effects.store(WATCH, &self.watch);
+        }
+    }
+
+    /// Whether we know that a relay was listed with this rank or a higher one, after a batch of this date.
+    pub fn has(&self, cx: &Context, relay: Fingerprint, rank: u64, date: Date) -> bool {
+        let by = Place::default();
+        let from_rank = self.notes.range(Note { relay, rank, by }..);
+        // A key that was dropped before the batch may have begun its revisions again.
+        (from_rank.take_while(|it| it.relay == relay))
+            .any(|it| date.period <= it.by.period || date.may_follow_void(cx.network()))
+    }
+
+    /// Whether we would have a note, if our seat had helped to drop this upload.
+    ///
+    /// No entry is dropped while its certificate lives. A retirement brings nothing back in any case.
+    pub fn can_judge(&self, cx: &Context, profile: &Profile, date: Date) -> bool {
+        let lived_at = |height| !is_expired(cx.counted_height(date), height);
+        profile.standing == Standing::Retired
+            || lived_at(self.watch.whole_since.height)
+            || listed(cx, profile).is_some_and(|entry| lived_at(entry.listed_since))
+    }
+
+    /// Whether a certificate of this date had expired before this disk took notes, as under release 0.4.
+    pub fn began_after(&self, cx: &Context, date: Date) -> bool {
+        is_expired(cx.counted_height(date), self.watch.began.height)
+    }
+}
+
+impl Place {
+    fn newest(cx: &Context) -> Self {
+        Self {
+            height: cx.height(),
+            period: cx.newest_period(),
+        }
+    }
+}
+
+impl Note {
+    fn record(&self) -> Record {
+        let Self { relay, rank, by } = self;
+        DROPPED.of(format_args!("{}-{relay}-{rank}", by.period))
+    }
+}

@@ -1,0 +1,196 @@
+//! Posts a stamped upload again, when a document that owed it lacks it.
+//!
+//! That takes more faults than promise 3 allows, such as a disk snapshot beside two liars. The honest holders
+//! that are left still name the upload, but their votes may be cut off or left out until its certificate expires.
+//! So after each such document a holder acts as its origin, and all who stamp it then name it too.
+//!
+//! - While the certificate may be stamped, it is sent as it is. Peers of every release take that.
+//! - After that it is *renewed*: peers admit its descriptors to a new batch, at the usual price. The old
+//!   certificate stands in for the relays' signatures, which nobody keeps.
+//!
+//! Nothing here is stored. What is owed follows from the [`Holdings`], the [`Reserve`] and the newest document,
+//! so no refusal, outage or restart can end it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use lanternway_format::{
+    BatchHeader, Digest, Fingerprint, Period, PublicKey, Seat, SignedDescriptor,
+};
+
+use super::{
+    Dropped, Holdings, Rate, Reserve, Stamper, origin::heading, receipts::Receipts,
+    stamper::may_stamp,
+};
+use crate::{
+    Certified, Message,
+    certified::Basis,
+    context::Context,
+    effects::Effects,
+    message::{Batch, Certificate},
+};
+
+/// Posts take at most this part of our share, so that liars who leave our votes out can't crowd out our relays.
+const PART_OF_SHARE: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Reposter {
+    /// What is yet to be posted since the newest document, last first.
+    queue: Vec<Post>,
+    next_turn: Duration,
+    /// The descriptors that we have asked to renew since the newest document.
+    asked: BTreeMap<Digest, Asked>,
+}
+
+/// A stamped certificate, and the relay and rank of each of its uploads that the newest document lacks.
+pub(super) struct Missing {
+    pub certificate: Certificate,
+    pub uploads: Vec<(Fingerprint, u64)>,
+}
+
+struct Post {
+    certified: Certified,
+    owed: Vec<SignedDescriptor>,
+}
+
+struct Asked {
+    relay: Fingerprint,
+    rank: u64,
+    /// Those who say that it was listed, and has been dropped.
+    witnesses: BTreeSet<Seat>,
+}
+
+impl Reposter {
+    /// Finds all that is owed, at the start and after each document.
+    pub fn start_again(&mut self, cx: &Context, held: &Holdings, reserve: &Reserve) {
+        let mut missing = Vec::from_iter(reserve.missing());
+        (self.queue, self.asked) = Default::default();
+        // What our votes still name stands in for the reserve's, as it does once it has been renewed.
+        let named = highest_ranks(held.stamped_ranks());
+        for each in &mut missing {
+            (each.uploads).retain(|(relay, rank)| named.get(relay) < Some(rank));
+        }
+        // An earlier upload could be listed before the one that replaces it.
+        let reserved = missing.iter().flat_map(|it| it.uploads.iter().copied());
+        let best = highest_ranks(reserved.chain(named));
+        missing.extend(held.missing(cx));
+        for each in missing {
+            let certified = Certified::unchecked(&each.certificate, cx.committee.quorum())
+                .expect("read before");
+            let mut owed = certified.descriptors.clone();
+            owed.retain(|it| {
+                let (relay, rank) = (it.profile().identity.id(), it.profile().rank());
+                // No batch may have a descriptor of version 1.
+                each.uploads.contains(&(relay, rank)) && best[&relay] == rank && !it.is_version_1()
+            });
+            if !owed.is_empty() {
+                self.queue.push(Post { certified, owed });
+            }
+        }
+        // A period may be too short for all, so each has an order of its own. A batch's later certificates
+        // leave out what its earlier ones carried, and are stamped only after those.
+        self.queue.sort_by_cached_key(|Post { certified, .. }| {
+            let lot = Digest::of_value(&(cx.newest_period(), certified.batch));
+            (lot, !certified.mask)
+        });
+    }
+
+    /// `next` is the next period that we vote in.
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        held: &Holdings,
+        receipts: &mut Receipts,
+        stamper: &mut Stamper,
+        next: Period,
+    ) {
+        if self.queue.is_empty() || cx.is_round_running() || !effects.wait_until(self.next_turn) {
+            return;
+        }
+        let Ok((origin, period, height)) = heading(cx, Some(next)) else {
+            return;
+        };
+        let Some(post) = self
+            .queue
+            .pop_if(|it| it.bytes() <= stamper.own_room_bytes(cx))
+        else {
+            return;
+        };
+        let sending_time = Rate::of_an_origin(cx).time_for(post.bytes());
+        self.next_turn = cx.after(sending_time * PART_OF_SHARE);
+        effects.wake_at(self.next_turn);
+
+        let Post { certified, owed } = post;
+        let certificate = certified.certificate().clone();
+        if may_stamp(cx, certified.date, next)
+            && !certificate.has_revoked_key(&cx.trust, &Basis::of(cx.newest_body()))
+        {
+            stamper.use_own_share(cx, sending_time);
+            return effects.send_to(&cx.peers(), Message::Hold(certificate));
+        }
+        let Some(handovers) = held.undone.needed_by(cx, &certified) else {
+            return;
+        };
+        (self.asked).extend(owed.iter().map(|it| (it.digest(), Asked::about(it))));
+        let header = BatchHeader {
+            epoch: cx.committee.epoch(),
+            origin,
+            period,
+            height,
+            descriptors: owed.iter().map(SignedDescriptor::digest).collect(),
+        };
+        let old = certificate.carrying(header.descriptors.iter().copied().collect());
+        let batch = Batch {
+            header,
+            descriptors: owed.iter().map(|it| it.bytes().clone()).collect(),
+        };
+        receipts.renew(cx, effects, batch, old.seated_by(&handovers));
+    }
+
+    /// We may have been away for all the time that an upload was listed. One honest peer's word settles that.
+    pub fn handle_dropped(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        dropped: &mut Dropped,
+        from: PublicKey,
+        descriptors: &[Digest],
+    ) {
+        for digest in descriptors {
+            if let Some(asked) = self.asked.get_mut(digest) {
+                asked.witnesses.extend(cx.committee.seat_of(&from));
+                if asked.witnesses.len() > cx.committee.liars() {
+                    dropped.note(cx, effects, asked.relay, asked.rank);
+                }
+            }
+        }
+    }
+}
+
+fn highest_ranks(uploads: impl Iterator<Item = (Fingerprint, u64)>) -> BTreeMap<Fingerprint, u64> {
+    let mut highest = BTreeMap::new();
+    for (relay, rank) in uploads {
+        let known = highest.entry(relay).or_insert(rank);
+        *known = rank.max(*known);
+    }
+    highest
+}
+
+impl Post {
+    fn bytes(&self) -> usize {
+        self.certified.bytes_of(&self.certified.descriptors)
+    }
+}
+
+impl Asked {
+    fn about(descriptor: &SignedDescriptor) -> Self {
+        Self {
+            relay: descriptor.profile().identity.id(),
+            rank: descriptor.profile().rank(),
+            witnesses: BTreeSet::new(),
+        }
+    }
+}

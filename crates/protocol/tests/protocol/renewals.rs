@@ -1,0 +1,260 @@
+//! The rules for renewing a certificate: what a peer accepts, and for how long a holder asks.
+
+use lanternway_format::{Body, Entry, Flags, Seat, SignedDescriptor, Standing, testing};
+use lanternway_protocol::{
+    Message, Offence,
+    StoragePlace::{Disk, Journal},
+    message::Certificate,
+};
+
+use crate::{
+    admission::{NEWCOMER_BYTES, set},
+    rig::*,
+};
+
+const IDLE: u64 = Entry::IDLE_DOCUMENTS;
+
+struct Old {
+    descriptor: SignedDescriptor,
+    certificate: Certificate,
+}
+
+fn certified(rig: &Rig, descriptor: SignedDescriptor) -> Old {
+    Old {
+        certificate: rig.certificate(descriptor.clone()),
+        descriptor,
+    }
+}
+
+fn with_standing(rig: &Rig, relay: u32, standing: Standing) -> Old {
+    certified(
+        rig,
+        rig.profile(relay, |it| (it.revision, it.standing) = (2, standing)),
+    )
+}
+
+fn ask(rig: &mut Rig, old: &Old) -> Result<bool, Offence> {
+    let batch = rig.batch(std::slice::from_ref(&old.descriptor));
+    let (header, old) = (batch.header.clone(), old.certificate.clone());
+    rig.forget();
+    rig.hear(1, Message::Renew { header, old })?;
+    Ok(rig.accepted(&batch) == 1)
+}
+
+fn renews(rig: &mut Rig, old: &Old) -> bool {
+    ask(rig, old).unwrap()
+}
+
+/// Lists relay 1 in this revision for the last time, and then drops it.
+fn drop_relay(rig: &mut Rig, revision: u32) {
+    rig.pass(IDLE);
+    rig.publish(|body| {
+        let mut entry = testing::entry(1);
+        (entry.flags, entry.profile.revision) = (Flags::VALID, revision);
+        entry.idle_since = Some(body.height.before(IDLE - 1));
+        body.entries = vec![entry];
+    });
+    rig.publish(|body| body.entries.clear());
+}
+
+/// Whether it asks to renew this upload after the next document.
+fn posts(rig: &mut Rig, old: &Old) -> bool {
+    rig.wait_for_cut();
+    rig.forget();
+    rig.pass(1);
+    rig.wait(RESEND);
+    let digest = old.descriptor.digest();
+    count!(rig.sent(1), Message::Renew { header, .. } if header.descriptors.contains(&digest)) > 0
+}
+
+fn stamp(rig: &mut Rig, old: &Old) {
+    rig.hold(&old.certificate).unwrap().unwrap();
+}
+
+#[test]
+fn a_renewal_pays_like_any_upload_and_waits_for_its_budget() {
+    let mut rig = Rig::with(|body| {
+        list(body, [0]);
+        set(body, "narrow-burst-bytes", NEWCOMER_BYTES);
+        set(body, "narrow-rate-bytes", NEWCOMER_BYTES);
+    });
+    let [first, second] = [1, 2].map(|it| certified(&rig, rig.relay(it)));
+    rig.pass(13);
+    assert!(renews(&mut rig, &first));
+    rig.hold(&rig.certificate(first.descriptor)).unwrap();
+    assert!(!renews(&mut rig, &second));
+    rig.publish(|body| list(body, [1]));
+    rig.pass(1);
+    assert!(renews(&mut rig, &second));
+}
+
+#[test]
+fn a_renewal_needs_a_probe_once_its_entry_would_have_been_dropped_without_one() {
+    let mut rig = Rig::new();
+    let [first, second] = [1, 2].map(|it| certified(&rig, rig.relay(it)));
+    rig.reachable = Some(false);
+    rig.pass(IDLE - 1);
+    assert!(renews(&mut rig, &first));
+    rig.pass(1);
+    assert!(!renews(&mut rig, &second));
+    // Its date is by now too old for an upload.
+    rig.pass(120);
+    rig.reachable = Some(true);
+    assert!(renews(&mut rig, &second));
+}
+
+#[test]
+fn what_is_listed_replaced_or_rejected_is_not_renewed() {
+    let mut rig = Rig::new();
+    let all = [1, 2, 3].map(|it| certified(&rig, rig.relay(it)));
+    rig.publish(|body| list(body, [1]));
+    assert!(rig.accepts(&rig.revision(2, 2)));
+    (rig.operator.desk().rejected).push(all[2].descriptor.profile().identity);
+    assert!(!all.iter().any(|old| renews(&mut rig, old)));
+}
+
+#[test]
+fn only_a_higher_revision_or_a_later_batch_than_a_dropped_entrys_is_renewed() {
+    let mut rig = Rig::new();
+    let [lower, same, higher] = [1, 2, 3].map(|it| certified(&rig, rig.revision(1, it)));
+    drop_relay(&mut rig, 2);
+    rig.restart();
+    for old in [lower, same] {
+        assert!(!renews(&mut rig, &old));
+        assert!(
+            rig.sent(1)
+                .contains(&Message::Dropped(vec![old.descriptor.digest()]))
+        );
+    }
+    let afresh = certified(&rig, rig.revision(1, 1));
+    assert!(renews(&mut rig, &afresh) && renews(&mut rig, &higher));
+}
+
+#[test]
+fn one_that_may_have_lost_its_note_renews_only_what_cannot_have_been_dropped() {
+    for (documents, can_judge) in [(12, true), (13, false)] {
+        let mut rig = Rig::with(|body| list(body, [0]));
+        let newcomer = certified(&rig, rig.relay(1));
+        let farewell = with_standing(&rig, 0, Standing::Leaving);
+        let retirement = with_standing(&rig, 2, Standing::Retired);
+        let mut backup = rig.stored.clone();
+        backup.retain(|(place, _), _| *place == Disk);
+        rig.pass(documents);
+        (rig.stored).retain(|(place, _), _| *place != Disk);
+        rig.stored.append(&mut backup);
+        rig.restart_without(&[Journal]);
+        rig.wait(3 * PING);
+        assert_eq!(renews(&mut rig, &newcomer), can_judge);
+        assert!(renews(&mut rig, &farewell) && renews(&mut rig, &retirement));
+    }
+}
+
+#[test]
+fn a_renewal_needs_six_acceptances_of_which_three_are_by_keys_that_are_not_revoked() {
+    let mut rig = Rig::new();
+    let [mut short, first, second] = [1, 2, 3].map(|it| certified(&rig, rig.relay(it)));
+    short.certificate.acceptances[5].endorsement.seat = Seat(7);
+    assert!(matches!(
+        ask(&mut rig, &short),
+        Err(Offence::Certificate(_))
+    ));
+    let revoke = |rig: &mut Rig, seat| {
+        let (identity, certificate) = (rig.identity(seat), rig.revoking_key(seat, 2).certificate);
+        rig.hear(
+            seat,
+            Message::Revocation {
+                identity,
+                certificate,
+            },
+        )
+        .unwrap();
+    };
+    (1..=3).for_each(|seat| revoke(&mut rig, seat));
+    assert!(renews(&mut rig, &first));
+    revoke(&mut rig, 4);
+    assert!(!renews(&mut rig, &second));
+}
+
+#[test]
+fn two_liars_with_four_expired_keys_renew_nothing_and_make_nobody_ask() {
+    for (expired, is_good) in [(3, true), (4, false)] {
+        let mut rig = Rig::new();
+        let signers = rig.net.signers.clone();
+        for seat in 1..=expired {
+            let until = rig.time() + 3 * PERIOD;
+            rig.net.signers[seat] = testing::expiring_signer(&rig.net.identities[seat], until);
+        }
+        let old = with_standing(&rig, 1, Standing::Retired);
+        rig.net.signers = signers;
+        stamp(&mut rig, &old);
+        rig.pass(13);
+        assert_eq!(
+            [renews(&mut rig, &old), posts(&mut rig, &old)],
+            [is_good; 2]
+        );
+    }
+}
+
+#[test]
+fn a_holder_asks_for_longer_than_its_reserve_lasts_and_until_the_upload_is_listed() {
+    let mut rig = Rig::new();
+    let old = certified(&rig, rig.relay(1));
+    stamp(&mut rig, &old);
+    rig.pass(200);
+    rig.restart();
+    assert!(posts(&mut rig, &old));
+    rig.publish(|body: &mut Body| list(body, [1]));
+    assert!(!posts(&mut rig, &old));
+    assert_eq!(rig.records(Disk, "reserve-"), 0);
+}
+
+#[test]
+fn a_holder_stops_on_the_word_of_three_peers_and_not_of_two() {
+    let mut rig = Rig::new();
+    let old = certified(&rig, rig.relay(1));
+    stamp(&mut rig, &old);
+    rig.pass(13);
+    for (seats, goes_on) in [([1, 2, 2], true), ([1, 2, 3], false)] {
+        for seat in seats {
+            rig.hear(seat, Message::Dropped(vec![old.descriptor.digest()]))
+                .unwrap();
+        }
+        assert_eq!(posts(&mut rig, &old), goes_on);
+    }
+}
+
+#[test]
+fn a_holder_never_posts_what_a_farewell_replaced_nor_that_once_it_would_have_been_dropped() {
+    let mut rig = Rig::new();
+    let active = certified(&rig, rig.relay(1));
+    let mut farewell = with_standing(&rig, 1, Standing::Leaving);
+    // It doesn't last as long, so both are kept.
+    farewell.certificate = rig.certificate_at(rig.height().before(1), farewell.descriptor.clone());
+    stamp(&mut rig, &active);
+    stamp(&mut rig, &farewell);
+    rig.pass(13);
+    assert!(posts(&mut rig, &farewell) && !posts(&mut rig, &active));
+    rig.pass(IDLE - 15);
+    assert!(!posts(&mut rig, &farewell) && !posts(&mut rig, &active));
+}
+
+#[test]
+fn posts_take_a_quarter_of_an_origins_share() {
+    let mut rig = Rig::new();
+    let all = rig.certify_all(&rig.relays(0..1280));
+    for certificate in &all {
+        rig.hold(certificate).unwrap().unwrap();
+    }
+    rig.forget();
+    rig.pass(1);
+    rig.wait(2 * PING);
+    let posted = rig
+        .sent(2)
+        .into_iter()
+        .filter_map(|it| find!([it], Message::Hold(it) => it));
+    let bytes = bytes_of(&Vec::from_iter(posted));
+    assert!(
+        (60_000..60_000 + bytes_of(&all[..1])).contains(&bytes),
+        "{bytes}"
+    );
+}

@@ -1,0 +1,183 @@
+//! An acknowledged upload that a document lacks is listed late, and one that has been dropped stays so.
+
+use lanternway_format::{Entry, SignedDescriptor, Standing};
+use lanternway_merge::CERTIFICATE_DOCUMENTS;
+use lanternway_protocol::{Message, StoragePlace};
+
+use crate::{
+    memory::{back_up, nine, restore},
+    relays::*,
+    rig::twins::Nine,
+};
+
+const HOLDERS: [usize; 3] = [4, 5, 6];
+const HONEST: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
+/// The honest seven, and the faces of the liars that know of no upload.
+const WITH_LIARS: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 9, 10];
+const EXPIRED: u32 = CERTIFICATE_DOCUMENTS as u32 + 2;
+
+fn farewell(nine: &Nine, relay: u32, revision: u32) -> SignedDescriptor {
+    descriptor(nine, relay, |it| {
+        (it.revision, it.standing) = (revision, Standing::Leaving)
+    })
+}
+
+/// A farewell, a retirement and a new relay get receipts from seat 0, the holders and the liars. So many periods
+/// later seat 0 goes back to a snapshot, and is with the liars and the other three. The holders are cut off.
+fn forgotten_after(periods: u32) -> (Nine, [SignedDescriptor; 3]) {
+    let mut nine = nine();
+    let (old, backup) = (nine.newest(0), back_up(&nine, 0));
+    nine.split(&[&[0, 4, 5, 6, 7, 8]]);
+    let uploads = [
+        farewell(&nine, 0, 2),
+        retirement(&nine, 1),
+        descriptor(&nine, 2, |_| {}),
+    ];
+    for upload in &uploads {
+        nine.receipt(7, upload).unwrap();
+    }
+    nine.pass(periods);
+    let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
+    nine.split(&[&[0, 1, 2, 3, seven, eight]]);
+    restore(&mut nine, 0, backup, false);
+    (nine, uploads)
+}
+
+fn listed(nine: &Nine, uploads: &[SignedDescriptor]) -> usize {
+    let newest = nine.newest(1);
+    (uploads
+        .iter()
+        .filter(|it| newest.body().supersedes(it.profile())))
+    .count()
+}
+
+#[track_caller]
+fn assert_listed_once_joined(nine: &mut Nine, hosts: &[usize], uploads: &[SignedDescriptor]) {
+    assert_eq!(listed(nine, uploads), 0);
+    nine.split(&[hosts]);
+    nine.pass(2);
+    assert_eq!(listed(nine, uploads), uploads.len(), "an upload is lost");
+}
+
+fn is_a_holders_vote(from: usize, message: &Message) -> bool {
+    HOLDERS.contains(&from) && message.round_claim().is_some()
+}
+
+fn is_unknown_to_0_4(message: &Message) -> bool {
+    matches!(message, Message::Renew { .. } | Message::Dropped(_))
+}
+
+#[test]
+fn holders_whose_votes_never_count_have_it_listed_with_the_messages_of_release_0_4() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.pass(2);
+    nine.is_lost = |from, _, it| is_a_holders_vote(from, it) || is_unknown_to_0_4(it);
+    assert_listed_once_joined(&mut nine, WITH_LIARS, &uploads);
+}
+
+#[test]
+fn holders_whose_votes_never_count_have_it_listed_whenever_they_return() {
+    for away in [5, 6, 7, 11, 12, 13, 20] {
+        let (mut nine, uploads) = forgotten_after(0);
+        nine.pass(away);
+        nine.is_lost = |from, _, it| is_a_holders_vote(from, it);
+        assert_listed_once_joined(&mut nine, WITH_LIARS, &uploads);
+    }
+}
+
+#[test]
+fn one_holder_is_enough() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.pass(EXPIRED);
+    assert_listed_once_joined(&mut nine, &[0, 1, 2, 3, 4, 9], &uploads);
+}
+
+#[test]
+fn an_upload_whose_certificate_expires_in_an_outage_is_listed() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.split(&[]);
+    nine.pass(EXPIRED);
+    nine.split(&[&[0, 1, 2, 3, 9, 10]]);
+    nine.wait_for_document();
+    assert_listed_once_joined(&mut nine, HONEST, &uploads);
+}
+
+#[test]
+fn an_upload_whose_final_document_is_undone_is_listed_again() {
+    for periods in [3, 8] {
+        let (mut nine, uploads) = forgotten_after(periods);
+        assert!(is_retired(&nine, 4, 1));
+        nine.pass(2);
+        assert_listed_once_joined(&mut nine, HONEST, &uploads);
+    }
+}
+
+#[test]
+fn holders_wait_through_restarts_for_peers_that_can_renew() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.pass(EXPIRED);
+    nine.is_lost = |_, to, it| to < 2 && is_unknown_to_0_4(it);
+    nine.split(&[HONEST]);
+    for holder in HOLDERS {
+        nine.pass(1);
+        nine.restart(holder);
+    }
+    nine.is_lost = |_, _, _| false;
+    assert_listed_once_joined(&mut nine, HONEST, &uploads);
+}
+
+#[test]
+fn a_later_upload_or_a_retirement_is_not_undone() {
+    let (mut nine, _) = forgotten_after(0);
+    nine.pass(EXPIRED);
+    let back = descriptor(&nine, 0, |it| it.revision = 3);
+    let retired = retirement(&nine, 2);
+    nine.receipt(1, &back)
+        .and(nine.receipt(1, &retired))
+        .unwrap();
+    nine.split(&[WITH_LIARS]);
+    nine.pass(3);
+    let newest = nine.newest(1);
+    assert!(is_retired(&nine, 1, 1) && is_retired(&nine, 1, 2));
+    assert!(back.is_shown_by(newest.body().entry(&back.profile().identity).unwrap()));
+    assert_eq!(newest.body().entry(&retired.profile().identity), None);
+}
+
+/// Nobody lies or forgets. The holders are away while it is listed, leaves and is dropped, and it answers probes.
+#[test]
+fn three_that_were_away_for_all_of_an_entrys_life_do_not_revive_it() {
+    let mut nine = nine();
+    let relay = descriptor(&nine, 2, |_| {});
+    nine.receipt(0, &relay).unwrap();
+    nine.split(&[&[0, 1, 2, 3, 7, 8]]);
+    nine.pass(1);
+    nine.receipt(0, &farewell(&nine, 2, 2)).unwrap();
+    nine.pass(Entry::IDLE_DOCUMENTS as u32 + 2);
+    (0..9).for_each(|host| nine.restart(host));
+    nine.split(&[ALL]);
+    nine.pass(2);
+    nine.is_lost = |_, _, message| {
+        assert!(!is_unknown_to_0_4(message), "they still ask");
+        false
+    };
+    HOLDERS.into_iter().for_each(|host| nine.restart(host));
+    nine.pass(2);
+    assert_eq!(listed(&nine, &[relay]), 0);
+}
+
+#[test]
+fn uploads_that_are_listed_on_time_cost_no_further_message_or_note() {
+    let mut nine = nine();
+    nine.receipt(0, &descriptor(&nine, 2, |_| {})).unwrap();
+    nine.receipt(1, &retirement(&nine, 1)).unwrap();
+    nine.is_lost = |_, _, message| {
+        assert!(!matches!(message, Message::Hold(_)) && !is_unknown_to_0_4(message));
+        false
+    };
+    for _ in 0..EXPIRED {
+        nine.restart(3);
+        nine.pass(1);
+    }
+    let is_note = |(_, key): &(StoragePlace, String)| key.starts_with("dropped-");
+    assert!(!nine.hosts[0].stored.keys().any(is_note));
+}
