@@ -5,12 +5,12 @@
 
 use std::{
     collections::VecDeque,
-    fmt, mem,
+    fmt,
     sync::{Arc, mpsc::Receiver},
     time::{Duration, Instant},
 };
 
-use lanternway_format::{Document, Format};
+use lanternway_format::Document;
 use lanternway_protocol::{Action, Event, StoragePlace, Work};
 use lanternway_server::{Archive, Gate};
 use tokio_util::sync::CancellationToken;
@@ -39,8 +39,6 @@ pub struct Committer {
     pub uploads: Arc<Uploads>,
     pub state: Arc<State>,
     pub stop: CancellationToken,
-    /// Whether it has published a document that release 0.1 can't read.
-    pub has_new_format: bool,
 }
 
 impl Committer {
@@ -116,11 +114,6 @@ impl Committer {
             .add_publication(document, self.state.clock.now());
         let started = Instant::now();
         self.persist(|it| it.archive.insert(document.clone()).map(drop))?;
-        // With this document there is no way back to the release that wrote them.
-        if document.body().format != Format::V1 && !mem::replace(&mut self.has_new_format, true) {
-            let protected = self.store.protect_old_pledges();
-            self.state.record().note("old pledges", protected);
-        }
         let (period, work, time) = (document.period(), Work::Store, started.elapsed());
         let took = Event::Took { period, work, time };
         self.state.record().add_event(took, self.state.clock.now());

@@ -12,7 +12,10 @@ use crate::{
 
 /// What follows a record's key in its file's name.
 pub const SUFFIX: &str = ".pledge";
-/// Holds no record. It has such a name so that release 0.3 rewrites it, which shows that it has run.
+/// An empty folder. Releases up to 0.4 take it for a record, fail to read it, and stop with its name as the cause.
+/// It is hidden so that a command on `keys/*` still meets only files.
+pub const FENCE: &str = ".this-authority-needs-release-0.5-or-later.pledge";
+/// A file of release 0.4 that holds no record.
 pub const TRIPWIRE_FILE: &str = "tripwire.pledge";
 const MAX_BYTES: u64 = 4 << 20;
 
@@ -23,6 +26,7 @@ pub fn files(folder: &Path) -> Result<Vec<(String, PathBuf, Vec<u8>)>, FileError
     for entry in fs::read_dir(folder).map_err(named)? {
         let entry = entry.map_err(named)?;
         if let Some(key) = entry.file_name().to_string_lossy().strip_suffix(SUFFIX)
+            && entry.file_name() != FENCE
             && entry.file_name() != TRIPWIRE_FILE
         {
             let file = config::read_bytes(&entry.path(), MAX_BYTES)?;

@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use lanternway_net::Clock;
-
 use super::{
     tests::{Folders, change},
     *,
@@ -16,8 +14,7 @@ impl Folders {
     }
 
     fn has_copied_marker(&self) -> bool {
-        let name = (StoragePlace::Keys, COPIED_KEY.into());
-        self.open().unwrap().1.contains_key(&name)
+        Marker::new(&self.config.keys, MARKER_KEY).is_copy()
     }
 }
 
@@ -151,43 +148,13 @@ fn data_that_moves_to_another_disk_beside_its_own_key_folder_is_no_copy() {
     assert_eq!(folders.has_copied_data(), [false; 2]);
 }
 
-/// A known issue: so does a backup come back from before a run of release 0.3, and data comes before time.
 #[test]
-#[should_panic(expected = "it is taken for a copy")]
 fn data_that_moves_to_another_disk_at_a_reboot_is_no_copy() {
     let folders = Folders::new();
     folders.write_marker();
     folders.move_data();
     folders.reboot();
-    assert_eq!(
-        folders.has_copied_data(),
-        [false; 2],
-        "it is taken for a copy"
-    );
-}
-
-#[test]
-fn a_power_cut_before_the_key_folder_names_the_run_makes_no_copy() {
-    let folders = Folders::new();
-    folders.write_marker();
-    let path = folders.config.keys.join(LAST_RUN_FILE);
-    let before = fs::read(&path).unwrap();
-    folders.run();
-    fs::write(path, before).unwrap();
-    folders.reboot();
     assert_eq!(folders.has_copied_data(), [false; 2]);
-}
-
-#[test]
-fn starts_on_a_full_disk_after_an_upgrade_make_no_copy() {
-    for has_rebooted in [false, true] {
-        let folders = after(LastRun::Of0_3, Duration::ZERO);
-        if has_rebooted {
-            folders.reboot();
-        }
-        (0..2).for_each(|_| folders.start_on_a_full_disk());
-        assert_eq!(folders.has_copied_data(), [false; 2]);
-    }
 }
 
 #[test]
@@ -197,9 +164,8 @@ fn no_start_makes_a_standbys_journal_vouch_for_a_later_copy_of_the_same_run() {
     standby.run();
     let copy = || {
         fs::copy(first.disk(), standby.disk()).unwrap();
-        for name in [MARKER_KEY, LAST_RUN_FILE] {
-            fs::copy(first.config.keys.join(name), standby.config.keys.join(name)).unwrap();
-        }
+        let [from, to] = [&first, &standby].map(|it| it.config.keys.join(MARKER_KEY));
+        fs::copy(from, to).unwrap();
     };
     copy();
     standby.reboot();
@@ -207,106 +173,4 @@ fn no_start_makes_a_standbys_journal_vouch_for_a_later_copy_of_the_same_run() {
     copy();
     standby.start_on_a_full_disk();
     assert_eq!(standby.has_copied_data(), [true; 2]);
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum LastRun {
-    OfThisRelease,
-    Of0_3,
-    Of0_3AfterGoingBack,
-}
-
-/// Folders and their journal, whose last run began so long before the data folder's file was made.
-fn after(last: LastRun, before: Duration) -> Folders {
-    let folders = Folders::new();
-    folders.run();
-    let disk = folders.disk();
-    let run = Clock::system().now() - before;
-    for path in [&folders.journal(), &disk] {
-        let mut table = Table::open(path).unwrap();
-        let label = table.label().unwrap().clone();
-        table.set_label(&Label { run, ..label }).unwrap();
-    }
-    fs::remove_file(folders.config.keys.join(LAST_RUN_FILE)).unwrap();
-    let database = redb::Database::open(disk).unwrap();
-    let transaction = database.begin_write().unwrap();
-    let table = redb::TableDefinition::<(), &[u8]>::new("summed-in");
-    if last != LastRun::OfThisRelease {
-        assert!(transaction.delete_table(table).unwrap());
-    }
-    if last == LastRun::Of0_3AfterGoingBack {
-        let earlier = binary::seal(&(1u64, Timestamp(run.0 - 1)));
-        let mut table = transaction.open_table(table).unwrap();
-        table.insert((), &earlier[..]).unwrap();
-    }
-    transaction.commit().unwrap();
-    drop(database);
-    // Each release closes its journal last.
-    drop(redb::Database::open(folders.journal()).unwrap());
-    folders
-}
-
-#[test]
-fn a_file_of_release_0_3_that_is_younger_than_its_last_run_is_a_copy() {
-    let minute = Duration::from_secs(60);
-    for last in [LastRun::Of0_3, LastRun::Of0_3AfterGoingBack] {
-        assert_eq!(after(last, minute).has_copied_data(), [true; 2]);
-        assert_eq!(after(last, Duration::ZERO).has_copied_data(), [false; 2]);
-    }
-    let own = after(LastRun::OfThisRelease, minute);
-    assert_eq!(own.has_copied_data(), [false; 2]);
-}
-
-/// A known issue: it looks like the copy in the next test, and data comes before time.
-#[test]
-#[should_panic(expected = "it is taken for a copy")]
-fn data_that_moved_while_release_0_3_was_back_is_no_copy() {
-    let folders = after(LastRun::Of0_3AfterGoingBack, Duration::ZERO);
-    folders.move_data();
-    assert_eq!(
-        folders.has_copied_data(),
-        [false; 2],
-        "it is taken for a copy"
-    );
-}
-
-#[test]
-fn data_of_release_0_3_that_is_written_over_a_standbys_older_file_is_a_copy() {
-    let standby = Folders::new();
-    standby.write_marker();
-    std::thread::sleep(Duration::from_millis(20));
-    let first = after(LastRun::Of0_3AfterGoingBack, Duration::ZERO);
-    fs::copy(first.disk(), standby.disk()).unwrap();
-    standby.reboot();
-    assert_eq!(standby.has_copied_data(), [true; 2]);
-}
-
-#[test]
-fn a_last_run_that_was_copied_to_a_standby_does_not_vouch_for_the_data_that_came_with_it() {
-    let (first, standby) = (Folders::new(), Folders::new());
-    for host in [&standby, &first] {
-        host.write_marker();
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    fs::copy(first.disk(), standby.disk()).unwrap();
-    let [from, to] = [&first, &standby].map(|it| it.config.keys.join(LAST_RUN_FILE));
-    fs::copy(from, to).unwrap();
-    assert_eq!(standby.has_copied_data(), [true; 2]);
-}
-
-/// A known issue: its journal then names a later run than its data folder, as a standby's does.
-#[test]
-#[should_panic(expected = "it is taken for a copy")]
-fn an_upgrade_after_release_0_3_failed_to_start_on_a_full_disk_makes_no_copy() {
-    let folders = after(LastRun::Of0_3, Duration::ZERO);
-    let mut journal = Table::open(&folders.journal()).unwrap();
-    let label = journal.label().unwrap().clone();
-    let run = label.run + Duration::from_millis(1);
-    journal.set_label(&Label { run, ..label }).unwrap();
-    drop(journal);
-    assert_eq!(
-        folders.has_copied_data(),
-        [false; 2],
-        "it is taken for a copy"
-    );
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use lanternway_files::pledges::TRIPWIRE_FILE;
 use rand::{Rng as _, SeedableRng as _, rngs::StdRng};
 
 use super::{
@@ -39,7 +38,7 @@ impl Folders {
         (store, stored)
     }
 
-    fn files(&self) -> Vec<(PathBuf, Vec<u8>)> {
+    pub fn files(&self) -> Vec<(PathBuf, Vec<u8>)> {
         let Config { keys, data_dir, .. } = &self.config;
         let folders = [keys, data_dir, self.config.runtime_dir.as_ref().unwrap()];
         let files = folders
@@ -47,6 +46,7 @@ impl Folders {
             .flat_map(|folder| fs::read_dir(folder).unwrap());
         let paths = files.map(|file| file.unwrap().path());
         paths
+            .filter(|path| path.is_file())
             .map(|path| (path.clone(), fs::read(path).unwrap()))
             .collect()
     }
@@ -114,7 +114,7 @@ fn flip_and_open(name: &str, damaged: StoragePlace, is_killed: bool) {
     let chosen = (72..80).chain((0..flips()).map(|_| draw_bit(whole, &mut rng)));
     let mut losses = 0;
     // Each start makes these files anew. Written into the new ones, their bytes would be a restored backup.
-    let originals = [folders.disk(), folders.config.keys.join(TRIPWIRE_FILE)].map(|path| {
+    let originals = [folders.disk(), folders.config.keys.join(MARKER_KEY)].map(|path| {
         let original = path.with_file_name("original");
         fs::hard_link(&path, &original).unwrap();
         (original, path)
@@ -208,6 +208,21 @@ fn a_pledge_with_both_copies_damaged_stops_the_start() {
     flip(&path, 400);
     flip(&path, fs::read(&path).unwrap().len() * 4 + 400);
     assert_eq!(folders.open().err().unwrap().path, path);
+}
+
+#[test]
+fn junk_that_begins_like_a_bare_pledge_fails_the_check_as_it_does_the_start() {
+    for name in ["pledge-1.pledge", "revoked.pledge"] {
+        let folders = Folders::in_memory();
+        folders.run();
+        let path = folders.config.keys.join(name);
+        fs::write(&path, [1, 7, 9]).unwrap();
+        assert_eq!(
+            Store::check_pledges(&folders.config.keys).unwrap_err().path,
+            path
+        );
+        assert_eq!(folders.open().err().unwrap().path, path);
+    }
 }
 
 #[test]

@@ -1,13 +1,21 @@
 //! Telling a file from its copies. A file that holds its own id shows whether it is the original.
 
-use std::{fs::Metadata, os::unix::fs::MetadataExt as _, time::Duration};
+use std::{
+    fs::Metadata,
+    os::unix::fs::MetadataExt as _,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use serde::{Deserialize, Serialize};
 
-use super::machine;
-
 /// From a marker's making to its rename, where the file system counts whole seconds.
 const WRITING_TIME_S: u64 = 2;
+
+#[cfg(test)]
+thread_local! {
+    /// Whether a test's thread takes itself to be on a file system without birth times.
+    pub static HIDES_BIRTHS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
 
 /// What a file keeps for life, and no copy can choose. The device's number is left out, since a reboot can change it.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +29,9 @@ pub struct FileId {
 
 impl FileId {
     pub fn of(file: &Metadata) -> Self {
-        let birth = machine::birth(file);
+        let birth = (file.created().ok()).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        #[cfg(test)]
+        let birth = birth.filter(|_| !HIDES_BIRTHS.get());
         let (inode, changed_s) = (file.ino(), file.ctime());
         Self {
             inode,

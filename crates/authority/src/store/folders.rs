@@ -61,6 +61,11 @@ pub fn is_in_memory(folder: &File) -> bool {
         .is_ok_and(|system| MEMORY_FILE_SYSTEMS.contains(&(system.f_type as u32)))
 }
 
+/// What tells this boot of the machine from every other; empty if the system doesn't say.
+pub fn boot_id() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
 /// Makes the folder's list of files durable, and its own name in its parent.
 pub fn sync(folder: &Path) -> Result<(), FileError> {
     [folder.into(), folder.join("..")]

@@ -2,6 +2,8 @@
 //!
 //! Each history is played with and without birth times. Its verdict must hold through a start on a full disk too.
 
+mod earlier;
+mod upgrades;
 mod verdicts;
 
 use std::{
@@ -9,24 +11,16 @@ use std::{
     os::unix::fs::PermissionsExt as _,
     process::Command,
     thread::{scope, sleep},
-    time::UNIX_EPOCH,
 };
 
-use lanternway_files::pledges::TRIPWIRE_FILE;
-use lanternway_net::Clock;
-use redb::{Database, TableDefinition};
 use tempfile::TempDir;
 
 use self::{Step::*, Tool::*, Verdict::*, What::*};
-use super::{
-    machine::pretended,
-    tests::{Folders, IDENTITY, NETWORK},
-    *,
-};
+use super::{file_id::HIDES_BIRTHS, tests::Folders, *};
 
 /// Longer than the kernel's tick, so that no two steps have one time.
 const TICK: Duration = Duration::from_millis(20);
-/// Longer than the store allows for a start, or for the writing of a file.
+/// Longer than the store allows for the writing of a file.
 const WHILE: Duration = Duration::from_millis(5100);
 
 #[derive(Clone, Copy, Debug)]
@@ -43,17 +37,22 @@ enum Step {
     CutBeforeMarker,
     /// The mode of every file is set between two promises of one run.
     ChmodInRun,
-    /// A run whose start could set no tripwire makes a promise.
-    RunWithoutTripwire,
+    /// A backup is made between two promises of one run.
+    BackUpInRun,
+    /// A start ends before the protocol has stored anything.
+    CutBeforeProtocol,
+    /// A document is written into, long after it was made.
+    DamageDocument,
+    Run0_4,
+    /// Release 0.4 starts, and can write nothing in the data folder.
+    FullDisk0_4,
+    /// As [`BackUpInRun`], under release 0.4.
+    BackUpIn0_4,
     Run0_3,
-    Killed0_3,
     /// Release 0.3 runs with another `runtime_dir`.
     Elsewhere0_3,
-    /// Release 0.3 names its run in the journal, and exits for lack of room.
-    Failed0_3,
+    RemoveTripwire,
     Reboot,
-    /// The journal goes, and the kernel stays.
-    NewContainer,
     Chmod,
     RenameFolders,
     /// `data_dir` goes to another disk.
@@ -99,7 +98,6 @@ enum Verdict {
 struct World {
     here: Folders,
     other: Folders,
-    other_boot: Option<Duration>,
     backup: TempDir,
 }
 
@@ -119,25 +117,36 @@ impl World {
                 here.chmod();
                 here.promise(&mut run, true);
             }
-            RunWithoutTripwire => {
+            BackUpInRun => {
                 let mut run = here.start();
-                folders::remove(&keys.join(TRIPWIRE_FILE)).unwrap();
                 here.promise(&mut run, true);
+                self.play(BackUp);
+                self.here.promise(&mut run, true);
             }
-            Run0_3 => drop(here.run_0_3(true)),
+            CutBeforeProtocol => drop(here.open().unwrap()),
+            DamageDocument => {
+                let document = data.join(DOCUMENTS_FOLDER).join("1.snapshot");
+                folders::claim(document.parent().unwrap()).unwrap();
+                fs::write(&document, "document").unwrap();
+                sleep(WHILE);
+                fs::write(&document, "damaged").unwrap();
+            }
+            Run0_4 => here.run_0_4(true),
+            FullDisk0_4 => here.run_0_4(false),
+            BackUpIn0_4 => {
+                here.run_0_4(true);
+                self.play(BackUp);
+                self.here.promise_in_0_4();
+            }
+            Run0_3 => here.run_0_3(),
             Elsewhere0_3 => {
                 let other = here.journal().with_file_name("other");
                 let usual = self.here.config.runtime_dir.replace(other);
                 self.play(Run0_3);
                 self.here.config.runtime_dir = usual;
             }
-            Killed0_3 => std::mem::forget(here.run_0_3(true)),
-            Failed0_3 => drop(here.run_0_3(false)),
-            Reboot => {
-                self.play(NewContainer);
-                pretended::BOOT.set(UNIX_EPOCH.elapsed().ok());
-            }
-            NewContainer => drop(fs::remove_file(here.journal())),
+            RemoveTripwire => fs::remove_file(keys.join("tripwire.pledge")).unwrap(),
+            Reboot => drop(fs::remove_file(here.journal())),
             Chmod => here.chmod(),
             RenameFolders => {
                 let config = &mut self.here.config;
@@ -165,7 +174,7 @@ impl World {
                     Records => put(tool, &from("data").join(DISK_FILE), &here.disk()),
                     _ => put(tool, &from("data"), &data),
                 }
-                let name = LAST_RUN_FILE;
+                let name = "last-run";
                 match what {
                     Both => put(tool, &from("keys"), &keys),
                     DataAndLastRun => put(tool, &from("keys").join(name), &keys.join(name)),
@@ -174,7 +183,6 @@ impl World {
             }
             OtherHost => {
                 std::mem::swap(&mut self.here, &mut self.other);
-                self.other_boot = pretended::BOOT.replace(self.other_boot);
             }
             TakeInode => fs::rename(self.other.disk(), here.disk()).unwrap(),
         }
@@ -230,13 +238,9 @@ fn count(place: StoragePlace, count: u8) -> Change {
 
 /// As the protocol's `Memory` judges what the store gives it.
 fn judge(stored: &Stored) -> Verdict {
-    let is_copied = |place| stored.contains_key(&(place, COPIED_KEY.into()));
     let [count, marked, journaled] = counts(stored);
-    let count = count.unwrap_or(0);
-    let is_unmarked = marked.is_none() || is_copied(StoragePlace::Keys);
-    let is_lost = is_copied(StoragePlace::Disk)
-        || Some(count) < marked.max(journaled)
-        || is_unmarked && journaled.is_none() && count > 0;
+    let is_lost = stored.contains_key(&(StoragePlace::Disk, COPIED_KEY.into()))
+        || Some(count.unwrap_or(0)) < marked.max(journaled);
     if is_lost { Lost } else { Kept }
 }
 
@@ -264,18 +268,11 @@ impl Folders {
         fs::write(&obstacle, "").unwrap();
         let (mut store, _) = self.open().unwrap();
         fs::remove_file(obstacle).unwrap();
-        let files = [LAST_RUN_FILE, TRIPWIRE_FILE].map(|name| {
-            let path = self.config.keys.join(name);
-            let before = path.with_extension("before");
-            (fs::hard_link(&path, &before).is_ok(), before, path)
-        });
+        let marker = self.config.keys.join(MARKER_KEY);
+        let before = marker.with_extension("before");
+        fs::hard_link(&marker, &before).unwrap();
         store.apply(&[]).unwrap();
-        for (had_one, before, path) in files {
-            folders::remove(&path).unwrap();
-            if had_one {
-                fs::rename(before, path).unwrap();
-            }
-        }
+        fs::rename(before, marker).unwrap();
     }
 
     fn chmod(&self) {
@@ -286,60 +283,6 @@ impl Folders {
             }
         }
     }
-
-    /// Release 0.3 gives bare pledges a checksum, labels both files in place, adds a document, and closes the data folder's file first.
-    fn run_0_3(&self, has_room: bool) -> [Database; 2] {
-        let label = Label {
-            network: NETWORK,
-            identity: IDENTITY,
-            boot: machine::boot_id(),
-            run: Clock::system().now(),
-        };
-        let documents = self.config.data_dir.join(DOCUMENTS_FOLDER);
-        for folder in [
-            &self.config.keys,
-            &documents,
-            &self.journal().with_file_name(""),
-        ] {
-            folders::claim(folder).unwrap();
-        }
-        for path in fs::read_dir(&self.config.keys).unwrap() {
-            let path = path.unwrap().path();
-            let file = fs::read(&path).unwrap();
-            if path.extension() == Some("pledge".as_ref()) && checked::is_unchecked_record(&file) {
-                let key = path.file_stem().unwrap().to_str().unwrap();
-                pledges::write(&self.config.keys, key, Some(&file)).unwrap();
-            }
-        }
-        let [disk, journal] = [self.disk(), self.journal()].map(|path| {
-            let is_new = !path.exists();
-            (Database::create(path).unwrap(), is_new)
-        });
-        for (database, is_new) in [&journal, &disk]
-            .into_iter()
-            .take(1 + usize::from(has_room))
-        {
-            let transaction = database.begin_write().unwrap();
-            let insert = |name, value: Vec<u8>| {
-                let table = transaction.open_table(TableDefinition::<(), &[u8]>::new(name));
-                table.unwrap().insert((), &value[..]).unwrap();
-            };
-            insert("label", binary::seal(&label));
-            if *is_new {
-                insert("summary", binary::seal(&(1u64, [0u8; 32])));
-                (transaction.open_table(TableDefinition::<&str, &[u8]>::new("records"))).unwrap();
-            }
-            transaction.commit().unwrap();
-        }
-        if journal.1 {
-            let count_file = self.journal().with_file_name(COUNT_FILE);
-            checked::write(&count_file, &binary::seal(&1u64)).unwrap();
-        }
-        if has_room {
-            fs::write(documents.join(label.run.0.to_string()), "document").unwrap();
-        }
-        [disk.0, journal.0]
-    }
 }
 
 const ALWAYS: &[bool] = &[true, false];
@@ -349,11 +292,10 @@ const WITHOUT_BIRTHS: &[bool] = &[false];
 /// Plays each history, and each again with a start on a full disk at its end.
 fn assert_all(expected: Verdict, births: &[bool], histories: &[&[Step]]) {
     let play = |steps: &[Step], has_births: bool| {
-        pretended::HIDES_BIRTHS.set(!has_births);
+        HIDES_BIRTHS.set(!has_births);
         let mut world = World {
             here: Folders::in_memory(),
             other: Folders::in_memory(),
-            other_boot: UNIX_EPOCH.elapsed().ok(),
             backup: TempDir::new_in("/dev/shm").unwrap(),
         };
         steps.iter().for_each(|step| world.play(*step));

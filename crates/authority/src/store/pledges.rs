@@ -13,14 +13,14 @@ use lanternway_files::{
 };
 use tracing::error;
 
-use super::{Store, folders};
+use super::{Store, folders, migrate};
 
 impl Store {
     /// Whether a start could read the records in this key folder. It changes nothing.
     pub fn check_pledges(keys: &Path) -> Result<(), FileError> {
         // A running authority may forget a record between the listing and the read.
         let files = files(keys).or_else(|_| files(keys))?;
-        (files.iter()).try_for_each(|(_, path, file)| record_in(path, file).map(drop))
+        (files.iter()).try_for_each(|(key, path, file)| record_in(key, path, file).map(drop))
     }
 }
 
@@ -36,9 +36,11 @@ pub fn write(folder: &Path, key: &str, value: Option<&[u8]>) -> Result<(), FileE
 pub fn read_all(folder: &Path) -> Result<Vec<(String, Bytes)>, FileError> {
     let mut records = Vec::new();
     for (key, path, file) in files(folder)? {
-        let value = record_in(&path, &file)?;
-        // A record of release 0.1 is the whole file.
-        if file != value && file != checked::wrap(value).repeat(2) {
+        let value = record_in(&key, &path, &file)?;
+        if file == value {
+            // A bare pledge stays readable if it can't be given its checksums now.
+            let _ = write(folder, &key, Some(value));
+        } else if file != checked::wrap(value).repeat(2) {
             let path = path.display();
             match write(folder, &key, Some(value)) {
                 Ok(()) => error!("{path} was damaged, and is mended; check the hardware"),
@@ -50,17 +52,8 @@ pub fn read_all(folder: &Path) -> Result<Vec<(String, Bytes)>, FileError> {
     Ok(records)
 }
 
-fn record_in<'a>(path: &Path, file: &'a [u8]) -> Result<&'a [u8], FileError> {
+fn record_in<'a>(key: &str, path: &Path, file: &'a [u8]) -> Result<&'a [u8], FileError> {
     whole_copy(file)
-        .or(checked::is_unchecked_record(file).then_some(file))
+        .or_else(|| migrate::is_bare_pledge(key, file).then_some(file))
         .ok_or_else(|| FileError::new(path, "it is damaged; restore it from a backup"))
-}
-
-/// Rewrites the records of release 0.1, which have one copy and no checksum.
-pub fn protect_bare(folder: &Path) -> Result<(), FileError> {
-    let is_bare = |file: &[u8]| checked::is_unchecked_record(file) && whole_copy(file).is_none();
-    let mut bare = files(folder)?
-        .into_iter()
-        .filter(|(.., file)| is_bare(file));
-    bare.try_for_each(|(key, _, file)| write(folder, &key, Some(&file)))
 }

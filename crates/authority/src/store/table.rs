@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, Metadata},
+    fs,
     io::ErrorKind,
     os::unix::fs::MetadataExt as _,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -18,21 +18,17 @@ use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Digest, PublicKey, Timestamp, binary};
 use redb::{
     Database, ReadableDatabase as _, ReadableTable as _, StorageBackend as _, TableDefinition,
-    TableError, backends::InMemoryBackend,
+    TableHandle as _, backends::InMemoryBackend,
 };
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
-use super::{file_id::FileId, folders};
+use super::{folders, migrate};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
 /// Files of release 0.1 have none.
 const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
-/// The count of commits, and the label's run, when this release last wrote the summary.
-const SUMMED_IN: TableDefinition<(), &[u8]> = TableDefinition::new("summed-in");
-/// The file that this release made for this content. Earlier releases leave it as they find it.
-const MADE_AS: TableDefinition<(), &[u8]> = TableDefinition::new("made-as");
 
 /// The folder beside a file in which its successor is made. No operator would choose this name.
 pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
@@ -40,8 +36,8 @@ pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;
 
-/// The byte of the library's header that has its flags, and the one that is set while the file is open.
-const OPEN_FLAG: (usize, u8) = (9, 2);
+/// By name, each single value that a file has beside its records.
+pub type Notes = BTreeMap<String, Vec<u8>>;
 
 /// Whose file this is, and which run of the authority last opened it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,17 +76,8 @@ pub struct Table {
     records: BTreeMap<String, Bytes>,
     summary: Summary,
     was_set_aside: bool,
-    origin: Option<Origin>,
-}
-
-/// Where the file that was opened comes from.
-pub struct Origin {
-    pub file: Metadata,
-    /// The last run of this release that wrote it. Earlier releases may have since.
-    pub own_run: Option<Timestamp>,
-    pub made_as: Option<FileId>,
-    /// Whether its last writer closed it, and so wasn't killed.
-    pub was_closed: bool,
+    /// Those of the file that was opened, less its label and summary. None is written again.
+    notes: Notes,
 }
 
 enum Failure {
@@ -109,13 +96,10 @@ impl Table {
             records: BTreeMap::new(),
             summary: Summary::default(),
             was_set_aside: false,
-            origin: None,
+            notes: Notes::new(),
         };
         match attempt(|| read(path)) {
-            Ok((content, origin)) => {
-                (table.label, table.records, table.summary) = content;
-                table.origin = origin;
-            }
+            Ok(content) => (table.label, table.records, table.summary, table.notes) = content,
             Err(failure) => table.recover(failure)?,
         }
         Ok(table)
@@ -139,16 +123,22 @@ impl Table {
         self.was_set_aside
     }
 
-    /// `None` if it was opened without content.
-    pub fn origin(&self) -> Option<&Origin> {
-        self.origin.as_ref()
+    pub fn notes(&self) -> &Notes {
+        &self.notes
     }
 
-    /// Adds a record before the first write, so that no new file lacks it.
-    pub fn add_at_first_write(&mut self, key: &str, value: Bytes) {
-        self.summary.toggle(key, &value);
-        if let Some(old) = self.records.insert(key.into(), value) {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Changes a record before the first write, so that no new file lacks the change. `None` forgets it.
+    pub fn set_at_first_write(&mut self, key: &str, value: Option<Bytes>) {
+        if let Some(old) = self.records.remove(key) {
             self.summary.toggle(key, &old);
+        }
+        if let Some(value) = value {
+            self.summary.toggle(key, &value);
+            self.records.insert(key.into(), value);
         }
     }
 
@@ -212,7 +202,7 @@ impl Table {
         let database = attempt(|| match open {
             Some((database, inode)) => {
                 let changes = changes.iter().map(|(key, value)| (*key, *value));
-                self.commit(&database, changes, summary, None)?;
+                self.commit(&database, changes, summary)?;
                 Ok((database, inode))
             }
             None => self.write_anew(changes, summary),
@@ -236,10 +226,10 @@ impl Table {
                 .create(&new)?;
             let all = (self.records.iter()).map(|(key, value)| (&key[..], Some(value)));
             let changes = changes.iter().map(|(key, value)| (*key, *value));
-            let id = FileId::of(&fs::metadata(&new)?);
-            self.commit(&database, all.chain(changes), summary, Some(&id))?;
+            let inode = fs::metadata(&new)?.ino();
+            self.commit(&database, all.chain(changes), summary)?;
             fs::rename(&new, &self.path)?;
-            Ok::<_, redb::Error>((database, id.inode))
+            Ok::<_, redb::Error>((database, inode))
         };
         // Before, for what a crash has left. After, so that a failed try takes no room from the next.
         let _ = fs::remove_dir_all(&folder);
@@ -255,7 +245,6 @@ impl Table {
         database: &Database,
         changes: impl Iterator<Item = (&'a str, Option<&'a Bytes>)>,
         summary: Summary,
-        made_as: Option<&FileId>,
     ) -> Result<(), redb::Error> {
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
@@ -266,13 +255,8 @@ impl Table {
             };
         }
         drop(table);
-        if let Some(id) = made_as {
-            (transaction.open_table(MADE_AS)?).insert((), &binary::seal(id)[..])?;
-        }
         if let Some(label) = &self.label {
             (transaction.open_table(LABEL)?).insert((), &binary::seal(label)[..])?;
-            let summed_in = binary::seal(&(summary.commits, label.run));
-            (transaction.open_table(SUMMED_IN)?).insert((), &summed_in[..])?;
         }
         (transaction.open_table(SUMMARY)?).insert((), &binary::seal(&summary)[..])?;
         Ok(transaction.commit()?)
@@ -299,10 +283,10 @@ impl Table {
     }
 }
 
-type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
+type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary, Notes);
 
 /// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
-fn read(path: &Path) -> Result<(Content, Option<Origin>), redb::Error> {
+fn read(path: &Path) -> Result<Content, redb::Error> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read?,
@@ -310,7 +294,6 @@ fn read(path: &Path) -> Result<(Content, Option<Origin>), redb::Error> {
     let copy = InMemoryBackend::new();
     copy.set_len(bytes.len() as u64)?;
     copy.write(0, &bytes)?;
-    let was_closed = (bytes.get(OPEN_FLAG.0)).is_some_and(|flags| flags & OPEN_FLAG.1 == 0);
     drop(bytes);
     let database = Database::builder()
         .set_cache_size(CACHE_BYTES)
@@ -318,11 +301,12 @@ fn read(path: &Path) -> Result<(Content, Option<Origin>), redb::Error> {
         .create_with_backend(copy)?;
     let damaged = |cause: &dyn ToString| redb::Error::Corrupted(cause.to_string());
     let transaction = database.begin_read()?;
-    let single = |table| match transaction.open_table::<(), &[u8]>(table) {
-        Err(TableError::TableDoesNotExist(_)) => Ok::<_, redb::Error>(None),
-        table => Ok(table?.get(())?.map(|value| value.value().to_vec())),
-    };
-    let (label, stated) = (single(LABEL)?, single(SUMMARY)?);
+    let mut notes = Notes::new();
+    for table in (transaction.list_tables()?).filter(|it| it.name() != RECORDS.name()) {
+        let single = transaction.open_table(TableDefinition::<(), &[u8]>::new(table.name()))?;
+        notes.extend((single.get(())?).map(|it| (table.name().into(), it.value().to_vec())));
+    }
+    let (label, stated) = (notes.remove(LABEL.name()), notes.remove(SUMMARY.name()));
     if label.is_none() && stated.is_none() {
         return Ok(Default::default());
     }
@@ -333,25 +317,15 @@ fn read(path: &Path) -> Result<(Content, Option<Origin>), redb::Error> {
         summary.toggle(key.value(), value.value());
         records.insert(key.value().into(), Bytes::copy_from_slice(value.value()));
     }
-    let summed_in = single(SUMMED_IN)?.and_then(|it| binary::open::<(u64, Timestamp)>(&it).ok());
     if let Some(stated) = stated {
         let stated: Summary = binary::open(&stated).map_err(|error| damaged(&error))?;
-        // Release 0.1 changes the label and the records, and leaves the summary as it finds it.
-        let is_outdated =
-            summed_in.is_some_and(|(commits, run)| commits == stated.commits && run < label.run);
         if summary.checksum == stated.checksum {
             summary.commits = stated.commits;
-        } else if !is_outdated {
+        } else if !migrate::is_summary_outdated(&notes, stated.commits, label.run) {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
-    let origin = Origin {
-        file: fs::metadata(path)?,
-        own_run: summed_in.map(|(_, run)| run),
-        was_closed,
-        made_as: single(MADE_AS)?.and_then(|it| binary::open(&it).ok()),
-    };
-    Ok(((Some(label), records, summary), Some(origin)))
+    Ok((Some(label), records, summary, notes))
 }
 
 fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {

@@ -180,7 +180,7 @@ fn a_key_folder_that_takes_no_writes_is_reported_at_the_start() {
     let folders = Folders::new();
     assert_eq!(folders.open().unwrap().0.check_key_folder(), Ok(()));
     // Permissions wouldn't stop a test that runs as root.
-    let file = folders.config.keys.join(LAST_RUN_FILE);
+    let file = folders.config.keys.join(MARKER_KEY);
     fs::remove_file(&file).unwrap();
     fs::create_dir(&file).unwrap();
     let cause = folders.open().unwrap().0.check_key_folder().unwrap_err();
@@ -315,81 +315,6 @@ fn the_file_stops_growing_when_old_records_are_forgotten() {
     assert!(size() <= early, "{} bytes, from {early}", size());
 }
 
-#[test]
-fn the_first_format_of_the_disk_opens() {
-    let folders = Folders::new();
-    let file =
-        zstd::decode_all(&include_bytes!("../../tests/fixtures/records-v1.redb.zst")[..]).unwrap();
-    fs::create_dir(&folders.config.data_dir).unwrap();
-    fs::write(folders.config.data_dir.join(DISK_FILE), file).unwrap();
-    let records = [("key", "value"), (COPIED_KEY, "")];
-    let expected = records.map(|(key, value)| ((StoragePlace::Disk, key.into()), value.into()));
-    assert_eq!(folders.open().unwrap().1, Stored::from(expected));
-}
-
-#[test]
-fn a_pledge_without_a_checksum_is_read_and_given_one_once_there_is_no_way_back() {
-    let folders = Folders::new();
-    let path = folders.config.keys.join("pledge-1.pledge");
-    fs::create_dir(&folders.config.keys).unwrap();
-    fs::write(&path, [1, 7, 9]).unwrap();
-    let expected = Stored::from([(
-        (StoragePlace::Keys, "pledge-1".into()),
-        vec![1, 7, 9].into(),
-    )]);
-    let (store, stored) = folders.open().unwrap();
-    assert_eq!(
-        (stored, fs::read(&path).unwrap()),
-        (expected.clone(), vec![1, 7, 9])
-    );
-    store.protect_old_pledges().unwrap();
-    drop(store);
-    assert_eq!(
-        fs::read(&path).unwrap(),
-        checked::wrap(&[1, 7, 9]).repeat(2)
-    );
-    assert_eq!(folders.open().unwrap().1, expected);
-}
-
-/// Does to the data folder's table what a run of this release would do to it.
-fn run_release(folders: &Folders, keeps_summary_up: bool) {
-    let table = |name| redb::TableDefinition::<(), &[u8]>::new(name);
-    let path = folders.config.data_dir.join(DISK_FILE);
-    let mut label = Table::open(&path).unwrap().label().unwrap().clone();
-    label.run = label.run + Duration::from_secs(1);
-    let database = redb::Database::open(path).unwrap();
-    let transaction = database.begin_write().unwrap();
-    let insert = |name, value: Vec<u8>| {
-        transaction
-            .open_table(table(name))
-            .unwrap()
-            .insert((), &value[..])
-            .unwrap();
-    };
-    insert("label", binary::seal(&label));
-    if keeps_summary_up {
-        insert("summary", binary::seal(&(1000u64, [0u8; 32])));
-    }
-    let records = redb::TableDefinition::<&str, &[u8]>::new("records");
-    (transaction
-        .open_table(records)
-        .unwrap()
-        .insert("key", &b"changed"[..]))
-    .unwrap();
-    transaction.commit().unwrap();
-}
-
-#[test]
-fn what_release_0_1_wrote_after_this_one_is_no_damage_but_a_later_releases_wrong_checksum_is() {
-    for (keeps_summary_up, expected) in [(false, Some("changed".into())), (true, None)] {
-        let folders = Folders::new();
-        folders.run();
-        run_release(&folders, keeps_summary_up);
-        let mut stored = folders.open().unwrap().1;
-        assert_eq!(stored.remove(&(StoragePlace::Disk, "key".into())), expected);
-    }
-}
-
 /// A failed sync of an earlier run may have left pages that only seem to be on the disk.
 #[test]
 fn no_run_builds_on_the_file_of_another() {
@@ -502,15 +427,29 @@ fn a_first_start_that_ends_before_the_journal_is_counted_leaves_nothing_damaged(
 }
 
 #[test]
-fn the_last_run_is_written_once_the_key_folder_has_room_again() {
+fn the_marker_is_written_once_the_key_folder_has_room_again() {
     let folders = Folders::new();
-    let file = folders.config.keys.join(LAST_RUN_FILE);
+    let file = folders.config.keys.join(MARKER_KEY);
     fs::create_dir_all(&file).unwrap();
     let (mut store, _) = folders.open().unwrap();
     fs::remove_dir(&file).unwrap();
     std::thread::sleep(Duration::from_millis(300));
     store.retry_marker();
     assert_eq!(store.check_key_folder(), Ok(()));
-    let written = Runs::of(&store.last_run).unwrap();
-    assert_eq!(written.latest, store.disk.label().unwrap().run);
+    let written = Marked::read(&store.marker).unwrap().runs;
+    assert_eq!(written.latest.started, store.disk.label().unwrap().run);
+}
+
+#[test]
+fn the_data_of_a_later_release_is_refused_and_left_alone() {
+    let folders = Folders::new();
+    let raised = change(StoragePlace::Disk, VERSION_KEY, Some("\x03"));
+    folders.open().unwrap().0.apply(&[raised]).unwrap();
+    let before = folders.files();
+    let cause = folders.open().err().unwrap().cause;
+    assert!(
+        cause.starts_with("a later release has raised it to version 3"),
+        "{cause}"
+    );
+    assert!(folders.files() == before);
 }

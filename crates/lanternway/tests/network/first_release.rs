@@ -70,7 +70,7 @@ fn its_chain_its_hand_over_and_its_promise_go_on() {
     succeed(dir, &format!("audit merge {source} --period 5"));
     let receipt = succeed(dir, &format!("audit receipt {source} relay"));
     assert_eq!(receipt["verdict"], "honoured");
-    // Its documents are now of a format that 0.1 can't read, so the pledge gets a checksum and a second copy.
+    // The pledge has got a checksum and a second copy.
     let protected = lanternway_files::checked::wrap(&bare).repeat(2);
     await_some("a protected pledge", || {
         (fs::read(&pledge).unwrap() == protected).then_some(())

@@ -93,8 +93,7 @@ impl Disk {
         content.put_slice(&Digest::of(snapshot).0);
         content.put_slice(&Digest::of(&content).0);
         content.put_slice(snapshot);
-        let fill = |file: &mut File| fill_as_of_birth(file, &content);
-        Ok(config::write_atomically_with(&self.path(period), fill)?)
+        Ok(config::write_atomically(&self.path(period), &content)?)
     }
 
     pub(super) fn read(&self, period: Period) -> Result<Bytes, ArchiveError> {
@@ -201,16 +200,6 @@ impl Disk {
     }
 }
 
-/// Fills a new file, and keeps its time of modification. An authority takes a document that was written long after
-/// its birth for a restored backup, and a pause here must not look like that.
-fn fill_as_of_birth(file: &mut File, content: &[u8]) -> io::Result<()> {
-    let made = file.metadata()?.modified()?;
-    file.write_all(content)?;
-    // Not every file system allows it, and the document matters more.
-    let _ = file.set_modified(made);
-    Ok(())
-}
-
 /// Whether this is what a killed write left before release 0.4: `.PERIOD.snapshot.RANDOM`.
 fn is_draft_of_earlier_release(name: &str) -> bool {
     let parts = name
@@ -234,21 +223,4 @@ fn remove_file(path: &Path) {
 fn is_damaged_copy(found: &Digest, own: &Digest) -> bool {
     let equal = found.0.iter().zip(own.0).filter(|(a, b)| **a == *b).count();
     (own.0.len() / 4..own.0.len()).contains(&equal)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    #[test]
-    fn a_pause_before_a_document_is_written_does_not_show_in_its_time() {
-        let mut file = tempfile::tempfile().unwrap();
-        let made = file.metadata().unwrap().modified().unwrap() - Duration::from_secs(6);
-        file.set_modified(made).unwrap();
-        fill_as_of_birth(&mut file, b"document").unwrap();
-        let written = file.metadata().unwrap();
-        assert_eq!((written.len(), written.modified().unwrap()), (8, made));
-    }
 }

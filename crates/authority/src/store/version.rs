@@ -1,0 +1,46 @@
+//! Upgrades go one way. A release that ran on newer folders would make promises which their witnesses don't count.
+//!
+//! Releases up to 0.4 look for no version, and set aside a database that they can't read. So the files keep the
+//! layout that those know, and two things stop them. Each has a name that their error prints.
+
+use std::{fs, path::Path};
+
+use lanternway_files::{config::FileError, pledges::FENCE};
+use lanternway_format::binary;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{folders, table::Table};
+
+/// Of the store. Up to release 0.4 each record began with 1.
+const VERSION: u8 = 2;
+
+/// The data's record of its version and run. Every older release reads each record whose key begins with `entered`,
+/// and refuses another version. That stops one whose key folder has no [fence](raise_fence).
+pub const VERSION_KEY: &str = "entered-by-release-0.5-or-later";
+
+/// Stops an older release before it has changed a record.
+pub fn raise_fence(keys: &Path) -> Result<(), FileError> {
+    let path = keys.join(FENCE);
+    fs::create_dir_all(&path).map_err(|error| FileError::new(&path, error))?;
+    folders::sync(keys)
+}
+
+/// Refuses the data of a later release.
+pub fn check(disk: &Table) -> Result<(), String> {
+    match disk.records().get(VERSION_KEY).and_then(|it| it.first()) {
+        Some(&version) if version > VERSION => Err(format!(
+            "a later release has raised it to version {version}, and this one reads up to {VERSION}; upgrades go one way, so install that release again"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// The version, then the value.
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    binary::encode(&(VERSION, value))
+}
+
+/// `None` for another version.
+pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    binary::decode(bytes.strip_prefix(&[VERSION])?).ok()
+}
