@@ -1,5 +1,7 @@
 # A backup from before going back to 0.3 passed for a move
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested upgrades on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A backup that release 0.3 made passed for a reboot
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fixes on real processes.
 
 ## How it showed

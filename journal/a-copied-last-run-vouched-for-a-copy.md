@@ -1,5 +1,7 @@
 # A copied `last-run` vouched for the data that came with it
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fix for copied data folders.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An upgrade after 0.3 failed to start on a full disk counts as a loss
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fix for copied data folders.
 
 ## How it showed

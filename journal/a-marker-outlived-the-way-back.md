@@ -1,5 +1,7 @@
 # The manual's way back to 0.2 left a marker behind
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fixes to copied folders on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A data folder that moved while release 0.3 was back counted as lost
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fix for copied data folders.
 
 ## How it showed

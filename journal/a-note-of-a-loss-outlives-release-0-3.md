@@ -1,5 +1,7 @@
 # A note of a loss outlives any time under release 0.3
 
+Overtaken: [upgrades go one way](upgrades-go-one-way.md).
+
 Found by a model that tested upgrades on real processes. It is open.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A pause looked like an overwritten document
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fixes on real processes.
 
 ## How it showed

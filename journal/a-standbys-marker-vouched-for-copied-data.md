@@ -1,5 +1,7 @@
 # A standby's own marker vouched for data that was copied there later
 
+Overtaken by [one test for restores](one-test-for-restores.md).
+
 Found by a model that tested the fixes to copied folders on real processes.
 
 ## How it showed

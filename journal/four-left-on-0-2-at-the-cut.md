@@ -1,5 +1,7 @@
 # Four authorities that leave release 0.2 just after a cut cost that period
 
+Overtaken: [upgrades go one way](upgrades-go-one-way.md).
+
 A model that tested the operators' runbook read this in the code, and another played it on real processes. It is open.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Going back to 0.3 after one document stopped publication
 
+Overtaken: [upgrades go one way](upgrades-go-one-way.md).
+
 Found by a model that tested the operator's tools on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # One start kept release 0.1 from starting again
 
+Overtaken: [upgrades go one way](upgrades-go-one-way.md).
+
 Found by a model that tested the operator's procedures on real processes.
 
 ## How it showed

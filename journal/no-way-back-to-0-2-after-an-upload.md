@@ -1,5 +1,7 @@
 # Release 0.2 does not start once a later one has taken an upload
 
+Overtaken: [upgrades go one way](upgrades-go-one-way.md).
+
 Found by a model that tested the operator's procedures on real processes.
 
 ## How it showed

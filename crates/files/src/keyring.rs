@@ -330,7 +330,7 @@ struct HandoverFile {
     handover: Handover,
     #[serde(default)]
     rank: Rank,
-    /// Those of its writer's network file. A stored copy has none, so that release 0.3 reads it.
+    /// Those of its writer's network file. A stored copy has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     void: Vec<VoidPeriods>,
 }

@@ -11,8 +11,7 @@ use crate::{
 
 /// What a document records once its network has changed merge versions, or is about to.
 ///
-/// Spelled `NEXT HIGHEST ORDERED-FROM`. `before` has a line of its own, since release 0.2 refuses a
-/// fourth word here and carries a line that it doesn't know.
+/// Spelled `NEXT HIGHEST ORDERED-FROM`. `before` has a line of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MergePlan {
     /// The version of the next document, unless an order sets another.

@@ -228,7 +228,7 @@ impl Network {
     }
 }
 
-/// Release 0.2 refuses a file with a table that it doesn't know, so identities share the keys' table.
+/// Marks a fallback's identity in the table of sealing keys.
 const IDENTITY_SUFFIX: &str = " identity";
 
 fn same_url(a: &str, b: &str) -> bool {

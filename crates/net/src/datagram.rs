@@ -21,8 +21,6 @@ pub const DATAGRAM_BYTES: usize = 1216;
 /// The most parts in a reply. Their 18,240 bytes hold twelve usual periods' changes, and are a
 /// quarter more than one TCP connection sends before it first waits.
 pub const MAX_PARTS: u8 = 5;
-/// The most parts that a client of release 0.2 reads.
-pub const OLD_MAX_PARTS: u8 = 4;
 /// The longest queue that a proved question is given a place in.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
 /// The longest sealed reply that goes in datagrams.
@@ -40,7 +38,7 @@ const REPLY_HEAD_BYTES: usize = 9;
 const FRAGMENT_BYTES: usize = DATAGRAM_BYTES - REPLY_HEAD_BYTES - 2;
 /// What sealing adds to a delta, at most.
 const SEALING_BYTES: usize = 96;
-/// Stands in a question for a token that the client would take. Release 0.2 has zeros there.
+/// Stands in a question for a token that the client would take. One that takes none has zeros there.
 const NO_TOKEN_YET: Token = [0xff; 8];
 
 // A datagram's first byte. No reply is a request, so two servers can't be set answering each other.

@@ -250,7 +250,7 @@ impl lanternway_protocol::Judge for Judge {
         drop(history);
 
         let thresholds = self.rank(&cases, &mut opinions, &rules);
-        // Clients of release 0.2 would move a bad exit's whole weight to the first hop.
+        // An app that goes by the flags alone would move a bad exit's whole weight to the first hop.
         for (case, opinion) in cases.iter().zip(&mut opinions) {
             if case.is_listed_as_bad() || opinion.set.contains(Flags::BAD_EXIT) {
                 opinion.known |= Flags::GUARD;

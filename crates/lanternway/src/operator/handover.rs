@@ -214,7 +214,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             {
                 remark(format_args!(
                     "warning: the network file has the sealing key {key} for {url}, and {keys} doesn't hold it. \
-                     New clients of release 0.3 with that file won't be able to use this authority.\n\
+                     New clients with that file will count this authority for no more than a mirror.\n\
                      Before the old keys are destroyed, copy the old {SEALING_KEY_FILE} into {keys} as sealing-retired-1.key \
                      (or the next free number), and restart this authority. If the old authority has replaced that key, \
                      it is in one of its sealing-retired-N.key files. Run this command again to check.",

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Method, Response, StatusCode};
 use lanternway_format::{Introduction, Period};
-use lanternway_net::datagram::{self, MAX_PARTS, OLD_MAX_PARTS, PART_BYTES};
+use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
 use lanternway_net::pull::Token;
 use lanternway_net::seal::{
     Answer, AnswerKind, Ask, Blocks, Extent, Opened, Outline, ReplyWriter, SealingKey,
@@ -131,7 +131,7 @@ pub(super) async fn reply_for_datagrams(
     token: impl FnOnce() -> Token,
 ) -> Vec<u8> {
     let parts = opened.ask.extent.as_ref().map(|extent| extent.parts);
-    let parts = parts.unwrap_or(OLD_MAX_PARTS).clamp(1, MAX_PARTS);
+    let parts = parts.unwrap_or(MAX_PARTS).clamp(1, MAX_PARTS);
     let fits = |length| datagram::parts_for(length) <= parts;
     let reply = |kind, body: &[u8]| opened.reply(&answer(downloads, kind), body);
     let mut delta = match offer(downloads, &opened.ask, fits).await {
