@@ -40,7 +40,7 @@ class Case:
 
 
 def play(case: Case, folder: Path, programs: Path, free: "queue.Queue[list[int]]") -> bool:
-    words = [word.format(programs=programs, root=HERE.parent) for word in case.arguments]
+    words = [word.format(programs=programs) for word in case.arguments]
     cores, began = free.get(), time.monotonic()
     command = ["timeout", "--signal=KILL", str(LIMIT_S), "taskset", "--cpu-list", ",".join(map(str, cores))]
     command += [*ALONE, "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]

@@ -121,7 +121,11 @@ def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
     assert again["file"] in [node.document(again["period"]) for node in net.nodes]
     assert net.run("audit receipt", net.folder / "relay0")["verdict"] == "honoured"
     assert net.upload("relay0", net.authorities[2])["id"] == promised[0]
-    audits = [net.run("audit merge", "--period", each) for each in range(1, period + 1) if net.caches[0].document(each)]
+    audits = [
+        net.run("audit merge", "--period", each)
+        for each in range(1, period + 1)
+        if net.caches[0].document(each)
+    ]
     assert sum(audit["uploads"] for audit in audits) >= 20, "the old evidence opens"
     assert all(audit["repeated"] == (earlier == "0.3") for audit in audits)
     assert net.run("audit merge", "--period", period_of(first))["repeated"]
@@ -168,6 +172,7 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
         first = net.on_time(period + 1, net.authorities)
         assert lines(first, "parent") == [[str(period), net.verified(last).digest]]
         assert len(lines(first, "signature")) == 9
+        assert lines(first, "merge") == [["4"]]
         assert lines(first, "key") == lines(last, "key")
         assert acknowledged <= ids(first)
         last = first
@@ -175,6 +180,7 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
     period = period_of(last) + 2
     last = net.on_time(period, net.authorities)
     assert not lost_at_upgrade(net)
+    assert lines(last, "merge") == [["5"]]
     assert acknowledged <= ids(last)
     assert "Running" in flags_of(net, last, "veteran")
 
@@ -207,7 +213,9 @@ def test_the_upgrade_notices_each_restored_backup_of_0_4_and_nothing_else(bare: 
     restored = net.authorities[: len(restores)]
     for node in restored:
         for folder in ("keys", "data"):
-            shutil.copytree(node.home / folder, node.home / "backup" / folder, ignore=shutil.ignore_patterns(".*"))
+            shutil.copytree(
+                node.home / folder, node.home / "backup" / folder, ignore=shutil.ignore_patterns(".*")
+            )
     promised = {net.upload(f"relay-{node.name}", node)["id"] for node in restored}
     for seat, node in enumerate(net.authorities):
         node.kill() if seat % 2 else node.reboot()
@@ -249,7 +257,9 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
     # Beside a key folder from before the upgrade, the data refuses by itself.
     unfenced.kill()
     (unfenced.home / "keys" / FENCE).rmdir()
-    assert "`entered-by-release-0.5-or-later` (Disk) can't be read: it has format version 2" in refusal(unfenced)
+    assert "`entered-by-release-0.5-or-later` (Disk) can't be read: it has format version 2" in refusal(
+        unfenced
+    )
     net.restart(unfenced)
 
     period = net.next_round()
