@@ -21,6 +21,7 @@ def summarise(report: dict[str, Any]) -> None:
     title = f"{report['scenario']}, seed {report['seed']}"
     if report["shrink"] > 1:
         title += f", shrunk {report['shrink']} times"
+    title = ", ".join([title, *report.get("set", [])])
     if not report.get("passed", True):
         print(f"{title}: FAILED", *report["problems"], sep="; ")
     for period in report["periods"]:

@@ -20,8 +20,7 @@ pub(crate) struct Assignment {
     pub ahead: bool,
     /// Whether it may use datagrams.
     pub datagrams: bool,
-    /// Its first directory guard, which carries the scenario's uneven popularity. The client draws
-    /// its others itself.
+    /// Its first directory guard. A real client is given no other, and draws the rest itself.
     pub first: Option<Endpoint>,
     pub path: Path,
     pub clock: Clock,

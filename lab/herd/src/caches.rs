@@ -1,4 +1,4 @@
-//! A scenario's `[caches]` section: which caches clients try first, and what each can send.
+//! A scenario's `[caches]` section: which caches clients try first, and what each can send and compute.
 
 use anyhow::ensure;
 use rand::seq::SliceRandom;
@@ -9,18 +9,22 @@ use crate::draw::Draw;
 
 /// 100 Mbit/s, in kB/s.
 pub(crate) const DEFAULT_UPLINK: u32 = 12_500;
+/// With this share of a core, one question already takes a tenth of a second.
+const MIN_CPU: f64 = 0.001;
 
 /// The caches of one period. The defaults are the herd's: equal uplinks, uneven first choices.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Caches {
-    /// How the first choices of clients that hold a list fall among the caches.
+    /// How the guards of clients that hold a list fall among the caches.
     pub popularity: Popularity,
     /// Real uplinks in kB/s, dealt out to the caches by lot in equal numbers. Only the
     /// [`link`](crate::link) enforces them.
     pub uplinks: Vec<u32>,
     /// What a cache advertises, as a multiple of its real uplink.
     pub advertised: f64,
+    /// The share of a core that each is held to.
+    pub cpu: Option<f64>,
 }
 
 /// A distribution of first choices.
@@ -43,6 +47,7 @@ impl Default for Caches {
             popularity: Popularity::LogNormal(8.0),
             uplinks: vec![DEFAULT_UPLINK],
             advertised: 1.0,
+            cpu: None,
         }
     }
 }
@@ -57,6 +62,11 @@ impl Caches {
         ensure!(
             self.advertised > 0.0 && self.advertised.is_finite(),
             "caches.advertised: must be above 0"
+        );
+        ensure!(
+            self.cpu
+                .is_none_or(|share| (MIN_CPU..=1.0).contains(&share)),
+            "caches.cpu: give a share of one core, from {MIN_CPU} to 1"
         );
         match self.popularity {
             Popularity::Uniform | Popularity::Capacity => {}

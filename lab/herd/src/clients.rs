@@ -8,7 +8,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// The most clients in one period: one loopback address each.
-const MAX_CLIENTS: u64 = 1 << 23;
+pub(crate) const MAX_CLIENTS: u64 = 1 << 23;
 /// The clients that one process starts on time in the herd, with some of its core to spare.
 const CLIENTS_PER_SHARD: u64 = 8_400;
 /// The least share of clients that verify from scratch.
@@ -36,8 +36,15 @@ pub struct Clients {
     pub second_herd: Option<SecondHerd>,
     /// Clients one period behind are running, and ask before the top, when the real client would.
     pub fetch_ahead: bool,
-    /// The shortest and longest round trip in milliseconds; each client draws one between.
+    /// The shortest and longest round trip in milliseconds; a client draws one for each cache.
     pub round_trip_ms: Option<[u32; 2]>,
+    /// Flatters the product as the lab of release 0.4 did: servers' inbound links have no limit,
+    /// a client has one round trip to all, only its first guard follows the caches' popularity, it
+    /// forgets its guards between periods, and clients that share an address share its path.
+    ///
+    /// It hides losses that real networks have, so turn it on only to compare with figures that
+    /// were measured that way. See journal/a-lab-that-tells-the-truth.md.
+    pub simple_paths: bool,
     /// Clients with a slow link. The others' links are never the limit.
     pub speeds: Vec<Speed>,
     /// The share of packets that is lost on each client's path, each way.
@@ -102,7 +109,7 @@ pub struct SecondHerd {
     pub share: f64,
 }
 
-/// A share of the clients that are behind a few addresses, and share those addresses' paths.
+/// A share of the clients that are behind a few addresses, as a mobile network's phones are.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SharedAddresses {
@@ -117,6 +124,8 @@ pub(crate) struct PathShape {
     pub round_trip: Duration,
     pub speed: Option<Speed>,
     pub blocks_datagrams: bool,
+    /// Which of the shared addresses it is behind.
+    pub shared_address: Option<u64>,
 }
 
 /// How arrivals are spread over the window.
@@ -147,6 +156,7 @@ impl Default for Clients {
             one_request: false,
             fetch_ahead: false,
             round_trip_ms: None,
+            simple_paths: false,
             speeds: Vec::new(),
             packet_loss: 0.0,
             datagrams_blocked: 0.0,
@@ -195,7 +205,7 @@ impl Clients {
             "clients.real: at least 1 client in 500 must be real"
         );
         ensure!(
-            !self.is_shaped() || self.count <= MAX_CLIENTS,
+            !self.is_shaped() || self.count.saturating_add(self.shared_count()) < MAX_CLIENTS,
             "clients.count: shaped links have addresses for {MAX_CLIENTS} clients"
         );
         ensure!(
@@ -262,9 +272,18 @@ impl Clients {
         most.max().unwrap_or(1)
     }
 
-    pub(crate) fn draw_path(&self, rng: &mut impl Rng) -> PathShape {
+    /// How many addresses are shared.
+    pub(crate) fn shared_count(&self) -> u64 {
+        self.shared_addresses.map_or(0, |shared| shared.count.get())
+    }
+
+    pub(crate) fn draw_round_trip(&self, rng: &mut impl Rng) -> Duration {
         let [least, most] = self.round_trip_ms.unwrap_or_default().map(u64::from);
-        let round_trip = Duration::from_micros(rng.random_range(least * 1000..=most * 1000));
+        Duration::from_micros(rng.random_range(least * 1000..=most * 1000))
+    }
+
+    pub(crate) fn draw_path(&self, rng: &mut impl Rng) -> PathShape {
+        let round_trip = self.draw_round_trip(rng);
         let mut lot: f64 = rng.random();
         let speed = self.speeds.iter().find(|speed| {
             lot -= speed.share;
@@ -274,6 +293,9 @@ impl Clients {
             round_trip,
             speed: speed.copied(),
             blocks_datagrams: rng.random_bool(self.datagrams_blocked),
+            shared_address: (self.shared_addresses)
+                .filter(|shared| rng.random_bool(shared.share))
+                .map(|shared| rng.random_range(0..shared.count.get())),
         }
     }
 }

@@ -13,6 +13,8 @@ pub enum Draw {
     Content,
     Loss,
     Flood,
+    Pair,
+    Guards,
 }
 
 impl Draw {

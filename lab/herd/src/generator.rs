@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use lanternway_format::{Period, UnverifiedLean};
 
+use crate::guards::{Dealer, Kept};
 use crate::library::Library;
 use crate::preload::Preloader;
 use crate::prepare::Prepared;
@@ -22,6 +23,7 @@ pub struct Generator {
     setup: Arc<Setup>,
     library: Arc<Library>,
     preloader: Arc<Preloader>,
+    guards: Kept,
 }
 
 impl Generator {
@@ -41,6 +43,7 @@ impl Generator {
         Self {
             preloader: Arc::new(Preloader::new(library.clone(), setup.honest_caches.clone())),
             library,
+            guards: Kept::default(),
             setup: Arc::new(setup),
         }
     }
@@ -90,6 +93,7 @@ impl Generator {
         let needs = Prepared::needs(setup, &self.library, period, &visits);
         let wave = Wave {
             prepared: prepared.clone(),
+            dealer: Dealer::new(self.guards.clone(), setup, popularity),
             setup: setup.clone(),
             library: self.library.clone(),
             clients: clients.clone(),

@@ -11,6 +11,7 @@ mod draw;
 pub mod flood;
 pub mod floor;
 mod generator;
+mod guards;
 mod histogram;
 mod library;
 mod light;

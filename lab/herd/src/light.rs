@@ -21,13 +21,15 @@ use crate::tally::{Effort, Ending};
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Downloads, and waits between misses, until the assignment's period or a later one is held.
-pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut Effort) -> Ending {
+pub(crate) async fn run(
+    assignment: &Assignment,
+    library: &Library,
+    guards: &mut Guards,
+    effort: &mut Effort,
+) -> Ending {
     let (schedule, policy) = (library.network.schedule(), assignment.policy());
     let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
-    let (mut guards, mut retries) = (Guards::default(), Retries::default());
-    if let Some(first) = &assignment.first {
-        guards.impose(first.clone());
-    }
+    let mut retries = Retries::default();
     let mut comparer = Comparer {
         library,
         base: assignment.held.clone(),
@@ -57,7 +59,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             seed: rng.random(),
         };
         let start = Instant::now();
-        let report = download::run(job, &mut guards, &assignment.path, &mut comparer).await;
+        let report = download::run(job, guards, &assignment.path, &mut comparer).await;
         effort.add(&report);
         if let Some(update) = comparer
             .update

@@ -36,7 +36,7 @@ pub(crate) struct Path {
 pub(crate) type Agreements = Mutex<HashMap<PublicKey, Vec<Agreement>>>;
 
 impl Medium {
-    /// The path of the client, or clients, at address `number`.
+    /// The path of client `number`.
     pub(crate) fn client(&self, number: u64) -> Path {
         let has_addresses = !matches!(self, Self::Direct);
         self.from(has_addresses.then(|| link::client_address(number)))

@@ -41,7 +41,7 @@ pub async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::R
     let lateness = visit::open_loop(visits.collect(), |due, visit| {
         let server = servers[visit.number as usize % servers.len()];
         let (content, record) = (content.clone(), record.clone());
-        let path = medium.client(visit.address);
+        let path = medium.client(visit.number);
         async move {
             let size = size_for(visit.behind);
             let mut requests = 1;

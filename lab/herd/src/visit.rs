@@ -25,8 +25,6 @@ pub struct Shard {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Visit {
     pub number: u64,
-    /// The number of its address, which it may share.
-    pub address: u64,
     pub kind: Kind,
     /// When it asks, after the top of the period by its own clock, unless it fetches ahead.
     pub after_top: Duration,
@@ -65,7 +63,7 @@ pub(crate) enum Kind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FirstChoice {
-    /// The cache with this index. A cold client can't know of it, and chooses a fallback itself.
+    /// A cache: on simple paths, the one with this index. A cold client chooses a fallback itself.
     Cache(usize),
     Authority,
 }
@@ -86,7 +84,6 @@ pub(crate) fn draw(
         let [least, most] = clients.behind[bars.sample(rng)].periods;
         let mut visit = Visit {
             number,
-            address: number,
             kind: draw_kind(clients, rng),
             after_top: clients.start + clients.window.mul_f64(draw_arrival(clients.arrival, rng)),
             clock_ahead_ms: rng.random_range(-most_offset_ms..=most_offset_ms),
@@ -102,11 +99,6 @@ pub(crate) fn draw(
             && rng.random_bool(second.share)
         {
             visit.after_top += second.after;
-        }
-        if let Some(shared) = clients.shared_addresses
-            && rng.random_bool(shared.share)
-        {
-            visit.address = rng.random_range(0..shared.count.get());
         }
         visit
     };

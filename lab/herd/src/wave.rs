@@ -3,13 +3,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_download::pace;
+use lanternway_download::{Guards, pace};
 use lanternway_format::Period;
 use lanternway_net::{Endpoint, http, wire};
 use tokio::time::Instant;
 
 use crate::assignment::Assignment;
-use crate::library::Library;
+use crate::guards::Dealer;
+use crate::library::{Held, Library};
 use crate::prepare::Prepared;
 use crate::tally::{Effort, Ending, Finish, Tally};
 use crate::visit::{self, FirstChoice, Kind, Visit};
@@ -29,6 +30,7 @@ pub(crate) struct Wave {
     pub clients: Clients,
     pub period: Period,
     pub prepared: Arc<Prepared>,
+    pub dealer: Dealer,
     pub tally: Mutex<Tally>,
 }
 
@@ -95,7 +97,9 @@ impl Wave {
         let schedule = self.library.network.schedule();
         let give_up = due + schedule.length.mul_f64(self.clients.patience_periods);
         let mut effort = Effort::default();
-        let assignment = self.assignment(visit, &mut effort);
+        let held = self.held(&visit, &mut effort);
+        let (mut guards, first) = self.guards(&visit, held.as_deref());
+        let assignment = self.assignment(visit, held, first);
         let work = async {
             match visit.kind {
                 Kind::Light | Kind::Real
@@ -105,7 +109,9 @@ impl Wave {
                         Box::pin(light::one_request(&assignment, &self.library, &mut effort)).await,
                     )
                 }
-                Kind::Light => Some(light::run(&assignment, &self.library, &mut effort).await),
+                Kind::Light => {
+                    Some(light::run(&assignment, &self.library, &mut guards, &mut effort).await)
+                }
                 Kind::Real => Some(
                     Box::pin(real::run(
                         &assignment,
@@ -123,6 +129,9 @@ impl Wave {
             }
         };
         let ending = tokio::time::timeout_at(give_up, work).await.ok().flatten();
+        if self.keeps_guards(&visit) && assignment.held.is_some() {
+            self.dealer.keep(visit.number, guards);
+        }
 
         let top = schedule.valid_after(self.period);
         let finish = ending.map(|mut ending| {
@@ -160,8 +169,8 @@ impl Wave {
         }
     }
 
-    fn assignment(&self, visit: Visit, effort: &mut Effort) -> Assignment {
-        let held = visit.behind.and_then(|behind| {
+    fn held(&self, visit: &Visit, effort: &mut Effort) -> Option<Arc<Held>> {
+        visit.behind.and_then(|behind| {
             let period = Period(self.period.0.saturating_sub(behind));
             self.library.at_or_before(period).or_else(|| {
                 effort.count("history too short", 1);
@@ -169,27 +178,47 @@ impl Wave {
                     .oldest()
                     .filter(|oldest| oldest.period() < self.period)
             })
-        });
+        })
+    }
+
+    fn keeps_guards(&self, visit: &Visit) -> bool {
+        !self.clients.simple_paths && visit.first_choice != FirstChoice::Authority
+    }
+
+    /// The guards that the client sets out with, and the first of them.
+    fn guards(&self, visit: &Visit, held: Option<&Held>) -> (Guards, Option<Endpoint>) {
+        if let Some(held) = held.filter(|_| self.keeps_guards(visit)) {
+            return self.dealer.deal(visit.number, held);
+        }
         let authorities = &self.setup.authorities;
         let first = match visit.first_choice {
             FirstChoice::Authority if !authorities.is_empty() => {
                 Some(authorities[visit.seed as usize % authorities.len()])
             }
             // A real client passes over a guard that its list doesn't show as usable.
-            FirstChoice::Cache(index) => Some(self.setup.caches[index]).filter(|cache| {
-                held.as_ref()
-                    .is_some_and(|held| held.keys.contains_key(cache))
-            }),
+            FirstChoice::Cache(index) => Some(self.setup.caches[index])
+                .filter(|cache| held.is_some_and(|held| held.keys.contains_key(cache))),
             _ => None,
         };
-        let path = self.setup.medium.client(visit.address);
+        let (mut guards, first) = (Guards::default(), first.map(Endpoint::from));
+        first.iter().for_each(|first| guards.impose(first.clone()));
+        (guards, first)
+    }
+
+    fn assignment(
+        &self,
+        visit: Visit,
+        held: Option<Arc<Held>>,
+        first: Option<Endpoint>,
+    ) -> Assignment {
+        let path = self.setup.medium.client(visit.number);
         Assignment {
             visit,
             period: self.period,
             held,
             ahead: self.fetches_ahead(&visit),
             datagrams: !self.clients.streams_only,
-            first: first.map(Endpoint::from),
+            first,
             path: match visit.kind {
                 Kind::Light => path.with_prepared(self.prepared.agreements.clone()),
                 _ => path,

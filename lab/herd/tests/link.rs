@@ -1,10 +1,12 @@
 //! The shaped link, under real TCP and UDP. The test starts its program again, so it is alone in this file.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use lanternway_herd::link::{self, Link};
-use lanternway_herd::{Caches, Clients};
+use lanternway_herd::{Caches, Clients, SharedAddresses};
 use lanternway_net::Tcp;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UdpSocket};
@@ -44,9 +46,12 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
     assert!(received == sent && start.elapsed() >= Duration::from_secs(2));
 
     let echo = UdpSocket::bind(cache).await.unwrap();
+    let senders = Arc::new(Mutex::new(HashSet::new()));
+    let seen = senders.clone();
     tokio::spawn(async move {
         let mut buffer = [0; 1500];
         while let Ok((length, client)) = echo.recv_from(&mut buffer).await {
+            seen.lock().unwrap().insert(client.ip());
             echo.send_to(&buffer[..length], client).await.unwrap();
         }
     });
@@ -77,13 +82,35 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
         .unwrap();
     assert!(received == sent);
 
+    // Behind one address, bursts and their split segments must still reach each client.
+    let sharing = Clients {
+        shared_addresses: Some(SharedAddresses {
+            count: 1.try_into().unwrap(),
+            share: 1.0,
+        }),
+        ..clients.clone()
+    };
+    link.paths()
+        .configure(&sharing, &Caches::default(), &[cache]);
+    senders.lock().unwrap().clear();
+    assert_eq!(echoes(cache).await, 200);
+    assert_eq!(senders.lock().unwrap().len(), 1);
+    let lossy = Clients {
+        packet_loss: 0.05,
+        ..sharing
+    };
+    link.paths().configure(&lossy, &Caches::default(), &[cache]);
+    let (mut stream, mut received) = (connect().await.unwrap(), Vec::new());
+    stream.read_to_end(&mut received).await.unwrap();
+    assert!(received == sent);
+
     link.paths().silence(cache, true);
     assert!(
         tokio::time::timeout(ROUND_TRIP * 5, connect())
             .await
             .is_err()
     );
-    let sent_bytes = link.finish().unwrap().uplinks[0].sent_bytes;
+    let sent_bytes = link.finish().unwrap().traffic.sent_bytes;
     assert!(
         sent_bytes > 209_000,
         "{sent_bytes} leaves no room for headers"

@@ -56,6 +56,10 @@ fn values_that_describe_no_load_are_refused_by_key() {
             .unwrap_err();
         assert!(error.to_string().starts_with(key), "{text}: {error}");
     }
+    for text in ["cpu = 0", "cpu = 25", "cpu = nan"] {
+        let error = caches(text).check().unwrap_err();
+        assert!(error.to_string().starts_with("caches.cpu"), "{error}");
+    }
     let error = caches("uplinks = []").check().unwrap_err();
     assert!(error.to_string().starts_with("caches.uplinks"), "{error}");
 }

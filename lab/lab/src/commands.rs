@@ -16,7 +16,7 @@ use crate::layout::{Deployment, Layout, Order};
 use crate::output::Output;
 use crate::record::Recorder;
 use crate::report::Report;
-use crate::scenario::{Scenario, Servers};
+use crate::scenario::{self, Scenario, Servers};
 use crate::stage::{Launch, Stage};
 use crate::supervisor::flood;
 use crate::{files, mixes, plan, roles, simulation};
@@ -132,7 +132,10 @@ pub struct What {
     /// In place of the scenario's own
     #[arg(long)]
     seed: Option<u64>,
-    /// Divide the clients and the caches' uplinks by this, for a machine that can't carry them all
+    /// A key in place of the scenario's own, in TOML, such as caches.cpu=0.25. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Divide the clients and the caches' uplinks and cpu by this, for a machine that can't carry them all
     #[arg(long, value_name = "TIMES", default_value_t = NonZeroU32::MIN)]
     shrink: NonZeroU32,
     /// For a replay, a Tor consensus for each period
@@ -146,6 +149,7 @@ impl What {
             scenario_file: &self.scenario,
             seed: self.seed,
             shrink: self.shrink,
+            set: &self.set,
             consensuses: &self.consensus,
         }
     }
@@ -170,7 +174,7 @@ impl Command {
         match self {
             Self::Run { what, out, checker } => run(&what, out, &checker.path(), output),
             Self::Simulate { what } => {
-                let report = simulation::run(&what.scenario, what.seed, what.shrink)?;
+                let report = simulation::run(&what.order())?;
                 output.report(&report, &report)
             }
             Self::Prepare {
@@ -254,7 +258,7 @@ impl Command {
 
 /// The steps of a run on separate hosts, with one host.
 fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> anyhow::Result<()> {
-    let scenario = Scenario::load(&what.scenario)?;
+    let scenario = Scenario::parse(&scenario::text_with(&what.scenario, &what.set)?)?;
     if scenario.run.servers != Servers::Caches {
         let found = std::process::Command::new("nginx").arg("-v").output();
         found.context("this comparison needs the program nginx")?;

@@ -142,7 +142,7 @@ impl Host {
             record_own_usage(&recorder);
         }
         if let Some(link) = shared.client_link.and_then(Arc::into_inner) {
-            let LinkReport { uplinks, lateness } = link.finish()?;
+            let LinkReport { traffic, lateness } = link.finish()?;
             recorder.record(Event::Link {
                 congestion_control: std::fs::read_to_string(
                     "/proc/sys/net/ipv4/tcp_congestion_control",
@@ -150,8 +150,7 @@ impl Host {
                 .trim()
                 .into(),
                 lateness,
-                sent_bytes: uplinks.iter().map(|uplink| uplink.sent_bytes).sum(),
-                dropped_bytes: uplinks.iter().map(|uplink| uplink.dropped_bytes).sum(),
+                traffic,
             });
         }
         Ok(())

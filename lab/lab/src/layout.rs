@@ -11,7 +11,7 @@ use lanternway_testnet::swarm::Addressing;
 use lanternway_testnet::{AuthorityPlan, CachePlan, Listener, Node, Plan, Ports, Testnet};
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{Run, Scenario};
+use crate::scenario::{self, Run, Scenario};
 
 const FORMAT: u32 = 1;
 pub const SCENARIO_FILE: &str = "scenario.toml";
@@ -62,6 +62,9 @@ pub struct Layout {
     pub seed: u64,
     /// See [`Scenario::shrunk`].
     pub shrink: NonZeroU32,
+    /// The keys that the command line gave, which the prepared scenario has already.
+    #[serde(default)]
+    pub set: Vec<String>,
     /// Everything is on this machine's loopback.
     pub local: bool,
     pub hosts: Vec<Host>,
@@ -69,10 +72,13 @@ pub struct Layout {
 }
 
 /// What to prepare.
+#[derive(Clone, Copy)]
 pub struct Order<'a> {
     pub scenario_file: &'a Path,
     pub seed: Option<u64>,
     pub shrink: NonZeroU32,
+    /// Each `KEY=VALUE` that replaces the scenario's own.
+    pub set: &'a [String],
     pub consensuses: &'a [PathBuf],
 }
 
@@ -104,7 +110,8 @@ impl Layout {
 
     /// Writes the keys, the scenario and the layout to `dir`. No time is fixed yet.
     pub fn prepare(dir: &Path, order: &Order, mut deployment: Deployment) -> anyhow::Result<()> {
-        let scenario = Scenario::load(order.scenario_file)?.shrunk(order.shrink);
+        let text = scenario::text_with(order.scenario_file, order.set)?;
+        let scenario = Scenario::parse(&text)?.shrunk(order.shrink);
         let run = &scenario.run;
         let wanted = if run.replay { run.periods as usize } else { 0 };
         ensure!(
@@ -200,7 +207,7 @@ impl Layout {
             std::fs::copy(consensus, consensus_file(dir, round))
                 .map_err(|error| FileError::new(consensus, error))?;
         }
-        std::fs::copy(order.scenario_file, dir.join(SCENARIO_FILE))?;
+        std::fs::write(dir.join(SCENARIO_FILE), text)?;
         let name = order
             .scenario_file
             .file_stem()
@@ -212,6 +219,7 @@ impl Layout {
             scenario: name,
             seed,
             shrink: order.shrink,
+            set: order.set.to_vec(),
             local: !matches!(deployment, Deployment::Hosts { .. }),
             hosts,
             relay_ports,

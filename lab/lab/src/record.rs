@@ -161,8 +161,8 @@ pub enum Event {
     Link {
         congestion_control: String,
         lateness: Histogram,
-        sent_bytes: u64,
-        dropped_bytes: u64,
+        #[serde(flatten)]
+        traffic: lanternway_herd::link::Traffic,
     },
     Crowd {
         name: Nickname,

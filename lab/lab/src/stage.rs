@@ -183,6 +183,18 @@ impl Stage {
         how.map_or(honest, |how| how.advertised(honest))
     }
 
+    /// The share of a core that the role is held to at this time.
+    ///
+    /// The warm-up stands for hours of running, so its work is free but for the last second.
+    pub fn cpu(&self, role: Role, time: Timestamp) -> Option<f64> {
+        let share = self.scenario.settings(self.open_round_at(time)).caches.cpu;
+        share.filter(|_| matches!(role, Role::Cache(_)) && time >= self.cpu_limits_start())
+    }
+
+    pub fn cpu_limits_start(&self) -> Timestamp {
+        self.launch.start + self.scenario.run.warm_up - Duration::from_secs(1)
+    }
+
     /// What each authority is configured to send on shaped links: its part of their one uplink.
     pub fn authority_capacity(&self) -> u32 {
         let uplink = self.scenario.settings(1).caches.authorities_uplink();

@@ -4,25 +4,46 @@ use std::process::Command;
 
 use serde_json::Value;
 
-/// A fiftieth of the herd through a fiftieth of its caches, with a short list.
+/// A fiftieth of the herd through a fiftieth of its caches, with a short list. The limits
+/// below were set on simple paths.
 const HERD: &str = r#"
 run = { quick = true, periods = 1, relays = 2000, caches = 8, fallbacks = 4 }
 caches = { uplinks = [2000], popularity = { log-normal = 3 } }
 clients.count = 10_000
 clients.round_trip_ms = [30, 250]
+clients.simple_paths = true
 "#;
 
 fn simulate(scenario: &str, seed: u64) -> Value {
+    report(scenario, &["--seed", &seed.to_string()])["periods"][0].clone()
+}
+
+/// The report on the herd, with these keys set.
+fn herd_with(keys: &[&str]) -> Value {
+    report(
+        HERD,
+        &Vec::from_iter(keys.iter().flat_map(|key| ["--set", key])),
+    )
+}
+
+fn warm(report: &Value, period: usize, figure: &str) -> f64 {
+    report["periods"][period]["waits"]["warm"][figure]
+        .as_f64()
+        .unwrap()
+}
+
+fn report(scenario: &str, options: &[&str]) -> Value {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, scenario).unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"))
-        .args(["simulate", "--json", "--seed", &seed.to_string()])
+        .args(["simulate", "--json"])
+        .args(options)
         .arg(file.path())
         .output()
         .unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(output.status.success(), "{report}");
-    report["periods"][0].clone()
+    report
 }
 
 /// Under each load every client must finish, and the warm and the cold p99 be within these seconds.
@@ -199,4 +220,78 @@ fn running_clients_use_a_late_list_within_six_seconds() {
         "{}",
         period["late_list_s"]
     );
+}
+
+#[test]
+fn a_cache_is_charged_for_its_work_and_takes_that_time_at_its_share_of_a_core() {
+    let burst = |cpu: &str| {
+        let keys = [
+            "run.caches=1",
+            "caches.uplinks=[1000000]",
+            "clients={count=300,cold=0,window='0s'}",
+        ];
+        herd_with(&[&keys[..], &["clients.round_trip_ms=[2,2]", cpu]].concat())
+    };
+    for (key, share) in [("caches.cpu=1", 1.0), ("caches.cpu=0.25", 0.25)] {
+        let report = burst(key);
+        assert_eq!(report["caches_work"]["agreements"], 300);
+        let needs_s = report["caches_work"]["cpu_s"].as_f64().unwrap() / share;
+        let wait_s = warm(&report, 0, "max");
+        assert!(
+            (0.0..0.015).contains(&(wait_s - needs_s)),
+            "{wait_s} for {needs_s}"
+        );
+    }
+}
+
+#[test]
+fn only_a_cache_that_is_short_of_time_overflows_its_receive_buffer() {
+    let overflowed = |keys| herd_with(keys)["caches_work"]["datagrams_overflowed"].clone();
+    let keys = [
+        "run.caches=1",
+        "clients.patience_periods=0.03",
+        "caches.cpu=0.005",
+    ];
+    assert_eq!(overflowed(&keys[..2]), 0);
+    assert_ne!(overflowed(&keys), 0);
+}
+
+#[test]
+fn clients_keep_their_guards_between_periods_unless_paths_are_simple() {
+    let silence = "fault=[{period=1,kind='silence',caches={busiest=1},for='3p'}]";
+    for (paths, has_learnt) in [
+        ("clients.simple_paths=false", true),
+        ("clients.simple_paths=true", false),
+    ] {
+        let report = herd_with(&[
+            "run.periods=2",
+            "clients={count=1000,cold=0}",
+            silence,
+            paths,
+        ]);
+        assert!(warm(&report, 0, "requests_a_client") > 1.2);
+        assert_eq!(
+            warm(&report, 1, "requests_a_client") < 1.05,
+            has_learnt,
+            "{paths}"
+        );
+    }
+}
+
+#[test]
+fn later_guards_are_as_uneven_as_the_first_unless_paths_are_simple() {
+    // Most first guards are the busiest cache, and by the same law most second ones are the next.
+    let silence = "fault=[{period=1,kind='silence',caches={busiest=2}}]";
+    let requests = |paths| {
+        let keys = [
+            "caches.popularity={zipf=3}",
+            "clients={count=1000,cold=0}",
+            silence,
+            paths,
+        ];
+        warm(&herd_with(&keys), 0, "requests_a_client")
+    };
+    let [uneven, simple] =
+        ["clients.simple_paths=false", "clients.simple_paths=true"].map(requests);
+    assert!(uneven > simple + 0.5, "{uneven} and {simple}");
 }

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use tun_rs::{SyncDevice, VIRTIO_NET_HDR_LEN};
 
 use super::namespace::{MAX_SEGMENTS, MTU_BYTES};
-use super::packet::Headers;
+use super::packet::{Headers, readdress};
 use super::paths::Route;
 use super::{Downlink, Schedule, Shared, TICK};
 use crate::Histogram;
@@ -36,12 +36,15 @@ pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histog
                 other => other?,
             };
             idle = false;
-            let (bytes, now) = (&buffer[..length], shared.epoch.elapsed());
+            let (bytes, now) = (&mut buffer[..length], shared.epoch.elapsed());
             if let Some(headers) = Headers::read(bytes)
                 && let ends = [headers.from, headers.to]
                 && let Some(route) =
                     (shared.paths).route(ends, headers.is_udp, headers.wire_bytes, now)
             {
+                if route.ends != ends {
+                    readdress(bytes, route.ends)?;
+                }
                 hold_survivors(&mut line, &route, &headers, bytes, &mut rng)?;
             }
         }

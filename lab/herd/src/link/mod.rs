@@ -6,7 +6,7 @@
 //! handshake, slow start and losses, runs over this path, and so does UDP, in packets of 1,500 bytes:
 //!
 //! ```text
-//! client ------------------------ half a round trip ----------------------> server
+//! client -> inbound link's queue -> half a round trip ---------------------> server
 //! client <- downlink's queue <--- half a round trip <--- uplink's queue <-- server
 //! ```
 //!
@@ -19,6 +19,8 @@ mod packet;
 mod paths;
 mod queue;
 mod schedule;
+mod traffic;
+mod translator;
 
 use std::ffi::OsStr;
 use std::process::Command;
@@ -32,9 +34,10 @@ use serde::Serialize;
 
 pub use self::namespace::enter_namespace;
 pub(crate) use self::paths::Downlink;
-pub use self::paths::{Paths, UplinkReport, client_address};
+pub use self::paths::{Paths, client_address};
 pub use self::queue::Queue;
 pub(crate) use self::schedule::{Schedule, TICK};
+pub use self::traffic::Traffic;
 use crate::Histogram;
 
 /// The most threads that move packets. A herd of 200,000 keeps 7 to 12 cores busy.
@@ -49,8 +52,8 @@ pub struct Link {
 /// What the link carried.
 #[derive(Clone, Debug, Serialize)]
 pub struct LinkReport {
-    /// Each cache's uplink, by address.
-    pub uplinks: Vec<UplinkReport>,
+    /// Its bytes.
+    pub traffic: Traffic,
     /// How late each batch of packets was delivered. It is part of the waits.
     pub lateness: Histogram,
 }
@@ -92,8 +95,8 @@ impl Link {
         for thread in self.threads.drain(..) {
             lateness.merge(&thread.join().ok().context("the link panicked")??);
         }
-        let uplinks = self.paths().uplinks();
-        Ok(LinkReport { uplinks, lateness })
+        let traffic = self.paths().traffic();
+        Ok(LinkReport { traffic, lateness })
     }
 }
 

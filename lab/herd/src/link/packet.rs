@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddrV4;
 
-use etherparse::{IpNumber, Ipv4HeaderSlice, TcpHeaderSlice, UdpHeaderSlice};
+use etherparse::{IpNumber, Ipv4Header, Ipv4HeaderSlice, TcpHeaderSlice, UdpHeaderSlice};
 use tun_rs::{VIRTIO_NET_HDR_LEN, VirtioNetHdr, gso_split};
 
 /// What Ethernet's header adds to each segment.
@@ -79,4 +79,16 @@ impl Headers {
         }
         Ok(segments)
     }
+}
+
+/// Gives the packet other ends. Its TCP or UDP checksum needs no repair: the kernel left that to the
+/// device, and so won't check it.
+pub(super) fn readdress(bytes: &mut [u8], [from, to]: [SocketAddrV4; 2]) -> anyhow::Result<()> {
+    let mut packet = &mut bytes[VIRTIO_NET_HDR_LEN..];
+    let (mut ip, _) = Ipv4Header::from_slice(packet)?;
+    (ip.source, ip.destination) = (from.ip().octets(), to.ip().octets());
+    ip.write(&mut packet)?;
+    // Both protocols begin with the two ports.
+    let ports = [from, to].map(|end| end.port().to_be_bytes());
+    Ok(io::Write::write_all(&mut packet, ports.as_flattened())?)
 }

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
-use std::sync::RwLock;
+use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
-use serde::Serialize;
-
 use super::queue::Queue;
+use super::traffic::Traffic;
+use super::translator::Translator;
+use crate::clients::MAX_CLIENTS;
 use crate::draw::Draw;
 use crate::{Caches, Clients, Speed};
 
@@ -16,11 +17,12 @@ pub const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 /// Clients this far apart in number share a downlink.
 const DOWNLINKS: usize = 1 << 20;
 
-/// Every client's path and every server's uplink. Any thread may send packets over them.
+/// Every client's path and every server's link. Any thread may send packets over them.
 pub struct Paths {
     seed: u64,
     shape: RwLock<Shape>,
     downlinks: Vec<Queue>,
+    translator: Mutex<Translator>,
 }
 
 #[derive(Default)]
@@ -31,25 +33,20 @@ struct Shape {
     others: Uplink,
 }
 
+/// A server's link, which is as fast in as out.
 struct Uplink {
     kb_per_second: u32,
     silent: bool,
-    queue: Queue,
-}
-
-/// What one cache's uplink carried.
-#[derive(Clone, Debug, Serialize)]
-pub struct UplinkReport {
-    /// The cache.
-    pub cache: SocketAddr,
-    /// Bytes sent, with every header down to Ethernet's.
-    pub sent_bytes: u64,
-    /// Bytes dropped because the queue was full.
-    pub dropped_bytes: u64,
+    /// Decides its round trip to each client.
+    site: u64,
+    outbound: Queue,
+    inbound: Queue,
 }
 
 /// How a packet gets to the far end of its path.
 pub(crate) struct Route {
+    /// Its sender and receiver as it arrives, which differ for a client behind a shared address.
+    pub ends: [SocketAddrV4; 2],
     pub due: Duration,
     /// The chance that it is lost on the way, after it has taken its time on the uplink.
     pub loss: f64,
@@ -70,6 +67,7 @@ impl Paths {
             seed,
             shape: RwLock::default(),
             downlinks: (0..DOWNLINKS).map(|_| Queue::default()).collect(),
+            translator: Mutex::default(),
         }
     }
 
@@ -79,8 +77,9 @@ impl Paths {
         shape.clients = clients.clone();
         shape.others.kb_per_second = caches.authorities_uplink();
         for (index, address) in addresses.iter().enumerate() {
-            shape.uplinks.entry(*address).or_default().kb_per_second =
-                caches.uplink(index, addresses.len(), self.seed);
+            let uplink = shape.uplinks.entry(*address).or_default();
+            uplink.kb_per_second = caches.uplink(index, addresses.len(), self.seed);
+            uplink.site = index as u64 + 1;
         }
     }
 
@@ -92,56 +91,89 @@ impl Paths {
         }
     }
 
-    /// What each cache's uplink has carried, in the order of their addresses.
-    pub fn uplinks(&self) -> Vec<UplinkReport> {
+    /// What the servers' links have carried.
+    pub fn traffic(&self) -> Traffic {
         let shape = self.shape.read().expect("no holder panics");
-        let uplinks = shape.uplinks.iter().map(|(cache, uplink)| UplinkReport {
-            cache: *cache,
-            sent_bytes: uplink.queue.sent_bytes(),
-            dropped_bytes: uplink.queue.dropped_bytes(),
-        });
-        let mut uplinks: Vec<_> = uplinks.collect();
-        uplinks.sort_by_key(|uplink| uplink.cache);
-        uplinks
+        let caches = |bytes: fn(&Uplink) -> u64| shape.uplinks.values().map(bytes).sum();
+        let Uplink {
+            outbound, inbound, ..
+        } = &shape.others;
+        Traffic {
+            sent_bytes: caches(|link| link.outbound.sent_bytes()),
+            dropped_bytes: caches(|link| link.outbound.dropped_bytes()),
+            inbound_bytes: caches(|link| link.inbound.sent_bytes()),
+            inbound_dropped_bytes: caches(|link| link.inbound.dropped_bytes()),
+            authorities_sent_bytes: outbound.sent_bytes(),
+            authorities_dropped_bytes: outbound.dropped_bytes() + inbound.dropped_bytes(),
+        }
     }
 
-    /// `None` if the packet is blocked, or dropped from its uplink's queue. One that is neither to
-    /// nor from a client is due at once.
+    /// `None` if the packet is blocked, or dropped from a queue of its server's link. One that is
+    /// neither to nor from a client is due at once.
     pub(crate) fn route(
         &self,
-        [from, to]: [SocketAddrV4; 2],
+        [mut from, mut to]: [SocketAddrV4; 2],
         is_udp: bool,
         wire_bytes: u64,
         now: Duration,
     ) -> Option<Route> {
-        let (client, server) = match (client_number(*from.ip()), client_number(*to.ip())) {
+        let shape = self.shape.read().expect("no holder panics");
+        let clients = &shape.clients;
+        if client_number(*to.ip()) > Some(shared_number(clients.shared_count())) {
+            to = self.translator().behind(to, from)?;
+        }
+        let (mut client, server) = match (client_number(*from.ip()), client_number(*to.ip())) {
             (Some(client), _) => (client, to),
             (_, Some(client)) => (client, from),
             (None, None) => {
                 return Some(Route {
+                    ends: [from, to],
                     due: now,
                     loss: 0.0,
                     downlink: None,
                 });
             }
         };
-        let shape = self.shape.read().expect("no holder panics");
+        let is_reply = server == from;
         let uplink = shape.uplinks.get(&server.into()).unwrap_or(&shape.others);
-        let path = (shape.clients).draw_path(&mut Draw::Path.rng(self.seed, client.into()));
+        let draw_path =
+            |client: u32| clients.draw_path(&mut Draw::Path.rng(self.seed, client.into()));
+        let mut path = draw_path(client);
+        if let Some(shared) = path.shared_address.map(shared_number) {
+            if !is_reply {
+                from = (self.translator()).show(from, to, client_address(shared.into()));
+            }
+            if clients.simple_paths {
+                (client, path) = (shared, draw_path(shared));
+            }
+        }
         if uplink.silent || (is_udp && path.blocks_datagrams) {
             return None;
         }
-        let is_reply = server == from;
-        let sent = match is_reply {
-            true => uplink.queue.admit(wire_bytes, uplink.kb_per_second, now)?,
-            false => now,
+        if !clients.simple_paths {
+            let pair = uplink.site << 32 | u64::from(client);
+            path.round_trip = clients.draw_round_trip(&mut Draw::Pair.rng(self.seed, pair));
+        }
+        let sent = match (is_reply, clients.simple_paths) {
+            (true, _) => uplink
+                .outbound
+                .admit(wire_bytes, uplink.kb_per_second, now)?,
+            (false, false) => uplink
+                .inbound
+                .admit(wire_bytes, uplink.kb_per_second, now)?,
+            (false, true) => uplink.inbound.bypass(wire_bytes, now),
         };
         let speed = path.speed.filter(|_| is_reply);
         Some(Route {
+            ends: [from, to],
             due: sent + path.round_trip / 2,
-            loss: shape.clients.packet_loss,
+            loss: clients.packet_loss,
             downlink: speed.map(|speed| Downlink { client, speed }),
         })
+    }
+
+    fn translator(&self) -> MutexGuard<'_, Translator> {
+        self.translator.lock().expect("no holder panics")
     }
 
     /// When a packet that reaches `downlink` at `now` has passed it, unless it is dropped.
@@ -164,7 +196,9 @@ impl Default for Uplink {
         Self {
             kb_per_second: crate::caches::DEFAULT_UPLINK,
             silent: false,
-            queue: Queue::default(),
+            site: 0,
+            outbound: Queue::default(),
+            inbound: Queue::default(),
         }
     }
 }
@@ -176,6 +210,11 @@ pub fn client_address(number: u64) -> Ipv4Addr {
     Ipv4Addr::new(127, 128 + wide, narrow, host)
 }
 
+/// Shared addresses are counted down from the last client's, so that they are nobody's own.
+fn shared_number(index: u64) -> u32 {
+    (MAX_CLIENTS - 1 - index) as u32
+}
+
 fn client_number(address: Ipv4Addr) -> Option<u32> {
     let [127, wide @ 128..=255, narrow, host] = address.octets().map(u32::from) else {
         return None;
@@ -185,7 +224,87 @@ fn client_number(address: Ipv4Addr) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+
     use super::*;
+
+    fn cache(index: u16) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1000 + index)
+    }
+
+    fn client(number: u64) -> SocketAddrV4 {
+        SocketAddrV4::new(client_address(number), 40_000)
+    }
+
+    /// To two caches of 1,000 kB/s, whose queues hold 100 kB.
+    fn paths(clients: &str, simple_paths: bool) -> Paths {
+        let clients = Clients {
+            simple_paths,
+            ..toml::from_str(clients).unwrap()
+        };
+        let (paths, caches) = (Paths::new(1), toml::from_str("uplinks = [1000]").unwrap());
+        paths.configure(&clients, &caches, &[cache(0).into(), cache(1).into()]);
+        paths
+    }
+
+    fn send(paths: &Paths, from: SocketAddrV4, to: SocketAddrV4) -> Option<Route> {
+        paths.route([from, to], true, 1000, Duration::ZERO)
+    }
+
+    #[test]
+    fn inbound_links_drop_what_they_cannot_carry_unless_paths_are_simple() {
+        for (is_simple, dropped_bytes) in [(false, 50_000), (true, 0)] {
+            let (paths, authority) = (paths("", is_simple), cache(9));
+            for number in 0..150 {
+                send(&paths, client(number), cache(0));
+                send(&paths, client(number), authority);
+                send(&paths, authority, client(number));
+            }
+            let expected = Traffic {
+                inbound_bytes: 150_000 - dropped_bytes,
+                inbound_dropped_bytes: dropped_bytes,
+                authorities_sent_bytes: 100_000,
+                authorities_dropped_bytes: 50_000 + dropped_bytes,
+                ..Traffic::default()
+            };
+            assert_eq!(paths.traffic(), expected);
+        }
+    }
+
+    #[test]
+    fn each_pair_has_one_round_trip_of_its_own_unless_paths_are_simple() {
+        for (is_simple, count) in [(false, 4), (true, 2)] {
+            let delay = |from, to| {
+                send(&paths("round_trip_ms = [30, 250]", is_simple), from, to)
+                    .unwrap()
+                    .due
+            };
+            let pairs =
+                [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(from, to)| (cache(from), client(to)));
+            let delays = HashSet::from(pairs.map(|(cache, client)| delay(cache, client)));
+            assert_eq!(delays.len(), count);
+            assert!(is_simple || delay(client(0), cache(0)) == delay(cache(0), client(0)));
+        }
+    }
+
+    #[test]
+    fn clients_behind_one_address_share_a_downlink_only_if_paths_are_simple() {
+        let phones =
+            "shared_addresses = { count = 1, share = 1 }\nspeeds = [{ downlink = 10, share = 1 }]";
+        for (is_simple, expected_ms) in [(false, [100, 100]), (true, [100, 200])] {
+            let paths = paths(phones, is_simple);
+            let seen = [0, 1].map(|number| send(&paths, client(number), cache(0)).unwrap().ends[0]);
+            assert_eq!(seen[0].ip(), seen[1].ip());
+            let replies = seen.map(|seen| send(&paths, cache(0), seen).unwrap());
+            assert_eq!(
+                replies.each_ref().map(|reply| reply.ends[1]),
+                [0, 1].map(client)
+            );
+            let passed =
+                replies.map(|reply| paths.pass(reply.downlink.unwrap(), 1000, Duration::ZERO));
+            assert_eq!(passed.map(|time| time.unwrap().as_millis()), expected_ms);
+        }
+    }
 
     #[test]
     fn an_address_leads_back_to_its_client_and_a_server_is_none() {

@@ -46,6 +46,12 @@ impl Queue {
         (self.add(bytes, bits_per_second.get(), None, now)).expect("nothing is dropped")
     }
 
+    /// Only counts a packet, for a link without a limit.
+    pub(super) fn bypass(&self, bytes: u64, now: Duration) -> Duration {
+        self.sent_bytes.fetch_add(bytes, Relaxed);
+        now
+    }
+
     /// Forgets what waits.
     pub fn clear(&self) {
         self.empty_at_ns.store(0, Relaxed);

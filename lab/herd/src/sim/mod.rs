@@ -1,10 +1,12 @@
 //! A network in virtual time, under the product's own clients and servers.
 //!
 //! Only the kernel is replaced. The real download, HTTP and server run on tokio's paused clock, and
-//! their packets take the same [`Paths`] as on real sockets. Work takes no time, so a load that is
-//! limited by a processor comes out better here than it is.
+//! their packets take the same [`Paths`] as on real sockets. Work takes time only at a server
+//! whose [`Processor`] has been given a share of a core.
 
+mod costs;
 mod port;
+mod processor;
 mod tcp;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,6 +22,7 @@ use rand::rngs::SmallRng;
 use tokio::time::Instant;
 
 pub use self::port::Port;
+pub use self::processor::{Processor, Work};
 use self::tcp::{Connection, Segment};
 use crate::draw::Draw;
 use crate::link::{Downlink, Paths, Schedule, TICK};
@@ -51,6 +54,8 @@ struct State {
 
 enum Event {
     Packet(Packet, Option<Downlink>),
+    /// Its sender has done the work that came before it.
+    Ready(Packet),
     /// This end of the connection may have something to send, or to send again.
     Timer(Connection, usize),
 }
@@ -110,12 +115,17 @@ impl Network {
 
     /// Takes connections and datagrams at `address`, until the port is dropped. With port 0 it gets
     /// a free one.
-    pub fn bind(self: &Arc<Self>, mut address: SocketAddrV4) -> Arc<Port> {
+    pub fn bind(self: &Arc<Self>, address: SocketAddrV4) -> Arc<Port> {
+        self.bind_on(address, Processor::default())
+    }
+
+    /// The same, for a server whose work at the port is charged to `processor`.
+    pub fn bind_on(self: &Arc<Self>, mut address: SocketAddrV4, processor: Processor) -> Arc<Port> {
         let mut state = self.state();
         if address.port() == 0 {
             address = state.free_port(*address.ip());
         }
-        let port = Arc::new(Port::new(self.clone(), address));
+        let port = Arc::new(Port::new(self.clone(), address, processor));
         state.ports.insert(address, Arc::downgrade(&port));
         port
     }
@@ -140,6 +150,7 @@ impl Network {
     fn handle(self: &Arc<Self>, event: Event, now: Duration) {
         match event {
             Event::Timer(connection, side) => connection.handle_timer(self, side, now),
+            Event::Ready(packet) => self.send(packet, now),
             Event::Packet(packet, Some(downlink)) => {
                 if let Some(due) = self.paths.pass(downlink, packet.wire_bytes(), now) {
                     self.schedule(due, Event::Packet(packet, None));
@@ -147,7 +158,7 @@ impl Network {
             }
             Event::Packet(Packet { from, to, content }, None) => match content {
                 Content::Segment(connection, side, segment) => {
-                    connection.handle_segment(self, side, segment, now)
+                    connection.handle_segment(self, side, segment, from, now)
                 }
                 // The answer that a port is closed is ICMP, which the shaped link loses too.
                 Content::Datagram(bytes) => {
@@ -159,12 +170,13 @@ impl Network {
         }
     }
 
-    fn send(&self, packet: Packet, now: Duration) {
+    fn send(&self, mut packet: Packet, now: Duration) {
         let is_udp = matches!(packet.content, Content::Datagram(_));
         let ends = [packet.from, packet.to];
         let Some(route) = self.paths.route(ends, is_udp, packet.wire_bytes(), now) else {
             return;
         };
+        [packet.from, packet.to] = route.ends;
         // Tasks run only at whole ticks. A flood, whose path takes no time, would otherwise always come
         // before a tick's other packets or always after, and a full queue admits whoever is first.
         let (host, port) = (packet.from.ip().to_bits(), packet.from.port());

@@ -5,14 +5,18 @@ use std::future::poll_fn;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
+use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::{Datagrams, Moving, Stream};
 use lanternway_server::Carrier;
+use tokio_util::io::InspectWriter;
 
-use super::{Content, Network, Packet, ipv4, tcp};
+use super::{Content, Event, Network, Packet, Processor, costs, ipv4, tcp};
+use crate::link::TICK;
 
-/// About what a server's sockets hold. It matters only where nobody reads.
-const MAX_UNREAD: usize = 4096;
+/// Linux's usual limit on a listener's backlog.
+const MAX_UNACCEPTED: usize = 4096;
 
 /// A port for both TCP and UDP. Dropping it closes it.
 pub struct Port {
@@ -20,20 +24,32 @@ pub struct Port {
     address: SocketAddrV4,
     datagrams: Inbox<(SocketAddrV4, Box<[u8]>)>,
     connections: Inbox<(SocketAddrV4, tcp::Stream)>,
+    processor: Processor,
+    /// To whom the last datagram went and when, if it was full, so that another could join it.
+    burst: Mutex<Option<(SocketAddrV4, Duration)>>,
 }
 
 /// A client's port, which talks to one server.
 struct Connected(Arc<Port>, SocketAddr);
 
-struct Inbox<T>(Mutex<(VecDeque<T>, Option<Waker>)>);
+struct Inbox<T>(Mutex<Unread<T>>);
+
+struct Unread<T> {
+    /// Each with the room that it takes.
+    items: VecDeque<(T, usize)>,
+    room: usize,
+    reader: Option<Waker>,
+}
 
 impl Port {
-    pub(super) fn new(network: Arc<Network>, address: SocketAddrV4) -> Self {
+    pub(super) fn new(network: Arc<Network>, address: SocketAddrV4, processor: Processor) -> Self {
         Self {
             network,
             address,
-            datagrams: Inbox(Mutex::default()),
-            connections: Inbox(Mutex::default()),
+            datagrams: Inbox::new(costs::RECEIVE_BUFFER_BYTES),
+            connections: Inbox::new(MAX_UNACCEPTED),
+            processor,
+            burst: Mutex::default(),
         }
     }
 
@@ -47,11 +63,14 @@ impl Port {
     }
 
     pub(super) fn handle_datagram(&self, from: SocketAddrV4, bytes: Box<[u8]>) {
-        self.datagrams.push((from, bytes));
+        let size = bytes.len() + costs::DATAGRAM_OVERHEAD_BYTES;
+        if !self.datagrams.push((from, bytes), size) {
+            self.processor.overflow();
+        }
     }
 
     pub(super) fn handle_connection(&self, from: SocketAddrV4, stream: tcp::Stream) {
-        self.connections.push((from, stream));
+        self.connections.push((from, stream), 1);
     }
 }
 
@@ -68,7 +87,15 @@ impl Drop for Port {
 impl Carrier for Port {
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<(Box<dyn Stream>, SocketAddr)> {
         let next = self.connections.poll(context);
-        next.map(|(from, stream)| (Box::new(stream) as _, from.into()))
+        next.map(|(from, stream)| {
+            let processor = self.processor.clone();
+            processor.accept();
+            let charge = move |bytes: &[u8]| processor.write(bytes.len());
+            (
+                Box::new(InspectWriter::new(stream, charge)) as _,
+                from.into(),
+            )
+        })
     }
 
     fn poll_receive(
@@ -77,6 +104,7 @@ impl Carrier for Port {
         buffer: &mut [u8],
     ) -> Poll<(usize, SocketAddr)> {
         self.datagrams.poll(context).map(|(from, bytes)| {
+            self.processor.read_datagram();
             let length = bytes.len().min(buffer.len());
             buffer[..length].copy_from_slice(&bytes[..length]);
             (length, from.into())
@@ -84,9 +112,22 @@ impl Carrier for Port {
     }
 
     fn send(&self, to: SocketAddr, datagram: &[u8]) {
-        if let Some(to) = ipv4(to) {
-            let (from, content) = (self.address, Content::Datagram(datagram.into()));
-            (self.network).send(Packet { from, to, content }, self.network.now());
+        let Some(to) = ipv4(to) else {
+            return;
+        };
+        let now = self.network.now();
+        let open = (datagram.len() == DATAGRAM_BYTES).then_some((to, now));
+        let mut burst = self.burst.lock().expect("no holder panics");
+        if std::mem::replace(&mut *burst, open) != Some((to, now)) {
+            self.processor.begin_burst();
+        }
+        self.processor.send_datagram(datagram.len());
+        let (from, content) = (self.address, Content::Datagram(datagram.into()));
+        let packet = Packet { from, to, content };
+        // It leaves in the tick in which the work ends.
+        match self.processor.debt().checked_sub(TICK) {
+            Some(wait) => self.network.schedule(now + wait, Event::Ready(packet)),
+            None => self.network.send(packet, now),
         }
     }
 }
@@ -112,20 +153,33 @@ impl Datagrams for Connected {
 }
 
 impl<T> Inbox<T> {
-    fn push(&self, item: T) {
-        let (items, reader) = &mut *self.0.lock().expect("no holder panics");
-        if items.len() < MAX_UNREAD {
-            items.push_back(item);
+    fn new(room: usize) -> Self {
+        Self(Mutex::new(Unread {
+            items: VecDeque::new(),
+            room,
+            reader: None,
+        }))
+    }
+
+    /// Whether there was room for it.
+    fn push(&self, item: T, size: usize) -> bool {
+        let mut unread = self.0.lock().expect("no holder panics");
+        let fits = size <= unread.room;
+        if fits {
+            unread.room -= size;
+            unread.items.push_back((item, size));
         }
-        reader.take().into_iter().for_each(Waker::wake);
+        unread.reader.take().into_iter().for_each(Waker::wake);
+        fits
     }
 
     fn poll(&self, context: &Context<'_>) -> Poll<T> {
-        let (items, reader) = &mut *self.0.lock().expect("no holder panics");
-        let Some(item) = items.pop_front() else {
-            *reader = Some(context.waker().clone());
+        let mut unread = self.0.lock().expect("no holder panics");
+        let Some((item, size)) = unread.items.pop_front() else {
+            unread.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
+        unread.room += size;
         Poll::Ready(item)
     }
 }

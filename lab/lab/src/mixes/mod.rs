@@ -158,7 +158,13 @@ impl Command {
         std::fs::create_dir_all(folder)?;
         std::fs::write(&file, mix.scenario())?;
         let report: Value = if self.simulate {
-            serde_json::to_value(simulation::run(&file, None, self.shrink)?)?
+            serde_json::to_value(simulation::run(&crate::layout::Order {
+                scenario_file: &file,
+                seed: None,
+                shrink: self.shrink,
+                set: &[],
+                consensuses: &[],
+            })?)?
         } else {
             // In a process of its own, since each run needs a new network namespace.
             let mut command = std::process::Command::new(std::env::current_exe()?);

@@ -8,6 +8,7 @@ mod replay;
 mod rounds;
 mod simulated;
 mod text;
+mod title;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -28,9 +29,8 @@ use crate::record::Event;
 
 #[derive(Serialize)]
 pub struct Report {
-    scenario: String,
-    seed: u64,
-    shrink: u32,
+    #[serde(flatten)]
+    title: title::Title,
     /// Whether no verdict is a failure and there are no problems.
     pub passed: bool,
     #[serde(flatten)]
@@ -57,14 +57,14 @@ pub struct Report {
     periods: Vec<Round>,
 }
 
-/// What the clients' link carried from the caches, and how far it fell behind.
+/// What the clients' link carried, and how far it fell behind.
 #[derive(Serialize)]
 struct LinkFigures {
     /// The kernel's, which the waits depend on.
     congestion_control: String,
     lateness: Waits,
-    sent_bytes: u64,
-    dropped_bytes: u64,
+    #[serde(flatten)]
+    traffic: lanternway_herd::link::Traffic,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,14 +117,12 @@ impl Report {
                 Event::Link {
                     congestion_control,
                     lateness,
-                    sent_bytes,
-                    dropped_bytes,
+                    traffic,
                 } => {
                     link = Some(LinkFigures {
                         congestion_control: congestion_control.clone(),
                         lateness: Waits::of(lateness),
-                        sent_bytes: *sent_bytes,
-                        dropped_bytes: *dropped_bytes,
+                        traffic: *traffic,
                     });
                 }
                 Event::Note { what } => notes.push(format!("{}: {what}", line.node)),
@@ -153,9 +151,7 @@ impl Report {
             Verdicts::default()
         });
         Ok(Self {
-            scenario: history.stage.layout.scenario.clone(),
-            seed: history.stage.layout.seed,
-            shrink: history.stage.layout.shrink.get(),
+            title: title::Title::of(&history.stage.layout),
             passed: problems.is_empty() && verdicts.all().all(|each| each.verdict != "fail"),
             verdicts,
             problems,

@@ -4,27 +4,23 @@ use std::fmt::{self, Display, Formatter};
 
 use lanternway_format::Timestamp;
 use lanternway_herd::WaveRecord;
-use lanternway_herd::link::UplinkReport;
+use lanternway_herd::link::Traffic;
+use lanternway_herd::sim::Work;
 use serde::Serialize;
 
 use super::clients::Outcome;
 use super::text;
+use super::title::Title;
 use crate::stage::Stage;
 
 #[derive(Serialize)]
 pub struct Simulated {
-    scenario: String,
-    seed: u64,
-    shrink: u32,
+    #[serde(flatten)]
+    title: Title,
     simulated: bool,
-    link: Carried,
+    link: Traffic,
+    caches_work: Work,
     pub periods: Vec<Period>,
-}
-
-#[derive(Serialize)]
-struct Carried {
-    sent_bytes: u64,
-    dropped_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -44,7 +40,8 @@ impl Simulated {
         stage: &Stage,
         waves: Vec<WaveRecord>,
         published: impl Fn(lanternway_format::Period) -> anyhow::Result<Timestamp>,
-        uplinks: &[UplinkReport],
+        link: Traffic,
+        caches_work: Work,
     ) -> anyhow::Result<Self> {
         let period = |(round, wave): (u32, WaveRecord)| {
             let bytes = |lag| {
@@ -62,14 +59,10 @@ impl Simulated {
             })
         };
         Ok(Self {
-            scenario: stage.layout.scenario.clone(),
-            seed: stage.layout.seed,
-            shrink: stage.layout.shrink.get(),
+            title: Title::of(&stage.layout),
             simulated: true,
-            link: Carried {
-                sent_bytes: uplinks.iter().map(|uplink| uplink.sent_bytes).sum(),
-                dropped_bytes: uplinks.iter().map(|uplink| uplink.dropped_bytes).sum(),
-            },
+            link,
+            caches_work,
             periods: (1..)
                 .zip(waves)
                 .map(period)
@@ -80,7 +73,7 @@ impl Simulated {
 
 impl Display for Simulated {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        text::write_title(f, &self.scenario, self.seed, self.shrink)?;
+        writeln!(f, "{}\n", self.title)?;
         for period in self
             .periods
             .iter()
@@ -101,8 +94,6 @@ impl Display for Simulated {
                 .iter()
                 .map(|period| (period.round, &period.clients)),
         )?;
-        let [sent, dropped] =
-            [self.link.sent_bytes, self.link.dropped_bytes].map(|bytes| bytes / 1_000_000);
-        write!(f, "uplinks sent {sent} MB and dropped {dropped} MB")
+        write!(f, "{}\ncaches took {}", self.link, self.caches_work)
     }
 }

@@ -15,7 +15,7 @@ const MIB: f64 = (1 << 20) as f64;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write_title(f, &self.scenario, self.seed, self.shrink)?;
+        writeln!(f, "{}\n", self.title)?;
         self.write_periods(f)?;
         let uploads = &self.uploads;
         for (what, spread) in [
@@ -42,11 +42,8 @@ impl Display for Report {
             if let Some(link) = &self.link {
                 writeln!(
                     f,
-                    "link late by {:.3} s at p99, {:.3} s at most; uplinks sent {} MB and dropped {} MB",
-                    link.lateness.seconds.p99,
-                    link.lateness.seconds.max,
-                    link.sent_bytes / 1_000_000,
-                    link.dropped_bytes / 1_000_000
+                    "link late by {:.3} s at p99, {:.3} s at most\n{}",
+                    link.lateness.seconds.p99, link.lateness.seconds.max, link.traffic
                 )?;
             }
             write_floors(
@@ -216,19 +213,6 @@ impl Report {
         }
         writeln!(f)
     }
-}
-
-pub(super) fn write_title(
-    f: &mut Formatter<'_>,
-    scenario: &str,
-    seed: u64,
-    shrink: u32,
-) -> fmt::Result {
-    write!(f, "{scenario}, seed {seed}")?;
-    if shrink > 1 {
-        write!(f, ", shrunk {shrink} times")?;
-    }
-    writeln!(f, "\n")
 }
 
 pub(super) fn write_floors<'a>(

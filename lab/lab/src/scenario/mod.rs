@@ -4,6 +4,7 @@ pub mod crowd;
 mod fault;
 mod moment;
 mod run;
+mod set;
 
 use std::num::NonZeroU32;
 use std::path::Path;
@@ -20,6 +21,7 @@ use self::crowd::Crowd;
 pub use self::fault::{Direction, Fault, Kind, Pick};
 pub use self::moment::{Anchor, Length, Moment, Rounds, Step};
 pub use self::run::{Run, Servers};
+pub use self::set::text_with;
 
 /// A checked scenario. A *round* is one of its periods, counted from 1.
 #[derive(Debug)]
@@ -205,11 +207,12 @@ impl Scenario {
         })
     }
 
-    /// With fewer clients on thinner uplinks, so that each cache is as full as before. It keeps
-    /// all its generators, so that each has less to do.
+    /// With fewer clients, thinner uplinks and less of a core, so that each cache is as full as
+    /// before. It keeps all its generators, so that each has less to do.
     pub fn shrunk(mut self, times: NonZeroU32) -> Self {
         for round in &mut self.rounds {
             round.clients.count = round.clients.count.div_ceil(times.get().into());
+            round.caches.cpu = round.caches.cpu.map(|share| share / f64::from(times.get()));
             for uplink in &mut round.caches.uplinks {
                 *uplink = uplink.div_ceil(times.get());
             }

@@ -6,8 +6,7 @@
 mod node;
 
 use std::collections::BTreeSet;
-use std::num::NonZeroU32;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,23 +39,13 @@ struct World {
     archive: Archive,
 }
 
-/// Simulates the scenario in `scenario_file`. The same seed gives the same figures.
-pub fn run(
-    scenario_file: &Path,
-    seed: Option<u64>,
-    shrink: NonZeroU32,
-) -> anyhow::Result<Simulated> {
+/// Simulates the ordered scenario. The same seed gives the same figures.
+pub fn run(order: &Order) -> anyhow::Result<Simulated> {
     let scratch = tempfile::Builder::new()
         .prefix("lanternway-lab-")
         .tempdir()?;
-    let order = Order {
-        scenario_file,
-        seed,
-        shrink,
-        consensuses: &[],
-    };
     let prepared = scratch.path().join("prepared");
-    Layout::prepare(&prepared, &order, Deployment::Simulated)?;
+    Layout::prepare(&prepared, order, Deployment::Simulated)?;
     let stage = Arc::new(Stage::new(Launch {
         prepared,
         start: START,
@@ -107,9 +96,17 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
         .map(|document| Ok((published(document.period())?, document)));
     parts.spawn(world.clone().publish(timed.collect::<anyhow::Result<_>>()?));
     let roles = (0..run.authorities).map(Role::Authority);
+    let mut caches = Vec::new();
     for role in roles.chain((0..run.caches).map(Role::Cache)) {
         let own = episodes.iter().filter(|episode| episode.role == role);
-        parts.spawn(node::run(world.clone(), role, own.cloned().collect()));
+        let processor = sim::Processor::default();
+        caches.extend(matches!(role, Role::Cache(_)).then(|| processor.clone()));
+        parts.spawn(node::run(
+            world.clone(),
+            role,
+            processor,
+            own.cloned().collect(),
+        ));
     }
     let waves = (world.stage.scenario.rounds()).map(|round| world.wave(&generator, round));
     let waves = tokio::select! {
@@ -118,11 +115,14 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
         error = first_error(parts) => return Err(error),
         waves = futures_util::future::try_join_all(waves) => waves?,
     };
+    let mut work = sim::Work::default();
+    caches.iter().for_each(|cache| work += cache.work());
     Simulated::new(
         &world.stage,
         waves,
         published,
-        &world.network.paths().uplinks(),
+        world.network.paths().traffic(),
+        work,
     )
 }
 

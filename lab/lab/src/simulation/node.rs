@@ -8,6 +8,7 @@ use std::time::Duration;
 use lanternway_format::Timestamp;
 use lanternway_herd::bad_cache;
 use lanternway_herd::flood::{Flood, Target};
+use lanternway_herd::sim::Processor;
 use lanternway_net::http::StatusCode;
 use lanternway_net::seal::SealingKey;
 use lanternway_server::{Limits, Server, text_reply};
@@ -26,7 +27,12 @@ const START_UP: Duration = Duration::from_millis(500);
 const BEHIND_PROXY: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 /// Serves at the role's address. A fault that only disturbs the authorities' round is left out.
-pub(super) async fn run(world: World, role: Role, episodes: Vec<Episode>) -> anyhow::Result<()> {
+pub(super) async fn run(
+    world: World,
+    role: Role,
+    processor: Processor,
+    episodes: Vec<Episode>,
+) -> anyhow::Result<()> {
     let stage = world.stage.clone();
     let node = match role {
         Role::Authority(seat) => &stage.prepared.authorities()[seat],
@@ -62,7 +68,7 @@ pub(super) async fn run(world: World, role: Role, episodes: Vec<Episode>) -> any
     let changes = spans.iter().flat_map(|(_, span)| [span.start, span.end]);
     let times: BTreeSet<_> = changes
         .chain(cuts)
-        .chain([Timestamp(0)])
+        .chain([Timestamp(0), stage.cpu_limits_start()])
         .map(|time| time.max(world.clock.now()))
         .collect();
     // The capacity that the server was started with, and its task.
@@ -82,13 +88,17 @@ pub(super) async fn run(world: World, role: Role, episodes: Vec<Episode>) -> any
         let is_silent = has(|kind| matches!(kind, Kind::Silence {} | Kind::Pause {}));
         world.network.paths().silence(public.into(), is_silent);
 
+        processor.set_share(stage.cpu(role, now));
         let capacity = match role {
             Role::Cache(index) => stage.capacity(index, now, bad.map(|bad| bad.how)),
             _ => stage.authority_capacity(),
         };
         running.take_if(|(old, _)| *old != capacity || has(Kind::kills));
         if running.is_none() && !has(Kind::kills) {
-            running = Some((capacity, start(&world, own, key(node)?, capacity)));
+            running = Some((
+                capacity,
+                start(&world, own, key(node)?, capacity, &processor),
+            ));
         }
 
         let load = active.clone().find_map(|episode| match episode.kind {
@@ -109,13 +119,19 @@ pub(super) async fn run(world: World, role: Role, episodes: Vec<Episode>) -> any
     std::future::pending().await
 }
 
-fn start(world: &World, address: SocketAddrV4, key: SealingKey, capacity_kb_s: u32) -> JoinSet<()> {
+fn start(
+    world: &World,
+    address: SocketAddrV4,
+    key: SealingKey,
+    capacity_kb_s: u32,
+    processor: &Processor,
+) -> JoinSet<()> {
     let limits = Limits {
         capacity_kb_s,
         ..Limits::default()
     };
     let seed = world.stage.layout.seed ^ u64::from(address.port()) << 48;
-    let port = world.network.bind(address);
+    let port = world.network.bind_on(address, processor.clone());
     let server = Server::carried(
         port as Arc<_>,
         address.into(),
@@ -123,11 +139,13 @@ fn start(world: &World, address: SocketAddrV4, key: SealingKey, capacity_kb_s: u
         limits,
         seed,
     );
-    let server = server.with_key(key);
+    let charged = processor.clone();
+    let server = server.with_key(key.counted_by(move || charged.agree()));
     server.gate().open();
     let mut task = JoinSet::new();
     let no_routes = |_| std::future::ready(text_reply(StatusCode::NOT_FOUND, "no such path"));
-    task.spawn(async move { match server.serve(no_routes).await {} });
+    let serve = processor.clone().run(server.serve(no_routes));
+    task.spawn(async move { match serve.await {} });
     task
 }
 

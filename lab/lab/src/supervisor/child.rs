@@ -15,6 +15,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
+use super::governor::Governor;
 use crate::layout::Role;
 use crate::record::{self, Event, Recorder};
 use crate::roles::tap::{Order, Report};
@@ -34,6 +35,8 @@ pub struct Child {
 }
 
 struct Running {
+    /// First, so that it is dropped before the process.
+    governor: Option<Governor>,
     process: Process,
     orders: UnixStream,
     condition: Condition,
@@ -45,6 +48,8 @@ pub struct Condition {
     pub paused: bool,
     pub disk_is_full: bool,
     pub clock_offset_ms: i64,
+    /// The share of a core that it is held to.
+    pub cpu: Option<f64>,
 }
 
 impl Child {
@@ -103,18 +108,19 @@ impl Child {
             }
         });
         self.running = Some(Running {
+            governor: None,
             process,
             orders: ours,
             condition: Condition::default(),
         });
-        self.set(condition);
+        self.set(condition)?;
         self.order(Order::Go);
         Ok(())
     }
 
-    pub fn set(&mut self, condition: Condition) {
+    pub fn set(&mut self, condition: Condition) -> anyhow::Result<()> {
         let Some(running) = &mut self.running else {
-            return;
+            return Ok(());
         };
         let before = std::mem::replace(&mut running.condition, condition);
         if condition.disk_is_full != before.disk_is_full {
@@ -138,16 +144,27 @@ impl Child {
                 );
             }
         }
+        // A governor would wake a paused process.
+        if (before.paused, before.cpu) != (condition.paused, condition.cpu) {
+            running.governor = None;
+        }
         match (before.paused, condition.paused) {
             (false, true) => running.process.pause(),
             (true, false) => running.process.resume(),
             _ => {}
+        }
+        if let (None, false, Some(share)) = (&running.governor, condition.paused, condition.cpu) {
+            let governor = Governor::start(running.process.pid(), share);
+            let name = self.role.name();
+            running.governor =
+                Some(governor.with_context(|| format!("can't hold {name} to caches.cpu"))?);
         }
         if condition.clock_offset_ms != before.clock_offset_ms {
             self.order(Order::Clock {
                 offset_ms: condition.clock_offset_ms,
             });
         }
+        Ok(())
     }
 
     pub fn order(&self, order: Order) {
@@ -167,7 +184,9 @@ impl Child {
     pub fn ended(&mut self) -> Option<ExitStatus> {
         // Until it is waited for, a process that has ended still shows its CPU time.
         let cpu_ms = self.measure_cpu().filter(|(_, is_zombie)| *is_zombie)?.0;
-        let status = self.running.as_mut()?.process.exit_status()?;
+        let running = self.running.as_mut()?;
+        running.governor = None;
+        let status = running.process.exit_status()?;
         (self.earlier_cpu_ms, self.running) = (self.earlier_cpu_ms + cpu_ms, None);
         Some(status)
     }

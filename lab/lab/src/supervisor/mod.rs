@@ -5,6 +5,7 @@
 
 mod child;
 pub mod flood;
+mod governor;
 mod links;
 mod observer;
 mod port;
@@ -276,7 +277,7 @@ impl Supervisor {
                 self.child.set(Condition {
                     paused: true,
                     ..self.condition()
-                });
+                })?;
                 std::thread::sleep(Duration::from_millis(5));
                 files::copy(
                     &surroundings.node.data_dir(),
@@ -361,7 +362,10 @@ impl Supervisor {
     }
 
     fn condition(&self) -> Condition {
-        let mut condition = Condition::default();
+        let mut condition = Condition {
+            cpu: self.stage.cpu(self.role, system_time()),
+            ..Condition::default()
+        };
         for episode in self.in_force() {
             match episode.kind {
                 Kind::Pause {} => condition.paused = true,
@@ -389,7 +393,7 @@ impl Supervisor {
         }
         let condition = self.condition();
         if self.child.is_running() {
-            self.child.set(condition);
+            self.child.set(condition)?;
         } else if now >= self.may_start.0 && !in_force.iter().any(|episode| episode.kind.kills()) {
             self.may_start
                 .1

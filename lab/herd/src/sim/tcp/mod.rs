@@ -74,11 +74,13 @@ pub(super) async fn connect(
 }
 
 impl Connection {
+    /// `from` is its sender as this side sees it.
     pub fn handle_segment(
         &self,
         network: &Arc<Network>,
         side: usize,
         segment: Segment,
+        from: SocketAddrV4,
         now: Duration,
     ) {
         let mut ends = self.ends();
@@ -111,7 +113,6 @@ impl Connection {
                     }
                 }
                 self.flush_soon(network, &mut ends[side], side);
-                let from = ends[CLIENT].address;
                 drop(ends);
                 port.inspect(|port| port.handle_connection(from, self.stream(network, SERVER)));
             }
