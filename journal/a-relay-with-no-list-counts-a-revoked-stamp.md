@@ -1,5 +1,7 @@
 # A relay with no list counted a revoked key's stamp
 
+Overtaken in part: [six authorities now confirm the list](six-authorities-confirm-the-list-for-a-receipt.md) for every receipt.
+
 Found by a model that made the checks stricter, when it played [a lead](a-thief-stamped-among-those-who-never-heard.md#what-remains).
 
 ## How it showed

@@ -191,8 +191,8 @@ impl Agent {
     /// learns of its listing, and of authorities that replaced those in the network file. It may go back
     /// to an earlier period, when later ones have become void.
     ///
-    /// A receipt is reported only once a current list has vouched for its stamps. If neither `newest` nor
-    /// [`trusting`](Self::trusting) gives one, the agent asks the authorities.
+    /// A receipt is reported only if its stamps count by a list that a quorum of authorities then confirms. If
+    /// neither `newest` nor [`trusting`](Self::trusting) gives that list, the agent fetches it from them.
     pub async fn run<T>(
         mut self,
         newest: impl Fn() -> Option<Document>,
@@ -371,7 +371,7 @@ impl Agent {
         if self.noted.replace(self.revision()) != self.noted {
             (self.note_revision)(self.revision());
         }
-        // A liar can date its receipt so late that no list is recent enough, so others get their turn.
+        // A liar's receipt may fail only by the confirmed list, so others get their turn.
         let mut failures = Vec::new();
         while failures.len() <= self.trust.committee().liars() {
             let acknowledgement = match self.try_each_committee(&failures).await {
@@ -382,6 +382,7 @@ impl Agent {
                 }
             };
             if let Err(error) = self.vouch_for(&acknowledgement.receipt, newest).await {
+                (self.note_failure)(&acknowledgement.authority, &error);
                 failures.push((acknowledgement.authority, error));
                 continue;
             }
@@ -395,7 +396,7 @@ impl Agent {
         Err(NoReceipt { failures })
     }
 
-    /// Checks a receipt again, by a list that is new enough.
+    /// Checks a receipt again, by a list that the authorities confirm.
     async fn vouch_for(
         &mut self,
         receipt: &Receipt,

@@ -18,6 +18,7 @@ pub mod probe;
 mod published;
 mod reachability;
 mod succession;
+mod testimony;
 mod upload;
 mod vouching;
 

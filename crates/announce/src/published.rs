@@ -13,7 +13,7 @@ use lanternway_format::{
 };
 use lanternway_net::{Tcp, Transport, http, system_time, wire};
 
-const TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How long one authority has before the next is asked as well.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -79,15 +79,6 @@ pub(crate) async fn lean(
     // Keys that expired long ago could otherwise sign one that shuts out every stamp.
     trust.check_revocations(&document)?;
     Ok(document)
-}
-
-/// The period of the newest document that an authority says it has, which is zero if it has none.
-pub(crate) async fn newest_period(transport: &dyn Transport, authority: &Member) -> Option<Period> {
-    // No document follows the last period, so the answer is only a head.
-    let path = format!("{}?{}", wire::next_path(u64::MAX), wire::NOW_QUERY);
-    let server = authority.url.parse().ok()?;
-    let reply = http::exchange(transport, &server, http::get(&path), 0, TIMEOUT).await;
-    wire::number(reply.ok()?.headers(), &wire::PERIOD).map(Period)
 }
 
 async fn get(

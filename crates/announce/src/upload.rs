@@ -231,9 +231,9 @@ pub enum UploadError {
     /// Its receipt is from a committee whose members may have left long ago.
     #[error("its receipt is from the committee of epoch {0}, which has handed over")]
     FormerCommittee(Epoch),
-    /// Its receipt may have a stamp by a revoked key, for all that the lists to be had can tell.
+    /// Its receipt may have a stamp by a revoked key, since no quorum has said which list is current.
     #[error(
-        "it gave a receipt, but no list could be fetched that is new enough to check its stamps"
+        "it gave a receipt, but too few authorities confirmed a list as new enough to check its stamps"
     )]
     Unchecked,
     /// Its URL names no server.

@@ -29,6 +29,7 @@ mod network;
 mod rank;
 mod receipt;
 mod revocation;
+mod sealing;
 mod signed;
 mod span;
 #[cfg(feature = "testing")]
@@ -63,6 +64,7 @@ pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
+pub use sealing::Sealing;
 pub use signed::{
     AnyDocument, Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified,
 };

@@ -2,13 +2,13 @@
 
 use std::{
     borrow::Cow,
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     sync::{Arc, Mutex, PoisonError},
 };
 
 use crate::{
     AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
-    KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature,
+    KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked, Sealing, Seat, Signature,
     Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
@@ -30,6 +30,7 @@ pub struct Trust {
     height: Height,
     /// Those of that period's document.
     signatures: Arc<[Endorsement]>,
+    sealing_keys: Arc<BTreeMap<Seat, PublicKey>>,
     good_signatures: Arc<Mutex<HashSet<(PublicKey, Statement, Signature)>>>,
 }
 
@@ -45,6 +46,7 @@ impl Trust {
             newest: Period(0),
             height: Height::ZERO,
             signatures: Arc::default(),
+            sealing_keys: Arc::default(),
             good_signatures: Arc::default(),
         }
     }
@@ -211,6 +213,7 @@ impl Trust {
             newest: body.period,
             height: body.height,
             signatures: document.0.signatures().into(),
+            sealing_keys: body.sealing_keys.clone().into(),
             ..extended
         };
     }
@@ -419,6 +422,23 @@ impl Trust {
     /// That document's height, or zero.
     pub fn newest_height(&self) -> Height {
         self.height
+    }
+
+    /// The signatures that it came with.
+    pub fn newest_signatures(&self) -> &[Endorsement] {
+        &self.signatures
+    }
+
+    /// Each member of the newest committee, and how it may be asked.
+    pub fn sealings(&self) -> impl Iterator<Item = (&Member, Sealing)> {
+        let committee = self.committee();
+        committee
+            .seats()
+            .zip(committee.members())
+            .map(|(seat, member)| {
+                let listed = self.sealing_keys.get(&seat).copied();
+                (member, self.network.sealing(seat, member, listed))
+            })
     }
 
     /// The newest committee known.

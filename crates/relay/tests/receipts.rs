@@ -111,8 +111,13 @@ impl World {
                 );
             }
         }
+        let mut headers = String::new();
+        if head.contains(wire::NEXT_PREFIX) {
+            let newest = self.published.last().map_or(0, |it| it.period().0);
+            (status, headers) = (204, format!("{}: {newest}\r\n", wire::PERIOD));
+        }
         let head = format!(
-            "HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n",
+            "HTTP/1.1 {status} -\r\n{headers}content-length: {}\r\n\r\n",
             reply.len()
         );
         stream.write_all(&[head.as_bytes(), &reply].concat()).await
@@ -209,7 +214,8 @@ async fn a_copy_of_the_key_leaves_from_the_address_in_a_list_that_is_not_in_use_
 async fn receipts_are_judged_by_the_folders_list_though_it_has_expired() {
     let period = Duration::from_secs(60);
     let mut world = World::since_genesis(10 * period, period).await;
-    world.store(&world.net.after_moves(Period(2), 1));
+    world.published = vec![world.net.after_moves(Period(2), 1)];
+    world.store(&world.published[0]);
     world.epoch = Epoch(1);
     for standing in [Standing::Active, Standing::Leaving, Standing::Retired] {
         world.run(standing).await.unwrap();

@@ -50,10 +50,7 @@ async fn holder_of_seat_0(age: u32, receipt: (Epoch, Period), named: Period, hel
 async fn the_owners_lapsed_list_seats_nobody() {
     for (age, holder) in CASES {
         let receipt = (Epoch(0), Period(101));
-        assert_eq!(
-            holder_of_seat_0(age, receipt, Period(0), true).await,
-            holder
-        );
+        assert_eq!(holder_of_seat_0(age, receipt, OLD, true).await, holder);
     }
 }
 

@@ -28,8 +28,8 @@ type Script = dyn Fn(&TestNetwork, u16, &SignedDescriptor) -> Reply + Send + Syn
 struct Authorities {
     net: TestNetwork,
     script: Arc<Script>,
-    /// What they serve as the document of its period.
-    published: Option<Document>,
+    /// Their newest list.
+    published: Arc<Mutex<Option<Document>>>,
 }
 
 impl Authorities {
@@ -42,17 +42,21 @@ impl Authorities {
         Self {
             net,
             script,
-            published: None,
+            published: Arc::default(),
         }
     }
 
     fn agent(&self, standing: Standing) -> Agent {
         let mut descriptor = testing::descriptor(0, system_time());
         descriptor.profile.standing = standing;
-        let authorities = self.clone();
-        mock::agent(&self.net, descriptor.into(), move |seat, path, body| {
-            Some(authorities.reply(seat, path, body))
-        })
+        let (authorities, published) = (self.clone(), self.published.clone());
+        let published = move || published.lock().unwrap().clone();
+        mock::agent_beside(
+            &self.net,
+            descriptor.into(),
+            published,
+            move |seat, _, body| Some(authorities.reply(seat, body)),
+        )
     }
 
     /// It shows that every key of serial 0 was revoked long ago.
@@ -65,12 +69,11 @@ impl Authorities {
         self.net.sign(body)
     }
 
-    fn reply(&self, seat: u16, path: &str, body: Bytes) -> Reply {
-        if let Some(document) = &self.published
-            && path == wire::document_path(document.period().0)
-        {
-            return Response::new(document.text().to_vec().into());
-        }
+    fn publish(&self, document: Document) {
+        *self.published.lock().unwrap() = Some(document);
+    }
+
+    fn reply(&self, seat: u16, body: Bytes) -> Reply {
         (self.script)(&self.net, seat, &SignedDescriptor::parse(body).unwrap())
     }
 }
@@ -118,6 +121,7 @@ async fn who_acknowledges_a_retirement(
         }
     });
     let newest = authorities.document(NOW, vec![testing::entry(0)]);
+    authorities.publish(newest.clone());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(_, it) => {
             ControlFlow::Break((it.authority.to_string(), it.listed_from))
@@ -155,12 +159,18 @@ async fn revoked_keys_make_no_receipt_for_a_batch_of_a_low_height() {
 /// The first receipt that an agent takes, and from whom. Seat 0 gives one of this epoch, and the others of the
 /// last. The document with the hand-overs has been published, and the agent may have it.
 async fn first_receipt(epochs: u32, first_epoch: u32, has_document: bool) -> Option<String> {
-    let mut authorities = Authorities::new(move |net, seat, upload| {
+    let authorities = Authorities::new(move |net, seat, upload| {
         let epoch = Epoch(if seat == 0 { first_epoch } else { epochs });
-        ok(net.receipt_in(epoch, upload.digest(), NOW.next(), 6))
+        ok(mock::first_receipt(
+            net,
+            epoch,
+            upload.digest(),
+            NOW.next(),
+            6,
+        ))
     });
     let document = authorities.net.after_moves(NOW, epochs);
-    authorities.published = Some(document.clone());
+    authorities.publish(document.clone());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(_, it) => ControlFlow::Break(Some(it.authority.to_string())),
         _ => ControlFlow::Break(None),
@@ -182,15 +192,22 @@ async fn a_silent_authority_does_not_hold_up_a_new_committees_receipt() {
     let net = mock::network(system_time() - PERIOD * NOW.0 as u32);
     let (document, signing) = (net.after_moves(NOW, 1), net.clone());
     let description = testing::descriptor(0, system_time()).into();
-    let agent = mock::agent(
-        &net,
-        description,
-        move |seat, _, body| match SignedDescriptor::parse(body) {
-            _ if seat < 2 => None,
-            Ok(it) => Some(ok(signing.receipt_in(Epoch(1), it.digest(), NOW.next(), 6))),
-            Err(_) => Some(Response::new(document.text().to_vec().into())),
-        },
-    );
+    let agent =
+        mock::bare_agent(
+            &net,
+            description,
+            move |seat, path, body| match SignedDescriptor::parse(body) {
+                _ if seat < 2 => None,
+                Ok(it) => Some(ok(mock::first_receipt(
+                    &signing,
+                    Epoch(1),
+                    it.digest(),
+                    NOW.next(),
+                    6,
+                ))),
+                Err(_) => mock::about_list(Some(&document), path),
+            },
+        );
     let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Acknowledged(..)));
     let outcome = tokio::time::timeout(5 * PATIENCE, agent.run(|| None, report)).await;
     assert_eq!(outcome, Ok(true));
@@ -205,7 +222,8 @@ async fn only_the_last_two_committees_make_a_receipt() {
 /// Runs an agent through these documents' entries, one a period from its receipt on, and then through 100 more
 /// like the last. Returns how many receipts it got.
 async fn receipts_during(authorities: &Authorities, lists: &[Vec<Entry>]) -> usize {
-    let (newest, mut receipts) = (Mutex::new(authorities.document(NOW, Vec::new())), 0);
+    authorities.publish(authorities.document(NOW, Vec::new()));
+    let mut receipts = 0;
     let report = |event: Event<'_>| {
         receipts += usize::from(matches!(event, Event::Acknowledged(..)));
         match receipts {
@@ -217,12 +235,12 @@ async fn receipts_during(authorities: &Authorities, lists: &[Vec<Entry>]) -> usi
         for at in 0..lists.len() + 100 {
             tokio::time::sleep(PERIOD).await;
             let entries = lists[at.min(lists.len() - 1)].clone();
-            *newest.lock().unwrap() = authorities.document(Period(NOW.0 + 1 + at as u64), entries);
+            authorities.publish(authorities.document(Period(NOW.0 + 1 + at as u64), entries));
         }
     };
     let agent = authorities.agent(Standing::Active);
     tokio::select! {
-        () = agent.run(|| Some(newest.lock().unwrap().clone()), report) => {}
+        () = agent.run(|| authorities.published.lock().unwrap().clone(), report) => {}
         () = publish => {}
     }
     receipts

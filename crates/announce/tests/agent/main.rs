@@ -1,5 +1,6 @@
 //! The agent against scripted authorities, in virtual time.
 
+mod confirmed;
 mod lapsed;
 mod leaving;
 mod lied_to;
@@ -50,7 +51,7 @@ struct Authorities {
 impl Authorities {
     fn new(script: fn(u16, u32) -> Answer) -> Self {
         Self {
-            network: mock::network(system_time()),
+            network: mock::sealed_network(system_time()),
             script,
             uploads: Arc::default(),
         }

@@ -13,8 +13,10 @@ use hyper_util::rt::TokioIo;
 use lanternway_announce::{Agent, Description};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Digest, Epoch, Height, Period, Receipt, Seat, Signer, Stamp, Timestamp,
+    BatchHeader, Digest, Document, Epoch, Height, NetworkFile, Period, Receipt, Seat, Signer,
+    Stamp, Timestamp,
 };
+use lanternway_net::seal::{Answer, AnswerKind, SealingKey};
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 
 pub const PERIOD: Duration = Duration::from_secs(60);
@@ -23,10 +25,27 @@ pub type Reply = Response<Full<Bytes>>;
 
 /// A network whose authority `n` is at port `n + 1`.
 pub fn network(genesis: Timestamp) -> TestNetwork {
+    network_with(genesis, |_| {})
+}
+
+/// The same, with each authority's [`sealing_key`] in the file.
+pub fn sealed_network(genesis: Timestamp) -> TestNetwork {
+    network_with(genesis, |file| {
+        let urls = file.authorities.iter().map(|it| it.url.clone());
+        file.sealing_keys = urls.zip((0..).map(|it| sealing_key(it).public())).collect();
+    })
+}
+
+pub fn sealing_key(seat: u16) -> SealingKey {
+    SealingKey::from_secret([seat as u8 + 1; 32])
+}
+
+fn network_with(genesis: Timestamp, edit: impl FnOnce(&mut NetworkFile)) -> TestNetwork {
     TestNetwork::with(genesis, PERIOD, |file| {
         for (port, member) in (1..).zip(&mut file.authorities) {
             member.url = format!("http://127.0.0.1:{port}");
         }
+        edit(file);
     })
 }
 
@@ -80,11 +99,35 @@ pub fn agent(
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
 ) -> Agent {
     bare_agent(net, description, move |seat, path, body| {
-        match path.starts_with(wire::NEXT_PREFIX) {
-            true => Some(newest_is(Period(0))),
-            false => reply(seat, path, body),
-        }
+        let Ok(opened) = sealing_key(seat).open(&body) else {
+            return about_list(None, path).or_else(|| reply(seat, path, body));
+        };
+        let kind = AnswerKind::Unchanged { newest: 0 };
+        Some(Response::new(
+            opened.reply(&Answer { now_s: 0, kind }, &[]).into(),
+        ))
     })
+}
+
+/// As [`bare_agent`], where every authority names and serves the list that `published` gives at that moment.
+pub fn agent_beside(
+    net: &TestNetwork,
+    description: Description,
+    published: impl Fn() -> Option<Document> + Send + Sync + 'static,
+    reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
+) -> Agent {
+    bare_agent(net, description, move |seat, path, body| {
+        about_list(published().as_ref(), path).or_else(|| reply(seat, path, body))
+    })
+}
+
+/// The reply of an authority whose newest list is this, if the request is about that.
+pub fn about_list(list: Option<&Document>, path: &str) -> Option<Reply> {
+    if path.starts_with(wire::NEXT_PREFIX) {
+        return Some(newest_is(list.map_or(Period(0), |it| it.period())));
+    }
+    let asked = list.filter(|it| path == wire::document_path(it.period().0))?;
+    Some(Response::new(asked.text().to_vec().into()))
 }
 
 /// Relay 0's agent, which tries seat 0 first. `reply` gets the seat, the path and the body of each

@@ -98,13 +98,16 @@ impl World {
 }
 
 #[derive(Debug, PartialEq)]
-enum Origin {
+pub enum Origin {
     Liar,
     Honest,
 }
 
 /// Whose receipt is reported first, or the first failure. It checks that no other receipt was noted.
-async fn outcome(agent: Agent, newest: impl Fn() -> Option<Document>) -> Result<Origin, String> {
+pub async fn outcome(
+    agent: Agent,
+    newest: impl Fn() -> Option<Document>,
+) -> Result<Origin, String> {
     let (sender, noted) = std::sync::mpsc::channel();
     let agent = agent.noting_receipts(None, move |_, it| {
         sender.send(it.authority.clone()).unwrap()
@@ -129,7 +132,7 @@ async fn outcome(agent: Agent, newest: impl Fn() -> Option<Document>) -> Result<
     })
 }
 
-fn assert_unchecked(outcome: Result<Origin, String>) {
+pub fn assert_unchecked(outcome: Result<Origin, String>) {
     let cause = outcome.unwrap_err();
     assert!(cause.contains("new enough to check its stamps"), "{cause}");
 }
@@ -164,19 +167,19 @@ async fn a_relay_with_an_old_list_takes_no_stamp_by_a_key_whose_revocation_has_j
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_with_a_recent_list_asks_no_authority_for_one() {
-    let world = World::new();
-    let held = world.list(NOW.previous(), 90);
-    assert_eq!(world.outcome(Some(held)).await, Ok(Origin::Honest));
-    assert!(world.questions.lock().unwrap().is_empty());
+async fn a_relay_with_the_newest_list_waits_for_no_other_and_asks_each_authority_twice_at_most() {
+    let (world, start) = (World::new(), Instant::now());
+    assert_eq!(
+        world.outcome(world.published.clone()).await,
+        Ok(Origin::Honest)
+    );
+    assert_eq!(start.elapsed(), Duration::ZERO);
+    assert!(world.questions.lock().unwrap().len() <= 2 * 9);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_owners_list_vouches_as_soon_as_it_comes() {
-    let world = World {
-        names: |_, _| None,
-        ..World::new()
-    };
+    let world = World::new();
     let second = Duration::from_secs(1);
     for is_by_trust in [false, true] {
         let (start, list, net) = (Instant::now(), world.list(NOW, 90), world.net.clone());
@@ -206,21 +209,31 @@ async fn no_receipt_is_reported_while_the_list_is_kept_from_the_relay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_that_name_the_list_and_stall_it_do_not_keep_it_from_the_relay() {
-    let cases: [fn(u16) -> bool; 3] = [|seat| seat == 0, |seat| seat == 4, |seat| seat == 8];
-    for serves in cases {
-        let names = |seat, newest| [0, 4, 8].contains(&seat).then_some(newest);
-        let (world, start) = (
-            World {
-                names,
-                serves,
-                ..World::new()
-            },
-            Instant::now(),
-        );
+async fn two_that_name_a_list_and_stall_it_do_not_keep_it_from_the_relay() {
+    let names: [fn(u16, Period) -> Option<Period>; 2] = [
+        |seat, newest| (seat < 8).then_some(newest),
+        |seat, newest| Some(if seat < 2 { newest.next() } else { newest }),
+    ];
+    // The holders are asked in a random order.
+    for names in names.repeat(100) {
+        let world = World {
+            names,
+            serves: |seat| seat >= 2,
+            ..World::new()
+        };
+        let start = Instant::now();
         assert_eq!(world.outcome(None).await, Ok(Origin::Honest));
         assert!(start.elapsed() < 4 * lanternway_announce::PATIENCE);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn plain_answers_take_no_list_away_from_the_relay() {
+    let world = World {
+        published: None,
+        ..World::new()
+    };
+    assert_unchecked(world.outcome(Some(world.list(NOW, 90))).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -262,16 +275,15 @@ async fn answers_that_deny_a_list_count_for_nothing_against_the_height_of_the_st
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_receipt_that_is_dated_too_late_for_any_list_gives_way_to_another_authoritys() {
+async fn a_stamp_that_a_liar_dates_late_does_not_keep_a_receipt_from_being_checked() {
     let mut world = World {
-        names: |_, _| None,
         liars_period: Period(NOW.0 + 6),
         ..World::new()
     };
     world.published = Some(world.list(NOW, u64::MAX));
     assert_eq!(
         world.outcome(world.published.clone()).await,
-        Ok(Origin::Honest)
+        Ok(Origin::Liar)
     );
 }
 

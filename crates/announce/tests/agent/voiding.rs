@@ -14,17 +14,18 @@ async fn events(
     let net = mock::network(system_time());
     let (documents, signing) = (documents(&net), net.clone());
     let description = testing::descriptor(0, system_time()).into();
-    let agent = mock::agent(&net, description, move |_, _, body| {
+    let (start, lists) = (tokio::time::Instant::now(), documents.clone());
+    let newest = move || {
+        let passed = (start.elapsed().as_secs() / 60) as usize;
+        lists.get(passed.checked_sub(1)?).cloned()
+    };
+    let agent = mock::agent_beside(&net, description, newest.clone(), move |_, _, body| {
         let upload = SignedDescriptor::parse(body).ok()?;
         let (epoch, from) = *receipts.get(upload.profile().revision as usize - 1)?;
         let receipt = mock::first_receipt(&signing, Epoch(epoch), upload.digest(), from, 6);
         Some(Response::new(receipt.to_bytes().into()))
     });
-    let (start, mut events) = (tokio::time::Instant::now(), Vec::new());
-    let newest = || {
-        let passed = (start.elapsed().as_secs() / 60) as usize;
-        documents.get(passed.checked_sub(1)?).cloned()
-    };
+    let mut events = Vec::new();
     let report = |event: Event<'_>| {
         events.push(match event {
             Event::Acknowledged(..) => "receipt".into(),

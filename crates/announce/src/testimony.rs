@@ -1,0 +1,138 @@
+//! What one authority says about the list that the agent holds.
+
+use std::time::Duration;
+
+use lanternway_format::{Member, Period, PublicKey, Sealing, Timestamp, Trust};
+use lanternway_net::http::{self, header};
+use lanternway_net::seal::{Answer, AnswerKind, Ask, MAX_ANSWER_BYTES, Question};
+use lanternway_net::{Endpoint, Transport, wire};
+use tokio::time::{sleep, timeout};
+
+use crate::published::TIMEOUT;
+
+/// No document follows this period, so the answer to a question that names it is only a head.
+const LAST_PERIOD: u64 = u64::MAX;
+
+/// How much of a document's end is read: its last signature, and failing that all of them.
+const TAIL_BYTES: [usize; 2] = [128, 12 << 10];
+
+/// Long enough for a new document to reach every authority, and for a burst of clients to pass.
+const SECOND_TRY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Testimony {
+    /// It holds that very list, and no later one that can be final.
+    Confirms,
+    /// It goes by another, of this period. Zero means that it has none.
+    Names(Period),
+}
+
+/// An authority that is asked about the newest list of `trust`.
+pub(crate) struct Witness<'a> {
+    pub transport: &'a dyn Transport,
+    pub trust: &'a Trust,
+    pub member: &'a Member,
+    pub sealing: Sealing,
+    /// Whether the receipt has a stamp in its name.
+    pub has_stamped: bool,
+}
+
+impl Witness<'_> {
+    /// Asks it, and once more if it was busy or behind.
+    pub async fn hear(&self) -> Option<Testimony> {
+        let server = self.member.url.parse().ok()?;
+        let first = timeout(TIMEOUT, self.ask(&server)).await.ok()?;
+        match first {
+            Some(Testimony::Confirms) => first,
+            Some(Testimony::Names(period)) if period >= self.trust.newest_period() => first,
+            _ => {
+                sleep(SECOND_TRY).await;
+                self.ask(&server).await.or(first)
+            }
+        }
+    }
+
+    async fn ask(&self, server: &Endpoint) -> Option<Testimony> {
+        let held = self.trust.newest_period();
+        let (newest, clock) = self.newest_period(server).await?;
+        // A list is published before it is in use, and only one that is cut after that makes it final.
+        let is_current = newest == held
+            || newest == held.next() && self.period_in_use(server).await == Some(held);
+        if is_current && (held == Period(0) || self.has_same_list(server).await?) {
+            // One that is cut off knows of no later list either. A stamper has asked five peers for theirs.
+            let would_know = self.has_stamped || clock.is_none_or(|it| self.is_timely(it));
+            return would_know.then_some(Testimony::Confirms);
+        }
+        Some(Testimony::Names(newest))
+    }
+
+    /// Whether by this clock our list can have been signed, and none that makes a later one final.
+    fn is_timely(&self, clock: Timestamp) -> bool {
+        let (schedule, held) = (self.trust.network().schedule(), self.trust.newest_period());
+        // It gives whole seconds, and its peers may be ahead by the skew.
+        let latest = clock + Duration::from_secs(1) + schedule.skew();
+        (schedule.cut(held)..schedule.cut(held.next().next())).contains(&latest)
+    }
+
+    /// Also gives its clock, if that comes under seal.
+    async fn newest_period(&self, server: &Endpoint) -> Option<(Period, Option<Timestamp>)> {
+        match self.sealing {
+            Sealing::To(key) => match self.sealed(server, &key, LAST_PERIOD).await? {
+                Answer {
+                    now_s,
+                    kind: AnswerKind::Unchanged { newest },
+                } => Some((Period(newest), Some(Timestamp::from_secs(now_s)))),
+                _ => None,
+            },
+            Sealing::Plain => {
+                let path = format!("{}?{}", wire::next_path(LAST_PERIOD), wire::NOW_QUERY);
+                let reply = http::exchange(self.transport, server, http::get(&path), 0, TIMEOUT);
+                let named = wire::number(reply.await.ok()?.headers(), &wire::PERIOD).map(Period);
+                // Or the path could take away the list that shows a revocation.
+                Some((named.filter(|it| *it >= self.trust.newest_period())?, None))
+            }
+            Sealing::Unknown => None,
+        }
+    }
+
+    /// The period of the snapshot that it offers to a new client.
+    async fn period_in_use(&self, server: &Endpoint) -> Option<Period> {
+        let Sealing::To(key) = self.sealing else {
+            return None;
+        };
+        match self.sealed(server, &key, 0).await?.kind {
+            AnswerKind::Outline(outline) => Some(Period(outline.period)),
+            _ => None,
+        }
+    }
+
+    /// Each question has a key pair of its own, so no earlier answer can be replayed.
+    async fn sealed(&self, server: &Endpoint, key: &PublicKey, held: u64) -> Option<Answer> {
+        let question = Question::new(key, &Ask::update(held)).ok()?;
+        let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
+        let reply = http::exchange(self.transport, server, request, MAX_ANSWER_BYTES, TIMEOUT);
+        let mut reader = question.reader();
+        reader.push(reply.await.ok()?.body()).ok()?;
+        reader.answer().cloned()
+    }
+
+    /// Whether its list of that period is ours, since those who can forge a whole receipt can sign a list too.
+    ///
+    /// Two copies of one list share an honest signature, and two lists share none. Plain text will do: on the
+    /// path, such forgers could as well put their own sealing keys in their list.
+    async fn has_same_list(&self, server: &Endpoint) -> Option<bool> {
+        for bytes in TAIL_BYTES {
+            let mut request = http::get(&wire::document_path(self.trust.newest_period().0));
+            let range = format!("bytes=-{bytes}").try_into().expect("it is ASCII");
+            request.headers_mut().insert(header::RANGE, range);
+            let reply = http::exchange(self.transport, server, request, wire::SMALL_BYTES, TIMEOUT);
+            let reply = reply.await.ok().filter(|it| it.status().is_success())?;
+            let tail = String::from_utf8_lossy(reply.body());
+            let mut ours = self.trust.newest_signatures().iter();
+            if ours.any(|it| tail.contains(&it.signature.to_string())) {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+}
