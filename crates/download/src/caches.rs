@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lanternway_format::{
-    Handover, Introduction, LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Seat,
-    admission,
+    Handover, Introduction, LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Sealing,
+    Seat, admission,
 };
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
@@ -252,11 +252,12 @@ fn authorities<'a>(
         let mut handovers = newest.iter().flat_map(|body| &body.handovers);
         let handover = handovers.rfind(|handover| handover.seat == Seat(seat));
         let member = handover.map_or(founder, |handover| &handover.member);
-        let founders_key = network.sealing_key(&founder.url);
-        let key = (newest.and_then(|body| body.sealing_keys.get(&Seat(seat)).copied()))
-            .or_else(|| network.sealing_key(&member.url))
-            .or(founders_key.filter(|_| member.identity == founder.identity));
-        (key.is_some() || founders_key.is_none()).then_some((&member.url, key))
+        let listed = newest.and_then(|body| body.sealing_keys.get(&Seat(seat)).copied());
+        match network.sealing(Seat(seat), member, listed) {
+            Sealing::To(key) => Some((&member.url, Some(key))),
+            Sealing::Plain => Some((&member.url, None)),
+            Sealing::Unknown => None,
+        }
     })
 }
 
