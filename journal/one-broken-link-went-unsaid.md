@@ -18,7 +18,7 @@ Only the last was built. The others were reasoned.
 | `status` joins the nine accounts | It needs no new message, but `/health`, the page and the metrics would stay wrong |
 | Each authority polls its peers' `/v1/status` | It works with 0.4. But the reply is 14 kB, anyone on the path can forge it, and a flood of that route would blind all nine |
 | Infer links from the votes that each tells the leader it holds | Only the leader learns it, once a period, and a vote can be fetched from a third party |
-| A report on the peer links | About 520 bytes to each peer with each ping, from a known sender. Release 0.4 sends none |
+| A report on the peer links | By count, about 520 bytes to each peer with each ping, from a known sender. Release 0.4 sends none |
 
 ## Fix
 
@@ -31,6 +31,9 @@ So the headline then says "may stop publication".
 
 A report counts only for its sender's own links, and either end can deny one. Two liars can thus take away two spares, as they could by stopping.
 They can tell each peer something else, which makes honest accounts differ, and could make `status` choose a liar's. So `status` names the links that three accounts name, and takes no account with more to spare than the third highest.
+
+A real network of 0.4 was upgraded one authority at a time. `status` gave no spare after each of the first five, and then 1, 2, 3 and 3. The last on 0.4 refused no message.
+On a calm network with periods of 6 s, none of 120 readings had a false alarm.
 
 ## A wrong guess
 
