@@ -37,6 +37,8 @@ The first idea was to note each entry that one document has and the next lacks. 
 
 The first build never called the code that takes notes. `three_that_were_away_for_all_of_an_entrys_life_do_not_revive_it` and two older tests of void certificates all saw the relay come back. Four older tests found a second fault: the reserve posted a revision that a later one, not yet due, had replaced.
 
+Reading the code again found a third. A full annex forgets retirements, which then looked owed, and each that was posted again would have pushed out another. `a_retirement_that_a_full_annex_may_have_forgotten_is_posted_only_if_its_key_was_listed` failed before that was mended.
+
 ## Cost
 
 While uploads are listed on time there is no further message. Each dropped entry costs one small record. The reserve's certificates now stay in memory, since any of them may turn out to be owed. That is about 1 kB for each batch and 200 bytes for each relay that has uploaded within 168 documents, by their sizes and not by measurement.
@@ -51,3 +53,14 @@ A renewal needs six authorities of this release. For a key that isn't listed, al
 
 `reposts.rs` has nine authorities and two-faced liars, and `renewals.rs` each rule on both sides of its limit. The limits of 100,000 notes and 32 MiB have no test.
 `a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt` still expects its failure, and now stands only for the lateness.
+
+With posting switched off, 12 of the first 20 tests fail. The others check what peers accept, or that nothing is posted.
+
+The simulator's script `snapshot-while-its-fellow-stampers-are-away` demands the listing within two periods of a holder's return, and catches the mutant `no-renewal`.
+
+`forgotten_receipts.py` has nine real processes, of which three go back to snapshots in place of one and two liars. The holders are down for 14 documents.
+
+| Programs | New relay, farewell and retirement, three documents after the holders return |
+|---|---|
+| Release 0.4 | None is listed |
+| This release, with two authorities of 0.4 | All are listed |

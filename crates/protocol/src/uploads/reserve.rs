@@ -15,6 +15,7 @@ use bytes::Bytes;
 use lanternway_format::{
     Digest, Fingerprint, Height, Network, Period, Standing, Timestamp,
     binary::{self, BinaryError},
+    limits::MAX_RETIRED,
 };
 
 use super::{Dropped, Ground, Holdings, RECOVERED, reposter::Missing, stamper::is_too_far_ahead};
@@ -149,7 +150,11 @@ impl Reserve {
                         Standing::Active | Standing::Leaving => {
                             upload.is_owed = !self.dropped.began_after(cx, lot.date);
                         }
-                        Standing::Retired => {}
+                        // A full annex forgets first the keys that never served. Posting one would push out the next.
+                        Standing::Retired => {
+                            upload.is_owed = body.retired.len() < MAX_RETIRED
+                                || self.dropped.has(cx, relay, 0, lot.date);
+                        }
                     }
                 }
             }

@@ -1,6 +1,8 @@
 //! The rules for renewing a certificate: what a peer accepts, and for how long a holder asks.
 
-use lanternway_format::{Body, Entry, Flags, Seat, SignedDescriptor, Standing, testing};
+use lanternway_format::{
+    Body, Entry, Flags, PublicKey, Seat, SignedDescriptor, Standing, limits::MAX_RETIRED, testing,
+};
 use lanternway_protocol::{
     Message, Offence,
     StoragePlace::{Disk, Journal},
@@ -257,4 +259,19 @@ fn posts_take_a_quarter_of_an_origins_share() {
         (60_000..60_000 + bytes_of(&all[..1])).contains(&bytes),
         "{bytes}"
     );
+}
+
+#[test]
+fn a_retirement_that_a_full_annex_may_have_forgotten_is_posted_only_if_its_key_was_listed() {
+    let mut rig = Rig::new();
+    let [served, throwaway] = [1, 2].map(|it| with_standing(&rig, it, Standing::Retired));
+    stamp(&mut rig, &served);
+    stamp(&mut rig, &throwaway);
+    drop_relay(&mut rig, 1);
+    for (retired, is_posted) in [(MAX_RETIRED - 1, true), (MAX_RETIRED, false)] {
+        let keys = (0..retired).map(|it| (PublicKey(digest(it).0).id(), 0));
+        rig.publish(|body| body.retired = keys.collect());
+        assert_eq!(posts(&mut rig, &throwaway), is_posted);
+    }
+    assert!(posts(&mut rig, &served));
 }

@@ -1,0 +1,96 @@
+"""Six authorities give receipts for a new relay, a farewell and a retirement, and three of them forget it.
+
+Those three go back to snapshots, which is what one snapshot beside two liars looks like to all others. The
+other three holders are down meanwhile. Once they are back, all three uploads must be listed.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+from pathlib import Path
+
+from rig.network import Network
+from rig.operators import FOUNDERS, NETWORK, WITNESS, Operators, agent
+from rig.processes import Processes
+from rig.script import arguments, begin, broken, verdict, wait
+
+
+class Snapshot:
+    """A folder as it is now. Hard links keep each file's inode and birth time, as a disk's snapshot does."""
+
+    def __init__(self, folder: str) -> None:
+        self._folder = folder
+        shutil.copytree(folder, f"{folder}.snapshot", copy_function=os.link)
+        self._contents = {path: path.read_bytes() for path in Path(folder).rglob("*") if path.is_file()}
+
+    def boot(self) -> None:
+        shutil.rmtree(self._folder)
+        os.rename(f"{self._folder}.snapshot", self._folder)
+        for path, content in self._contents.items():
+            if path.read_bytes() != content:
+                path.write_bytes(content)
+        shutil.rmtree(f"{self._folder}/run")
+
+
+parser = arguments(__doc__)
+parser.add_argument("--away", type=int, default=14, help="for how many documents the holders are down")
+parser.add_argument("--older", type=os.path.abspath, help="the program that two of the others run")
+options = begin(parser)
+processes, network = Processes(options.program), Network(period_s=6)
+operators = Operators(processes, network, spare_periods=8)
+forgetters, holders, others = FOUNDERS[:3], FOUNDERS[3:6], FOUNDERS[6:]
+
+
+def start(*names: str) -> None:
+    for name in names:
+        processes.program = options.older if options.older and name in others[:2] else options.program
+        operators.start(name)
+    processes.program = options.program
+
+
+def listed_relay(name: str, port: int) -> str:
+    processes.start(name, *agent(name, port))
+    return wait("receipt", lambda: re.search(r"Relay (\S+) is listed", processes.log(name)))[1]
+
+
+def unlisted() -> list[str]:
+    document = operators.documents()
+    annex = network.get(WITNESS, f"/v1/annex/{document.period}")[1]
+    shown = {
+        "new relay": newcomer in document.values("relay"),
+        "farewell": "leaving" in annex,
+        "retirement": "retired" in annex,
+    }
+    network.say(shown)
+    return [upload for upload, is_shown in shown.items() if not is_shown]
+
+
+operators.assemble()
+start(*FOUNDERS)
+listed_relay("leaver", 9601)
+stolen = listed_relay("stolen", 9602)
+operators.documents(3)
+processes.stop("leaver", "stolen", *others, how=signal.SIGKILL)
+snapshots = []
+for forgetter in forgetters:
+    processes.send(forgetter, signal.SIGSTOP)
+    snapshots.append(Snapshot(forgetter))
+    processes.send(forgetter, signal.SIGCONT)
+
+origin = ["--authority", holders[0]]
+newcomer = json.loads(processes.run(*agent("once", 9603), "--once", "--json", *origin))["id"]
+processes.run(*agent("leaver", 9601), "--leave", *origin)
+processes.run("relay", *NETWORK, "--dir", "stolen", "--retire", stolen, *origin)
+
+processes.stop(*forgetters, *holders, how=signal.SIGKILL)
+for snapshot in snapshots:
+    snapshot.boot()
+start(*forgetters, *others)
+operators.documents(options.away - 1)
+if len(unlisted()) < 3:
+    broken("an upload was not forgotten")
+start(*holders)
+operators.documents(2)
+verdict([f"the {upload} has a receipt, and is not listed" for upload in unlisted()])
