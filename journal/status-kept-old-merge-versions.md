@@ -1,5 +1,7 @@
 # `status` kept the merge versions of one that had gone back
 
+Partly overtaken: [upgrades go one way](upgrades-go-one-way.md), and the notice about a silent authority is gone.
+
 **Found by** a model that tested real processes. One operator went back to release 0.3, and `status` still showed that authority with versions 3 and 4. It didn't name it as
 holding up the move, nor as lacking version 4 after an ordered one.
 

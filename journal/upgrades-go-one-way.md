@@ -31,12 +31,14 @@ Each was started on the folders of a killed authority of this release, which was
 
 Nine authorities of 0.4 upgraded one in each period of 8 s, five after a kill and four after a reboot. Each had two fresh receipts outstanding. Every list was on time with nine signatures, and none counted as lost.
 
+The manual's two ways from 0.3 were each played once by hand, with three down and a receipt outstanding. Directly, no list came in 20 s, and after `go-on` the relay was listed. Through 0.4, and then one at a time among the last six, every list was on time and none counted as lost.
+
 ## Tests without the old programs
 
 CI built three old releases, and now builds only 0.4. `checker/outside/record_release.py` packed a killed network of each release, in about 60 kB. Each has a revocation, a past and a pending hand-over, and three unlisted receipts. They are resumed with the clocks set back. All nine start as lost, and the first new list has all three relays.
 
 ## What was deleted, and what wasn't
 
-The tripwire, the signs from file times, the late rewriting of bare pledges, the kept times of documents and the limit of four parts for clients of 0.2 are gone.
+The tripwire, the signs from file times, the late rewriting of bare pledges, the kept times of documents and the limit of four parts for clients of 0.2 are gone. So are the notice that a silent authority may be on 0.3, and the reading of its `/v1/status`.
 
 The encodings that were split so that 0.3 could read them stay: a vote's void periods and answer bits, a client's guard addresses, and identities in the network file. They are what 0.4 stores and sends, so joining them would add a reader and remove none. A question without an extent or a token stays too, since the format documents both.

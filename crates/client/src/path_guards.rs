@@ -34,7 +34,7 @@ struct Guard {
     id: Fingerprint,
     /// The period of the list that it leaves with.
     until: u64,
-    /// Where it was last listed, if that is known. It is stored apart, so that release 0.3 can read the rest.
+    /// Where it was last listed, if that is known. It is stored in a file of its own.
     #[serde(skip)]
     addresses: Arc<[SocketAddr]>,
 }

@@ -45,7 +45,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     let mut alerts = Alerts(Vec::new());
     alerts.on_itself(state, status, record);
     alerts.on_rounds(status);
-    alerts.on_merge_versions(state, status);
+    alerts.on_merge_versions(status);
     alerts.on_planned_move(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in &status.authorities {
@@ -214,7 +214,7 @@ impl Alerts {
         }
     }
 
-    fn on_merge_versions(&mut self, state: &State, status: &Status) {
+    fn on_merge_versions(&mut self, status: &Status) {
         let (in_use, peers) = (status.merge_version, &status.authorities);
         let lacking = |version| {
             peers
@@ -228,19 +228,6 @@ impl Alerts {
                 own,
                 text: format!("{name} can't run merge version {in_use}, and counts as down until it is upgraded"),
             });
-        }
-        // Release 0.3 can't talk to this one, so one that is left on it looks like any that is down.
-        let plan = lanternway_merge::plan_after(state.list.borrow().as_deref());
-        let silent = peers.iter().filter(|peer| {
-            peer.merge_versions.is_empty() && !peer.connected && peer.missed_rounds > 0
-        });
-        let names = Vec::from_iter(silent.map(|peer| peer.name.as_str()));
-        if plan.before.is_some() && !names.is_empty() {
-            let text = format!(
-                "no recent vote of {} offers merge version {in_use}; an authority whose release lacks it counts as down until it is upgraded",
-                names.join(", ")
-            );
-            self.add(Level::Notice, text);
         }
         let highest = peers.iter().flat_map(|peer| &peer.merge_versions).max();
         if let Some(&version) = highest.filter(|highest| **highest > in_use) {

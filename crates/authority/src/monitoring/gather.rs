@@ -127,7 +127,7 @@ pub fn status(state: &State, own: &Report, now: Timestamp) -> Status {
         network: state.network.id(),
         port: state.port_findings(),
         network_name: state.network.file().name.clone(),
-        void: Some(state.network.file().void.clone()),
+        void: state.network.file().void.clone(),
         identity: record.identity,
         now,
         period: schedule.period_at(now),

@@ -24,9 +24,8 @@ pub struct Status {
     pub network: Digest,
     /// The network's name.
     pub network_name: Word,
-    /// The void periods of the network file that it runs by. Release 0.3 doesn't say.
-    #[serde(default)]
-    pub void: Option<Vec<VoidPeriods>>,
+    /// The void periods of the network file that it runs by.
+    pub void: Vec<VoidPeriods>,
     /// Whose account this is.
     pub identity: PublicKey,
     /// Its clock.
@@ -299,9 +298,8 @@ pub struct Proof {
     pub id: Digest,
     /// Who signed both messages.
     pub accused: Word,
-    /// Its identity key, since a successor may keep the name. Release 0.3 doesn't say.
-    #[serde(default)]
-    pub identity: Option<PublicKey>,
+    /// Its identity key, since a successor may keep the name.
+    pub identity: PublicKey,
     /// In which round.
     pub period: Period,
     /// What the messages are.
@@ -318,7 +316,7 @@ impl Proof {
         Some(Self {
             id: Digest::of_value(proof),
             accused: accused.name.clone(),
-            identity: Some(accused.identity),
+            identity: accused.identity,
             period: claim.period,
             purpose: claim.purpose(),
         })
@@ -326,7 +324,7 @@ impl Proof {
 
     /// Whether it convicts this member.
     pub fn is_against(&self, peer: &Peer) -> bool {
-        (self.identity).map_or(self.accused == peer.name, |it| it == peer.identity)
+        self.identity == peer.identity
     }
 }
 

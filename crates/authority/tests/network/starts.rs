@@ -69,7 +69,7 @@ async fn it_does_not_start_on_a_network_file_that_lacks_an_earlier_voiding() {
     for runs in [&[(900, 902)][..], &[(899, 900), (901, 903)]] {
         void(runs);
         network.start_seat(0);
-        assert_eq!(status(&network, 0).await.void.unwrap().len(), runs.len());
+        assert_eq!(status(&network, 0).await.void.len(), runs.len());
         network.stop_seat(0).await;
     }
     void(&[(899, 902), (950, 950)]);

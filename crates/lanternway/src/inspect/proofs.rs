@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{
     accounts::Accounts,
     source::{self, Servers},
-    table::{joined, or_dash, printable},
+    table::{joined, printable},
 };
 use crate::output::Output;
 
@@ -86,7 +86,6 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         objects.push(json!({
             "id": id, "accused": accused, "identity": identity, "period": period, "purpose": purpose, "subjects": subjects,
         }));
-        let identity = or_dash(*identity);
         lines.push(format!(
             "{accused} signed two different {purpose} messages for period {period}:\n  {first}\n  {second}\nIts identity key is {identity}"
         ));

@@ -78,8 +78,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             reboot: status.map(|status| status.reboot),
             reboot_advice: status.map(Status::reboot_advice),
             used_through: status.map(|status| status.used_through),
-            has_other_void_periods: (status.and_then(|status| status.void.as_deref()))
-                .is_some_and(|theirs| void(theirs) != own_void),
+            has_other_void_periods: status.is_some_and(|status| void(&status.void) != own_void),
             alerts: alerts.filter(|alert| alert.own).collect(),
         }
     });

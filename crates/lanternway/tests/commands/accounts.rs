@@ -88,7 +88,7 @@ impl Nine {
             format: Status::FORMAT,
             network: self.net.network.id(),
             network_name: self.net.network.file().name.clone(),
-            void: Some(Vec::new()),
+            void: Vec::new(),
             identity: authorities[server.min(8)].identity,
             now: schedule.valid_after(period),
             period,
@@ -229,18 +229,19 @@ fn an_account_that_knows_no_links_between_peers_is_not_taken_for_leave_to_reboot
 fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_handover() {
     let nine = Nine::new();
     let proof = nine.two_votes(0);
-    let listed = |accused: &str| Proof {
+    let members = nine.net.trust().network().founders().members().to_vec();
+    let listed = |seat: usize| Proof {
         id: Digest::of_value(&proof),
-        accused: accused.parse().unwrap(),
-        identity: None,
+        accused: members[seat].name.clone(),
+        identity: members[seat].identity,
         period: Period(4),
         purpose: proof.first.claim.purpose(),
     };
     let pending = [nine.handover(1, 10, GONE)];
     nine.tell(0, &[nine.handover(1, 9, GONE)], 0, |_| {});
     (1..6).for_each(|seat| nine.tell(seat, &pending, 0, |_| {}));
-    nine.tell(6, &pending, 0, |it| it.proofs.push(listed("authority3")));
-    nine.tell(7, &pending, 0, |it| it.proofs.push(listed("authority0")));
+    nine.tell(6, &pending, 0, |it| it.proofs.push(listed(3)));
+    nine.tell(7, &pending, 0, |it| it.proofs.push(listed(0)));
     let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(&proof));
     nine.servers[7].serve(&path, binary::seal(&proof));
 
@@ -299,13 +300,10 @@ fn a_fallback_tells_whom_to_ask_once_the_founders_have_gone() {
 #[test]
 fn authorities_that_run_by_other_void_periods_are_named() {
     let nine = Nine::new();
-    (0..8).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
-    nine.tell(8, &[], 0, |it| it.void = None);
+    (0..9).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
     assert!(nine.status().contains(WELL), "{}", nine.status());
     let (first, last) = (Period(900), Period(901));
-    nine.tell(3, &[], 0, |it| {
-        it.void = Some(vec![VoidPeriods { first, last }])
-    });
+    nine.tell(3, &[], 0, |it| it.void = vec![VoidPeriods { first, last }]);
     let text = nine.status();
     assert!(
         text.contains("critical: authority3 started with other void periods"),

@@ -411,7 +411,7 @@ fn whoever_may_lack_a_revocation_is_still_named_after_a_restart() {
 }
 
 #[test]
-fn one_that_goes_back_to_an_earlier_release_is_named_before_and_after_the_move() {
+fn one_that_has_gone_silent_is_named_as_holding_up_the_move() {
     let mut scene = Scene::new();
     let offer = |scene: &Scene, seats: Range<u8>| {
         for seat in seats.map(Seat) {
@@ -440,18 +440,4 @@ fn one_that_goes_back_to_an_earlier_release_is_named_before_and_after_the_move()
         &scene,
         "merge version 4 is not yet offered by authority8"
     ));
-
-    play(&mut scene, |body| {
-        body.merge_version = 4;
-        body.merge_plan = Some(lanternway_format::MergePlan {
-            next: 4,
-            highest: 4,
-            ordered_from: Period(0),
-            before: Some(3),
-        });
-    });
-    let lacks = "no recent vote of authority8 offers merge version 4";
-    assert!(is_said(&scene, lacks));
-    offer(&scene, 8..9);
-    assert!(!is_said(&scene, lacks));
 }
