@@ -75,7 +75,7 @@ impl Authority {
         self.doubted = None;
         // The loss is stored before the document, which would not show it a second time.
         let signed = self.signed.map_or(Period(0), |id| id.period);
-        if let Some(loss) = self.memory.loss_shown_by(&self.cx, &document, signed) {
+        if let Some(loss) = (self.memory).loss_shown_by(&self.cx, &self.phase, &document, signed) {
             self.lose(loss);
         }
         let (cx, effects) = (&mut self.cx, &mut self.effects);

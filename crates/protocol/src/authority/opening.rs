@@ -8,6 +8,7 @@ use super::{Authority, seating::Standing};
 use crate::{
     Event, Waiting,
     bodies::Coded,
+    phase::Journal,
     records::{ENTERED, FIRST_ROUND},
     round::Round,
 };
@@ -28,15 +29,7 @@ impl Authority {
             self.effects.store(ENTERED, &first_round.previous());
             self.effects.store(FIRST_ROUND, &first_round);
             self.first_round = Some(first_round);
-        }
-        if let Some(first_round) = self.first_round
-            && !mem::replace(&mut self.has_told_first_round, true)
-        {
-            let (first, entered) = (
-                first_round.max(self.entered),
-                self.entered.max(first_round.previous()),
-            );
-            self.effects.emit(Event::SitsOut { first, entered });
+            self.report_first_round();
         }
         if let Some(unused) = self.first_unentered() {
             self.follow_handover(unused);
@@ -78,9 +71,18 @@ impl Authority {
         }
     }
 
+    pub(super) fn report_first_round(&mut self) {
+        if let Some(first_round) = self.first_round {
+            self.effects.emit(Event::SitsOut {
+                first: first_round.max(self.entered),
+                entered: self.entered.max(first_round.previous()),
+            });
+        }
+    }
+
     fn follow_handover(&mut self, mut unused: Period) {
         // Until our peers have answered, another host of ours may be the one that has entered the round.
-        let is_journal_sure = self.memory.is_journal_sure();
+        let is_journal_sure = self.phase.journal() != Journal::Inherited;
         if !is_journal_sure {
             let schedule = self.cx.network().schedule();
             unused = unused.max(schedule.round_at(self.cx.now.wall).next());

@@ -74,7 +74,7 @@ impl Authority {
         self.round.repeat(cx, effects, &[peer], lacks_vote);
         self.peers.entry(peer).or_default().is_owed_roll = true;
         self.fetcher.retry(peer);
-        if let Some(catch_up) = self.catch_up.as_ref().filter(|_| cx.seat().is_some()) {
+        if let Some(catch_up) = self.phase.catch_up().filter(|_| cx.seat().is_some()) {
             catch_up.ask(cx, effects, peer);
         }
     }

@@ -3,7 +3,10 @@
 use lanternway_format::{Committee, Period};
 
 use super::Authority;
-use crate::{Event, Waiting};
+use crate::{
+    Event, Waiting,
+    phase::{Permit, Ready},
+};
 
 /// What it last told its driver, so that each is said once.
 #[derive(Default)]
@@ -28,12 +31,13 @@ impl Authority {
     }
 
     /// Whether it may vote in the open round, and if not, the reason to give its operator.
-    pub(super) fn may_vote(&self) -> Result<(), Waiting> {
+    pub(super) fn may_vote(&self) -> Result<Permit, Waiting> {
         let period = self.round.period();
         require(!self.cx.network().is_void(period), Waiting::Void)?;
         self.may_vote_in(period, &self.cx.committee)?;
         let is_open = self.is_in_round() && !self.seating.awaits_releases(&self.cx, period);
-        require(is_open, Waiting::NotSeated)
+        require(is_open, Waiting::NotSeated)?;
+        self.permit()
     }
 
     /// All that a vote in this period and committee asks of the authority itself.
@@ -53,23 +57,23 @@ impl Authority {
     }
 
     /// Whether it knows enough of the past to vote or to stamp.
-    pub(super) fn is_current(&self) -> Result<(), Waiting> {
+    fn is_current(&self) -> Result<&Ready, Waiting> {
+        // A founder that has heard its peers is kept from being ready only by this.
+        if self.phase.catch_up().is_none() {
+            require(self.knows_parent(), Waiting::NoDocument)?;
+        }
         // A disk may have come back old, without uploads that we stamped. A vote without them would
         // break their receipts (promise 3).
-        if self.memory.recall().is_lost() {
-            Err(Waiting::Lost)
-        } else if self.catch_up.is_some() {
-            Err(Waiting::CatchingUp)
-        } else if self.cx.newest().is_none() && !self.fallbacks_checked {
-            // If every authority has lost its disk, only the caches have the list. Voting on no
-            // parent then would start again from an empty one.
-            Err(Waiting::NoDocument)
-        } else if self.doubted.is_some() {
-            // It is newer than ours, and may be true.
-            Err(Waiting::NoDocument)
-        } else {
-            Ok(())
-        }
+        self.phase.ready()
+    }
+
+    /// Whether it has a document to vote on, or knows that there is none.
+    pub(super) fn knows_parent(&self) -> bool {
+        // If every authority has lost its disk, only the caches have the list. Voting on no
+        // parent then would start again from an empty one.
+        let may_lack_any = self.cx.newest().is_none() && !self.fallbacks_checked;
+        // A doubted one is newer than ours, and may be true.
+        !may_lack_any && self.doubted.is_none()
     }
 
     /// One past the highest period that it has voted in, sat out or seen published.
@@ -80,16 +84,22 @@ impl Authority {
         Some(self.first_round?.max(after).max(self.round.period()))
     }
 
+    /// What it needs to vote, to accept and to stamp.
+    pub(super) fn permit(&self) -> Result<Permit, Waiting> {
+        let ready = self.is_current()?;
+        Ok(ready.permit(self.first_unentered().ok_or(Waiting::Clock)?))
+    }
+
     /// The period from which all its votes will have an upload that it holds now, if it may stamp.
     pub(super) fn next_vote(&self) -> Option<Period> {
-        self.is_current().ok().and(self.first_unentered())
+        self.permit().ok().map(|it| it.next_vote())
     }
 
     /// Whether it would cast the next vote that it owes, if nothing changed until then. It owes none in a void period,
     /// nor while the whole committee waits for releases.
     fn would_vote(&self) -> Result<(), Waiting> {
         let cx = &self.cx;
-        require(self.rival.is_none(), Waiting::Displaced)?;
+        require(!self.phase.is_displaced(), Waiting::Displaced)?;
         self.is_current()?;
         require(self.clocks.agreed(cx).is_some(), Waiting::Clock)?;
         if !self.round.is_published(cx) {

@@ -20,7 +20,7 @@ impl Authority {
     pub(super) fn handle_ping(&mut self, from: PublicKey, nonce: u64) {
         let (clock, clock_setting) = (self.cx.now.wall, self.clocks.setting());
         let newest = self.cx.newest().map(|document| document.id());
-        let is_ready = self.memory.is_settled();
+        let is_ready = self.phase.ready().is_ok();
         let pong = match is_ready {
             true => Message::Pong {
                 nonce,

@@ -8,6 +8,7 @@ use crate::{
     catch_up::CatchUp,
     message::{Dated, Past, Recall},
     offence::{Offence, require},
+    phase::{Displaced, Journal, Phase},
     tenure::{Number, Tenure},
     uploads::Rate,
     witness,
@@ -34,12 +35,12 @@ impl Authority {
             return self.fetch_ahead();
         };
         if self
-            .catch_up
-            .as_ref()
+            .phase
+            .catch_up()
             .and_then(CatchUp::ahead_since)
             .is_some()
         {
-            self.begin_catch_up();
+            self.begin_catch_up(self.phase.journal());
         }
         if self.memory.is_unready_for(seated) {
             self.lose(Loss::NewSeat);
@@ -62,16 +63,15 @@ impl Authority {
                 may_lack_document,
             )
         };
-        if self.catch_up.take_if(has_caught_up).is_some() {
+        if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
         }
         // One with an empty folder is a founder only if no fallback has a document either.
         let is_founder = self.memory.recall() == Recall::Blank;
-        if !self.memory.is_settled()
-            && self.catch_up.is_none()
-            && (!is_founder || self.is_current().is_ok())
+        if (!is_founder || self.knows_parent())
             && let Some(first_round) = self.first_round
+            && self.phase.settle()
         {
             (self.memory).settle(&self.cx, &mut self.effects, first_round, seated);
             // Its key may have changed while it was stopped.
@@ -89,8 +89,8 @@ impl Authority {
             return;
         }
         let knowledge = (&self.held, &self.witness);
-        let since = self.catch_up.as_ref().and_then(CatchUp::ahead_since);
-        let is_due = match (since, &mut self.catch_up) {
+        let since = self.phase.catch_up().and_then(CatchUp::ahead_since);
+        let is_due = match (since, self.phase.catch_up_mut()) {
             (Some(since), Some(ahead)) => {
                 ahead.tick(
                     cx,
@@ -106,7 +106,7 @@ impl Authority {
         if is_due {
             effects.wake_at_once();
             let ahead = CatchUp::ahead(self.nonces.next(), cx.now.monotonic);
-            self.replace_catch_up(ahead);
+            (self.phase).begin(self.memory.recall(), ahead, self.phase.journal());
         }
     }
 
@@ -131,7 +131,7 @@ impl Authority {
     /// Takes what the answers to its catch-up say of each seat, its own among them.
     fn hear_witnesses(&mut self) {
         while let Some((from, past)) =
-            (self.catch_up.as_mut()).and_then(|it| it.next_past(&self.cx))
+            (self.phase.catch_up_mut()).and_then(|it| it.next_past(&self.cx))
         {
             self.handle_voided(from, &past.voided);
             for tenure in past.tenures {
@@ -152,7 +152,8 @@ impl Authority {
                     self.effects.refuse(Some(from), offence);
                 }
             }
-            let vote = (past.vote).filter(|it| self.memory.has_forgotten(it.claim.period));
+            let vote =
+                (past.vote).filter(|it| self.memory.has_forgotten(&self.phase, it.claim.period));
             if vote
                 .and_then(|it| witness::period_of_own(&self.cx, it))
                 .is_some()
@@ -184,7 +185,7 @@ impl Authority {
         require(tenure.is_good(cx), Offence::Tenure(cx.identity))?;
         // A host that started later is the operator's choice. If we took the seat back, the two would
         // take turns for ever.
-        if self.memory.is_settled() && tenure.number.since() > self.started {
+        if self.phase.ready().is_ok() && tenure.number.since() > self.started {
             self.give_way(tenure);
         } else if (self.memory.number()).is_some_and(|own| own.has_origin_of(tenure.number)) {
             self.take_seat(Some(tenure.number), Loss::OtherBoot);
@@ -195,16 +196,17 @@ impl Authority {
     }
 
     fn give_way(&mut self, rival: Tenure) {
-        self.rival = Some(rival);
         // Six peers may not have its number yet, so they can't be relied on to tell our next run.
         self.take_seat(Some(rival.number), Loss::OtherHost);
+        self.phase = Phase::Displaced(Displaced { rival });
         self.effects.emit(Event::Displaced);
     }
 
     /// Signs its number anew, since peers forget one whose key is revoked or has expired.
     pub(super) fn handle_new_key(&mut self) {
-        if self.rival.is_some_and(|rival| !rival.is_current(&self.cx)) {
-            self.rival = None;
+        if let Phase::Displaced(Displaced { rival }) = &self.phase
+            && !rival.is_current(&self.cx)
+        {
             self.take_seat(None, Loss::OtherHost);
         }
         self.sign_tenure();
@@ -212,14 +214,14 @@ impl Authority {
     }
 
     fn spread_tenure(&mut self) {
-        if let Some(tenure) = self.tenure.filter(|_| self.memory.is_settled()) {
+        if let Some(tenure) = self.tenure.filter(|_| self.phase.ready().is_ok()) {
             (self.effects).send_to(&self.cx.peers(), Message::Tenure(tenure));
         }
     }
 
     fn sign_tenure(&mut self) {
         self.tenure = (self.memory.number()).map(|number| Tenure::sign(&self.cx, number));
-        if let Some(catch_up) = &mut self.catch_up {
+        if let Some(catch_up) = self.phase.catch_up_mut() {
             catch_up.register(self.tenure);
         }
     }
@@ -227,7 +229,7 @@ impl Authority {
     /// Tells a peer our number, and the highest of its own seat.
     pub(super) fn tell_tenures(&mut self, peer: PublicKey) {
         let theirs = self.witness.tenure_of(&self.cx, &peer).copied();
-        let ours = self.tenure.filter(|_| self.memory.is_settled());
+        let ours = self.tenure.filter(|_| self.phase.ready().is_ok());
         for tenure in [ours, theirs].into_iter().flatten() {
             self.effects.send(peer, Message::Tenure(tenure));
         }
@@ -236,18 +238,18 @@ impl Authority {
     pub(super) fn lose(&mut self, loss: Loss) {
         match loss {
             Loss::Forgotten | Loss::OtherBoot => self.take_seat(None, loss),
-            _ => self.begin_recovery(loss),
+            _ => self.begin_recovery(loss, self.phase.journal()),
         }
     }
 
     fn take_seat(&mut self, rival: Option<Number>, loss: Loss) {
         let draw = self.nonces.next();
         (self.memory).take_seat(&self.cx, &mut self.effects, rival, draw);
-        (self.first_round, self.has_told_first_round) = (None, false);
-        self.begin_recovery(loss);
+        self.first_round = None;
+        self.begin_recovery(loss, Journal::GivenUp);
     }
 
-    fn begin_recovery(&mut self, loss: Loss) {
+    fn begin_recovery(&mut self, loss: Loss, journal: Journal) {
         match loss {
             Loss::Voided if self.memory.has_own_stamps() => {
                 self.memory.fall_behind(&mut self.effects, Recall::Lost);
@@ -255,30 +257,17 @@ impl Authority {
             _ => self.memory.lose(&self.cx, &mut self.effects, loss),
         }
         self.peers.values_mut().for_each(|peer| peer.named = None);
-        self.begin_catch_up();
+        self.begin_catch_up(journal);
     }
 
-    pub(super) fn begin_catch_up(&mut self) {
-        let mut catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
-        if self.memory.recall() == Recall::Lost {
-            let (cx, undone) = (&self.cx, &self.held.undone);
-            let newcomer = undone.only_newcomer(cx, cx.identity);
-            let newcomer = newcomer.filter(|_| self.memory.has_own_stamps());
-            catch_up.take_seat_back(newcomer, undone.are_many(cx));
-        }
-        self.replace_catch_up(catch_up);
+    pub(super) fn begin_catch_up(&mut self, journal: Journal) {
+        let nonce = self.nonces.next();
+        let catch_up = CatchUp::of_seat(&self.cx, nonce, &self.memory, &self.held.undone);
+        self.phase.begin(self.memory.recall(), catch_up, journal);
         self.sign_tenure();
         if let Some(number) = self.memory.number() {
             self.effects.emit(Event::Number(number));
         }
-    }
-
-    fn replace_catch_up(&mut self, mut catch_up: CatchUp) {
-        // The operator may have given the order before we knew that we were lost, or had a seat.
-        if self.catch_up.as_ref().is_some_and(CatchUp::has_given_up) {
-            catch_up.give_up_peers();
-        }
-        self.catch_up = Some(catch_up);
     }
 
     /// Tells a member what it must hold to have caught up with us.
@@ -320,7 +309,7 @@ impl Authority {
         self.witness.note_votes(cx, self.round.vote_claims());
         let newcomer = self.held.undone.only_newcomer(cx, from);
         let mut tenures = self.witness.tenures(cx, &from, newcomer);
-        tenures.extend(self.tenure.filter(|_| self.memory.is_settled()));
+        tenures.extend(self.tenure.filter(|_| self.phase.ready().is_ok()));
         let past = Past {
             recall: self.memory.recall(),
             has_own_stamps: self.memory.has_own_stamps(),
@@ -356,7 +345,7 @@ impl Authority {
             count <= Committee::MAX_MEMBERS + 1 + usize::from(has_own) + usize::from(has_undone),
             Offence::TooManyTenures(count),
         )?;
-        let Some(catch_up) = &mut self.catch_up else {
+        let Some(catch_up) = self.phase.catch_up_mut() else {
             // The question may have been that of another host, whose answers peers still send here.
             let own = past
                 .tenures

@@ -8,6 +8,7 @@ use super::{Authority, Reported, seating::Seating};
 use crate::{
     Start, Stored,
     bodies::Coded,
+    catch_up::CatchUp,
     clock::Clocks,
     context::Context,
     effects::Effects,
@@ -17,6 +18,7 @@ use crate::{
     message::SignedVote,
     nonces::Nonces,
     parts::Parts,
+    phase::Phase,
     proofs::Proofs,
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::{Distrusted, Revocations},
@@ -63,7 +65,7 @@ impl Authority {
             effects.refuse(None, error);
         }
         let mut nonces = Nonces::new(seed);
-        let memory = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
+        let (memory, journal) = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
         cx.founding = Founding::restore(&cx, &stored)?;
         if let Some(newest) = cx.newest().cloned() {
             cx.count_founders_in(&mut effects, newest.body());
@@ -81,20 +83,19 @@ impl Authority {
         let mut reposter = Reposter::default();
         reposter.start_again(&cx, &held, &reserve);
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
+        let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, &held.undone);
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
             seating,
             revocations,
+            phase: Phase::recovering(memory.recall(), catch_up, journal),
             memory,
             tenure: None,
             witness: Witness::restore(&stored)?,
             started: now.wall,
-            rival: None,
             heard: None,
-            catch_up: None,
             fallbacks_checked: false,
             doubted: None,
-            has_told_first_round: false,
             first_round: records::read(&stored, FIRST_ROUND)?,
             entered,
             signed: records::read(&stored, SIGNED)?,
@@ -118,8 +119,9 @@ impl Authority {
             cx,
             effects,
         };
+        // Either way, this signs its number and begins the catch-up with that.
         authority.heed_undone(has_seat_back);
-        authority.begin_catch_up();
+        authority.report_first_round();
         Ok(authority)
     }
 
@@ -154,7 +156,7 @@ impl Authority {
     #[must_use]
     pub fn with_false_memory(mut self) -> Self {
         self.memory.pretend();
-        self.begin_catch_up();
+        self.begin_catch_up(self.phase.journal());
         self
     }
 }

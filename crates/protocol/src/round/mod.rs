@@ -44,6 +44,7 @@ use crate::{
     fetch::Fetcher,
     message::{Dated, NewView, Proposal, Ready, SignedVote, ViewChange},
     offence::{Offence, require},
+    phase,
     records::{self, BODY, ROUND, Record, StartError, VOTE},
     uploads::{Holdings, Proof, Spreader},
 };
@@ -260,44 +261,61 @@ impl Round {
         Ok(())
     }
 
-    /// Takes every step that is possible now. Returns the document once it is to be published.
-    pub fn tick(
+    /// Fetches and checks the votes.
+    pub fn read_votes(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         held: &Holdings,
         spreader: &Spreader,
         fetcher: &mut Fetcher,
+    ) {
+        self.journal_prepared_bodies(cx, effects);
+        if self.progress.decided.is_some() {
+            return;
+        }
+        let (wanted, bodies) = (self.wanted_votes(cx), &self.bodies);
+        let body = |digest| bodies.get(&digest).map(|(body, _)| body);
+        effects.timed(self.progress.period, Work::Check, |effects| {
+            self.votes
+                .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
+        });
+        self.note_usable(cx);
+    }
+
+    /// Takes our own steps towards a decision. One that isn't ready may have a journal that another host has
+    /// outrun, or lack a document that revokes the keys which it counts.
+    pub fn agree(&mut self, cx: &Context, effects: &mut Effects, _: &phase::Ready) {
+        if self.progress.decided.is_some() {
+            return;
+        }
+        self.renew_vote(cx, effects);
+        self.follow_views(cx, effects);
+        if self.has_voted() {
+            // Voting is what records on disk that we entered the round. A prepare or a commit
+            // before it could be forgotten in a reboot, and then contradicted.
+            self.time_view(cx, effects);
+            if self.send_ready(cx, effects) {
+                effects.send_first();
+            } else {
+                self.merge_ahead(cx, effects);
+                self.propose(cx, effects);
+                self.prepare(cx, effects);
+            }
+            self.commit(cx, effects);
+            self.merge_late(cx, effects);
+        }
+    }
+
+    /// Signs what six have committed on, which needs no memory. Returns the document once it is to be published.
+    pub fn conclude(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        fetcher: &mut Fetcher,
         signed: &mut Option<DocumentId>,
     ) -> Option<UnverifiedDocument> {
-        if self.is_published(cx) {
-            return None;
-        }
-        self.journal_prepared_bodies(cx, effects);
         if self.progress.decided.is_none() {
-            let (wanted, bodies) = (self.wanted_votes(cx), &self.bodies);
-            let body = |digest| bodies.get(&digest).map(|(body, _)| body);
-            effects.timed(self.progress.period, Work::Check, |effects| {
-                self.votes
-                    .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
-            });
-            self.renew_vote(cx, effects);
-            self.note_usable(cx);
-            self.follow_views(cx, effects);
-            if self.has_voted() {
-                // Voting is what records on disk that we entered the round. A prepare or a commit
-                // before it could be forgotten in a reboot, and then contradicted.
-                self.time_view(cx, effects);
-                if self.send_ready(cx, effects) {
-                    effects.send_first();
-                } else {
-                    self.merge_ahead(cx, effects);
-                    self.propose(cx, effects);
-                    self.prepare(cx, effects);
-                }
-                self.commit(cx, effects);
-                self.merge_late(cx, effects);
-            }
             // Six have prepared it, so it is likely to be decided.
             if let Some(locked) = self.locked() {
                 self.has_body(cx, effects, fetcher, locked);

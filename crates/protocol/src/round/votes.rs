@@ -9,6 +9,7 @@ use crate::{
     context::Context,
     effects::Effects,
     message::SignedVote,
+    phase::Permit,
     records::{ENTERED, ROUND, VOTE},
     uploads::Holdings,
 };
@@ -36,6 +37,7 @@ impl Round {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
+        _: &Permit,
         held: &Holdings,
         carried: Carried,
     ) -> Option<&SignedVote> {

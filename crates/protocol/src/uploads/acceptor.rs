@@ -22,6 +22,7 @@ use crate::{
     effects::Effects,
     message::{Acceptance, Batch, Certificate},
     offence::{Offence, require},
+    phase::Permit,
 };
 
 /// How far a batch's height and period may be from ours.
@@ -84,7 +85,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        next: Period,
+        permit: &Permit,
         from: PublicKey,
         offer: Offer<'_>,
     ) -> Result<(), Offence> {
@@ -104,7 +105,7 @@ impl Acceptor {
             || height
                 .0
                 .abs_diff(cx.height().0)
-                .max(period.0.abs_diff(next.0))
+                .max(period.0.abs_diff(permit.next_vote().0))
                 > MAX_DRIFT
         {
             return Ok(());
@@ -170,7 +171,7 @@ impl Acceptor {
         // Signing now counts against the origin's share of the thread. A tick counts against nobody's, and
         // a flood of tiny batches would make each step of the round wait for it.
         if open.probes == 0 {
-            open.answer(cx, effects, digest);
+            open.answer(cx, effects, permit, digest);
         } else {
             self.open.insert(digest, open);
         }
@@ -182,6 +183,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
+        permit: Option<&Permit>,
         target: &Target,
         reachable: bool,
     ) {
@@ -202,7 +204,9 @@ impl Acceptor {
                 open.tell = Some(cx.now.monotonic);
             }
             *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
+            // We may have found out during the probe that we don't know which revisions are taken.
             if reachable
+                && permit.is_some()
                 && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
             {
                 open.mask |= 1 << bit;
@@ -218,12 +222,12 @@ impl Acceptor {
         self.signed.clear();
     }
 
-    pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
         self.open.retain(|batch, open| {
             let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
             // The origin is told even of none, so that a batch which fails frees its place.
             if open.tell.take_if(is_due).is_some() && (open.mask != 0 || open.probes == 0) {
-                open.answer(cx, effects, *batch);
+                open.answer(cx, effects, permit, *batch);
             }
             open.probes > 0
         });
@@ -231,7 +235,7 @@ impl Acceptor {
 }
 
 impl Open {
-    fn answer(&self, cx: &Context, effects: &mut Effects, batch: Digest) {
+    fn answer(&self, cx: &Context, effects: &mut Effects, _: &Permit, batch: Digest) {
         if let Some((signer, seat)) = cx.signer(self.period) {
             let mask = self.mask;
             let statement = Acceptance::statement(cx.network(), self.period, batch, mask);

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     Certified, Stored, UploadError, certified::Basis, context::Context, effects::Effects,
-    records::StartError,
+    phase::Permit, records::StartError,
 };
 use charges::{UnderWay, over_budget};
 use dead_ends::Inquiry;
@@ -210,7 +210,12 @@ impl Ledger {
     }
 
     /// Those of a peer's keys whose uploads we would refuse as retired.
-    pub fn retired_among(&self, cx: &Context, keys: &[Fingerprint]) -> Vec<Fingerprint> {
+    pub fn retired_among(
+        &self,
+        cx: &Context,
+        _: &Permit,
+        keys: &[Fingerprint],
+    ) -> Vec<Fingerprint> {
         let keys = keys.iter().take(MAX_ASKED_KEYS).copied();
         keys.filter(|id| self.is_retired(cx, *id)).collect()
     }

@@ -173,7 +173,7 @@ fn short_key(identity: &SecretKey, until: Timestamp) -> Signer {
     signer
 }
 
-fn tenure(rig: &Rig, signer: &Signer, taken: Timestamp) -> Tenure {
+pub fn tenure(rig: &Rig, signer: &Signer, taken: Timestamp) -> Tenure {
     let (identity, number) = (
         signer.identity,
         Number {
@@ -192,7 +192,7 @@ fn tenure(rig: &Rig, signer: &Signer, taken: Timestamp) -> Tenure {
 }
 
 /// Tells it of a host of its own seat that has just started.
-fn displace(rig: &mut Rig) {
+pub fn displace(rig: &mut Rig) {
     rig.wait(RESEND);
     let rival = tenure(rig, &rig.net.signers[0], rig.time());
     rig.hear(1, Message::Tenure(rival)).unwrap();

@@ -1,9 +1,9 @@
 //! A document whose keys have expired may be true, or forged to bring back a hand-over that was withdrawn.
 
 use lanternway_format::{Period, UnverifiedDocument};
-use lanternway_protocol::{Input, Message, Offence};
+use lanternway_protocol::{Input, Message, Offence, message::Recall};
 
-use crate::{rig::*, stale_keys::key_until};
+use crate::{phases::unready_pong, rig::*, stale_keys::key_until};
 
 #[test]
 pub fn it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document() {
@@ -60,6 +60,19 @@ fn it_learns_of_one_that_nobody_holds_if_three_peers_have_nothing_newer_or_five_
         let outcome = rig.give(Input::Document(old));
         assert_eq!(rig.newest.is_some(), is_taken, "{level}, {knows_rival}");
         assert_eq!(outcome.is_ok(), is_taken);
+    }
+}
+
+#[test]
+fn a_lost_peer_is_not_one_of_three_that_have_nothing_newer() {
+    for recall in [Recall::Kept, Recall::Blank, Recall::Lost, Recall::New] {
+        let (mut rig, old) = beside_a_lapsed_document(2, false);
+        rig.hear(3, unready_pong(&rig, 3, recall)).unwrap();
+        assert_eq!(
+            rig.give(Input::Document(old)).is_err(),
+            recall.is_lost(),
+            "{recall:?}"
+        );
     }
 }
 

@@ -19,6 +19,7 @@ use crate::{
     Message,
     context::Context,
     effects::Effects,
+    phase::Ready,
     records::{CONFIRMED, PLEDGE},
 };
 
@@ -61,7 +62,14 @@ impl Seating {
         }
     }
 
-    pub fn handle_doubt(&self, effects: &mut Effects, from: PublicKey, handover: &Handover) {
+    /// One that isn't ready may lack the document that would keep it from denying a naming.
+    pub fn handle_doubt(
+        &self,
+        effects: &mut Effects,
+        _: &Ready,
+        from: PublicKey,
+        handover: &Handover,
+    ) {
         if let Some(ranked) = self.ranked(handover) {
             effects.send(from, Message::Approved(ranked.clone()));
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use lanternway_format::{Digest, Height, MAX_BATCH_LEAD, PublicKey, Seat};
 
 use super::{Ledger, WaitingUpload};
-use crate::{Message, context::Context, effects::Effects, uploads::revisions::Key};
+use crate::{Message, context::Context, effects::Effects, phase::Permit, uploads::revisions::Key};
 
 /// So many fit in a message many times over. The rest are asked about at later documents.
 const MAX_ASKED: usize = 1024;
@@ -47,6 +47,7 @@ impl Ledger {
         &self,
         cx: &Context,
         effects: &mut Effects,
+        _: &Permit,
         from: PublicKey,
         keys: &[Key],
     ) {
