@@ -2,7 +2,7 @@
 
 use lanternway_format::{Epoch, Period};
 
-use super::{COPIED_KEY, Marker, Memory, Record, marker, open_round, void_journal};
+use super::{Marker, Memory, Record, marker, open_round, void_journal};
 use crate::{
     Loss, StoragePlace, Stored,
     context::Context,
@@ -23,8 +23,6 @@ struct Marks {
     in_journal: Option<u64>,
     /// The number under which the journal's host caught up, if it did.
     registered: Option<Option<Number>>,
-    /// Whether the key folder's marker is missing, or a copy.
-    is_unmarked: bool,
     /// Whether the driver knows that the data is a copy.
     is_copy: bool,
 }
@@ -49,7 +47,7 @@ impl Memory {
         let (mut record, marks) = (read(cx, stored)?, Marks::read(cx, stored)?);
         let verdict = marks.judge(cx, &record);
         // The marker comes before the first promise, so that no power cut leaves a count without one.
-        if marks.is_unmarked && marks.in_keys.max(Some(record.count)) == Some(0) {
+        if marks.in_keys.is_none() && record.count == 0 {
             effects.store(MARKER, &marker(cx, 0));
         }
         let is_journal_whole = marks.is_journal_whole(&record, verdict);
@@ -110,8 +108,6 @@ impl Marks {
             in_keys,
             in_journal,
             registered: records::read(stored, REGISTERED)?,
-            is_unmarked: in_keys.is_none()
-                || stored.contains_key(&(StoragePlace::Keys, COPIED_KEY.into())),
             is_copy: stored.contains_key(&COPIED.into_name()),
         })
     }
@@ -122,6 +118,8 @@ impl Marks {
             || cx.newest_period() < record.floor && !cx.network().is_void(record.floor);
         Verdict::Lost(match record.recall {
             _ if is_old => Loss::OldData,
+            // A newcomer may be moved before it has promised anything. If its original has, peers show that number.
+            Recall::New if record.count == 0 => Loss::NewSeat,
             _ if self.is_copy || self.are_missing() && record.count > 0 => Loss::Copied,
             Recall::Lost => Loss::Unfinished,
             Recall::New => Loss::NewSeat,
@@ -138,7 +136,7 @@ impl Marks {
 
     /// A backup may have left the marker out, and only a journal can then show that it lacks nothing.
     fn are_missing(&self) -> bool {
-        self.is_unmarked && self.in_journal.is_none()
+        self.in_keys.is_none() && self.in_journal.is_none()
     }
 
     /// Peers can expose a journal only by a number that six of them have stored.
@@ -149,7 +147,7 @@ impl Marks {
     /// Whether it takes itself for one that has promised nothing. An earlier host, or a copy's original, may have
     /// stamped under a lower number, and peers will then show that.
     fn may_be_first_run(&self, record: &Record, verdict: Verdict) -> bool {
-        (record.number.is_none() || self.are_missing())
+        (record.number.is_none() || self.is_copy || self.are_missing())
             && (record.recall == Recall::New || verdict == Verdict::Kept && record.count == 0)
     }
 }
@@ -176,8 +174,9 @@ fn has_void(cx: &Context, periods: &[Period]) -> bool {
 
 /// The record, with the votes that it lacks. Data from before release 0.4 has none, and a journal may be ahead of it.
 fn read(cx: &Context, stored: &Stored) -> Result<Record, StartError> {
-    let is_empty =
-        cx.newest().is_none() && !stored.keys().any(|(place, _)| *place == StoragePlace::Disk);
+    let is_data =
+        |name: &(StoragePlace, _)| name.0 == StoragePlace::Disk && *name != COPIED.into_name();
+    let is_empty = cx.newest().is_none() && !stored.keys().any(is_data);
     let mut record = records::read(stored, MEMORY)?.unwrap_or_else(|| Record {
         recall: match (is_empty, cx.seat()) {
             (false, _) => Recall::Kept,

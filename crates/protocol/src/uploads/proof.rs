@@ -26,7 +26,7 @@ pub(crate) struct Proof {
     /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
     pub(super) is_suspect: bool,
     pub(super) sealed: Bytes,
-    /// Those that seated its committee, if peers may not know them. Release 0.3 couldn't read a record with them.
+    /// Those that seated its committee, if peers may not know them. They are stored once, in [`Undone`](super::Undone).
     pub(super) handovers: Vec<Handover>,
 }
 

@@ -1,7 +1,7 @@
 //! What peers can show a host that has rebooted or been upgraded, since it tells them of each such start.
 
 use lanternway_format::{KeyCertificate, Timestamp};
-use lanternway_protocol::{COPIED_KEY, Message, StoragePlace, note_lost_records};
+use lanternway_protocol::{COPIED_KEY, Message, StoragePlace};
 
 use crate::{
     memory::*,
@@ -128,20 +128,4 @@ fn a_known_copy_of_release_0_3_is_lost_once_though_no_peer_has_a_number() {
     assert_waits_for_a_sixth_peer(&mut nine);
     nine.restart(0);
     assert!(publish(&mut nine, &ALL[..6]));
-}
-
-/// Gives a host that has voted the note of a loss, as release 0.3 leaves one that this release wrote before it ran.
-fn upgrade_with_a_note(nine: &mut Nine, host: usize) {
-    note_lost_records(&mut nine.hosts[host].stored);
-    nine.restart(host);
-}
-
-/// A known issue: release 0.3 votes without making up for a loss, so its votes don't show that the note is outdated.
-#[test]
-#[should_panic(expected = "the note still counts")]
-fn a_note_of_a_loss_from_before_its_votes_under_release_0_3_delays_no_upgrade() {
-    let mut nine = before_the_upgrade();
-    upgrade_with_a_note(&mut nine, 0);
-    (1..6).for_each(|host| nine.restart(host));
-    assert!(publish(&mut nine, &ALL[..6]), "the note still counts");
 }

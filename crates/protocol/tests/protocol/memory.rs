@@ -66,8 +66,12 @@ fn the_marker_exposes_a_backup_of_the_same_period() {
     assert!(!restored_beside_liars(true, |_| {}));
 }
 
+fn remove_marker(stored: &mut Stored) {
+    stored.remove(&(StoragePlace::Keys, "marker".into()));
+}
+
 pub fn mark_as_copy(stored: &mut Stored) {
-    stored.insert((StoragePlace::Keys, COPIED_KEY.into()), Default::default());
+    stored.insert((StoragePlace::Disk, COPIED_KEY.into()), Default::default());
 }
 
 #[test]
@@ -120,10 +124,10 @@ fn a_power_cut_between_the_first_count_and_its_marker_is_no_loss() {
 }
 
 #[test]
-fn a_copy_is_no_loss_beside_a_journal_that_it_fits() {
+fn a_missing_marker_is_no_loss_beside_a_journal_that_fits() {
     let mut nine = nine();
     nine.split(&[&ALL[..6]]);
-    mark_as_copy(&mut nine.hosts[0].stored);
+    remove_marker(&mut nine.hosts[0].stored);
     nine.restart(0);
     assert!(publish(&mut nine, &ALL[..6]));
 }
@@ -217,9 +221,9 @@ fn once_it_has_caught_up_a_restart_needs_five_peers_again() {
     assert!(publish(&mut nine, &ALL[..6]));
 }
 
-/// Release 0.3 votes, and leaves the records and the marker of this release as they are.
+/// A power cut can come between a vote's own records and its count.
 #[test]
-fn going_back_a_release_and_forward_again_is_no_loss() {
+fn votes_that_are_stored_and_not_counted_are_no_loss() {
     let mut nine = nine();
     let mut before = nine.hosts[0].stored.clone();
     before.retain(|(_, key), _| RECORDS_OF_0_4.contains(&&key[..]));
@@ -250,15 +254,23 @@ fn a_lost_archive_is_a_loss() {
     assert_waits_for_a_sixth_peer(&mut nine);
 }
 
+/// Seats 0 to 5 stamp. Only three of them vote afterwards, and their disks have since been emptied.
 #[test]
-fn folders_of_release_0_3_have_kept_their_memory() {
+fn nine_that_all_start_as_lost_from_release_0_3_keep_their_receipts() {
     let mut nine = nine();
     nine.split(&[&ALL[..6]]);
-    for host in 0..6 {
+    nine.receipt(0, &retirement(&nine, 1)).unwrap();
+    nine.split(&[]);
+    for host in 0..9 {
         of_0_3(&mut nine.hosts[host].stored);
+        mark_as_copy(&mut nine.hosts[host].stored);
         nine.restart(host);
     }
-    assert!(publish(&mut nine, &ALL[..6]));
+    (3..6).for_each(|host| nine.wipe(host));
+    assert!(!publish(&mut nine, &ALL[..8]));
+    nine.is_lost = |from, _, message| from < 3 && message.round_claim().is_some();
+    assert!(publish(&mut nine, ALL));
+    assert!(shows_it(&nine.newest(8)));
 }
 
 fn founded_by_six() -> Nine {
@@ -456,7 +468,7 @@ fn a_moved_newcomer_that_restarts_while_it_catches_up_still_counts_its_leaver() 
         let stored = &mut nine.hosts[newcomer].stored;
         stored.retain(|(place, _), _| !is_reboot || *place != StoragePlace::Journal);
         if !takes_writes {
-            mark_as_copy(stored);
+            remove_marker(stored);
         }
         nine.restart(newcomer);
         nine.split(&[&six, &[newcomer, 8]]);
