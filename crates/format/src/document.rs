@@ -46,6 +46,8 @@ pub struct Body<E = Entry> {
     pub height: Height,
     /// The document that the votes were merged into.
     pub parent: Option<DocumentId>,
+    /// Its ancestors, from merge version 5 on.
+    pub log: Option<crate::Log>,
     /// What [`final_height`](Self::final_height) gives, in a document that follows a gap.
     pub final_before_gap: Option<Height>,
     /// The height of the first document that listed a relay. Merge version 3 doesn't record it.
@@ -62,6 +64,8 @@ pub struct Body<E = Entry> {
     pub votes: Digest,
     /// Network parameters. None is zero: zero means unset.
     pub params: BTreeMap<Word, u32>,
+    /// Network parameters that may be zero or negative, from merge version 5 on. Their names are apart from those of `params`.
+    pub int_params: BTreeMap<Word, i32>,
     /// The releases of Lanternway that the authorities recommend.
     pub recommended_versions: BTreeSet<Word>,
     /// The versions of relay software that they recommend.
@@ -104,6 +108,7 @@ impl Default for Body {
             valid_until: Default::default(),
             height: Default::default(),
             parent: Default::default(),
+            log: Default::default(),
             final_before_gap: Default::default(),
             founding_height: Default::default(),
             voidings: Default::default(),
@@ -112,6 +117,7 @@ impl Default for Body {
             voters: Default::default(),
             votes: Default::default(),
             params: Default::default(),
+            int_params: Default::default(),
             recommended_versions: Default::default(),
             recommended_relay_versions: Default::default(),
             sealing_keys: Default::default(),
@@ -176,6 +182,7 @@ impl<E> Body<E> {
             valid_until: self.valid_until,
             height: self.height,
             parent: self.parent,
+            log: self.log,
             final_before_gap: self.final_before_gap,
             founding_height: self.founding_height,
             voidings: self.voidings.clone(),
@@ -184,6 +191,7 @@ impl<E> Body<E> {
             voters: self.voters.clone(),
             votes: self.votes,
             params: self.params.clone(),
+            int_params: self.int_params.clone(),
             recommended_versions: self.recommended_versions.clone(),
             recommended_relay_versions: self.recommended_relay_versions.clone(),
             sealing_keys: self.sealing_keys.clone(),
@@ -213,11 +221,18 @@ impl<E> Body<E> {
 
     /// A network parameter, if it is set.
     pub fn param(&self, name: &str) -> Option<u32> {
-        self.params
-            .iter()
-            .find(|(key, _)| key.as_str() == name)
-            .map(|(_, value)| *value)
+        value_of(&self.params, name)
     }
+
+    /// A network parameter that may be zero or negative, if it is set.
+    pub fn int_param(&self, name: &str) -> Option<i32> {
+        value_of(&self.int_params, name)
+    }
+}
+
+fn value_of<T: Copy>(params: &BTreeMap<Word, T>, name: &str) -> Option<T> {
+    let found = params.iter().find(|(key, _)| key.as_str() == name);
+    found.map(|(_, value)| *value)
 }
 
 /// A hop of a path.

@@ -7,7 +7,8 @@ use crate::{FieldError, Flags, Word, limits::MAX_LINE_BYTES, text};
 /// The parts of an entry's text that this release doesn't know.
 ///
 /// Its text is the entry's whole list of flags if one of them is unknown, then all that follows the
-/// last known field: further words, and further lines up to the next known one.
+/// last known field: further words, and further lines up to the next known one. So the last entry's also
+/// holds the document's [`parts` line](crate::parts).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Extension(Option<Arc<str>>);
 
@@ -21,6 +22,13 @@ impl Extension {
     #[inline]
     pub fn parts(&self) -> (&str, &str) {
         self.0.as_deref().map_or(("", ""), split)
+    }
+
+    /// Its further words, each after its space, and its further lines, each after a line feed.
+    #[inline]
+    pub(crate) fn words_and_lines(&self) -> (&str, &str) {
+        let (_, rest) = self.parts();
+        rest.split_at(rest.find('\n').unwrap_or(rest.len()))
     }
 
     /// The known flags in its list of flags, if it has one. They must be the entry's.

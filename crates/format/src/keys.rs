@@ -255,6 +255,24 @@ impl Digest {
     }
 }
 
+/// A SHA-256 digest, spelled in unpadded base64. Deltas carry a line that release 0.4 has no model for as text,
+/// and this is 21 bytes shorter there than a [`Digest`].
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Hash256(pub [u8; 32]);
+
+impl Hash256 {
+    /// The hash of these pieces, joined.
+    #[inline]
+    pub fn of_pieces<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let mut hasher = Sha256::new();
+        for piece in pieces {
+            Work::HashedByte.count(piece.len());
+            hasher.update(piece);
+        }
+        Self(hasher.finalize().into())
+    }
+}
+
 /// The order of the bytes, without a call to `memcmp` for each comparison.
 macro_rules! ordered {
     ($($type:ident),*) => {$(
@@ -358,4 +376,10 @@ spelled!(
     "a digest (64 hexadecimal digits)",
     hex::encode,
     hex::decode
+);
+spelled!(
+    Hash256,
+    "a hash (43 base64 characters)",
+    |b| BASE64.encode_to_string(b),
+    |t| BASE64.decode_to_vec(t)
 );

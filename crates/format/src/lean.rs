@@ -141,6 +141,8 @@ pub trait Listed {
     fn id(&self) -> Fingerprint;
     /// Relay or cache.
     fn role(&self) -> Role;
+    /// What follows its known fields in the document.
+    fn extension(&self) -> &Extension;
 }
 
 impl Listed for Entry {
@@ -151,6 +153,10 @@ impl Listed for Entry {
     fn role(&self) -> Role {
         self.profile.role
     }
+
+    fn extension(&self) -> &Extension {
+        &self.extension
+    }
 }
 
 impl Listed for LeanEntry {
@@ -160,5 +166,9 @@ impl Listed for LeanEntry {
 
     fn role(&self) -> Role {
         self.role
+    }
+
+    fn extension(&self) -> &Extension {
+        &self.extension
     }
 }

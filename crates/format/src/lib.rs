@@ -24,8 +24,11 @@ mod introduction;
 mod keys;
 mod lean;
 pub mod limits;
+mod log;
 mod merge_order;
+mod merkle;
 mod network;
+pub mod parts;
 mod rank;
 mod receipt;
 mod revocation;
@@ -54,11 +57,12 @@ pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
 pub use introduction::Introduction;
 pub use keys::{
-    Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement,
+    Digest, Fingerprint, Hash256, PublicKey, Purpose, SecretKey, Signature, Statement,
     verify_each_by_zip_215,
 };
 pub use lean::{LeanBody, LeanEntry, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
+pub use log::{Log, LogError};
 pub use merge_order::{MergeOrder, MergePlan, OrderError};
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use rank::{Rank, RankedHandover};

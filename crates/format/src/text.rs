@@ -16,6 +16,7 @@ use std::{
 
 use self::header::{ANNEX, read_header_line, read_signature};
 pub(crate) use self::{
+    entry_line::write_traits,
     header::{render_header, render_signatures},
     sink::{Hashed, Sink},
 };

@@ -17,21 +17,28 @@ static FLAGS: LazyLock<[String; 256]> =
     LazyLock::new(|| std::array::from_fn(|bits| Flags::from_bits_truncate(bits as u8).to_string()));
 
 pub(super) fn write(entry: &LeanEntry, out: &mut Vec<u8>) {
-    let (all_flags, unknown) = entry.extension.parts();
+    let (_, unknown) = entry.extension.parts();
     let mut line = Line::start(out, entry.role.keyword());
     line.base64(&entry.id.0);
     line.base64(&entry.onion_key.0);
     line.optional(entry.ipv4, Line::ipv4);
     line.optional(entry.ipv6, Line::ipv6);
-    match all_flags {
-        "" => line.flags(entry.flags),
-        list => line.text(list.as_bytes()),
-    }
+    line.all_flags(entry);
     line.number(entry.weight);
     line.text(entry.version.as_str().as_bytes());
     line.text(entry.policy.as_str().as_bytes());
     line.optional(entry.family, |line, id| line.base64(&id.0));
     line.end(unknown);
+}
+
+/// Writes the words of an entry's line that many entries share, with no line end.
+pub(crate) fn write_traits(entry: &LeanEntry, out: &mut Vec<u8>) {
+    let mut line = Line::start(out, entry.role.keyword());
+    line.all_flags(entry);
+    line.text(entry.version.as_str().as_bytes());
+    line.text(entry.policy.as_str().as_bytes());
+    let (words, _) = entry.extension.words_and_lines();
+    out.extend_from_slice(words.as_bytes());
 }
 
 pub(super) fn read(role: Role, fields: &mut Fields<'_>) -> Result<LeanEntry, FieldError> {
@@ -90,6 +97,14 @@ impl<'a> Line<'a> {
     #[inline]
     pub(super) fn flags(&mut self, flags: Flags) {
         self.text(FLAGS[usize::from(flags.bits())].as_bytes());
+    }
+
+    #[inline]
+    fn all_flags(&mut self, entry: &LeanEntry) {
+        match entry.extension.parts() {
+            ("", _) => self.flags(entry.flags),
+            (list, _) => self.text(list.as_bytes()),
+        }
     }
 
     #[inline]

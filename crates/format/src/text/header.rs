@@ -6,7 +6,7 @@ use std::io::Write as _;
 use super::{FIRST_WORD, Fields};
 use crate::{
     Body, Committee, Digest, DocumentId, Endorsement, FieldError, Handover, KeyCertificate,
-    KeyRecord, NextHandover, Period, PositionWeights, RequiredVersion, Revocation, Seat,
+    KeyRecord, Log, NextHandover, Period, PositionWeights, RequiredVersion, Revocation, Seat,
     UnknownLine, VoidPeriods,
 };
 
@@ -31,6 +31,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     if let Some(parent) = body.parent {
         line!(out, "parent {} {}", parent.period, parent.digest);
     }
+    if let Some(Log { size, root }) = body.log {
+        line!(out, "log {size} {root}");
+    }
     if let Some(height) = body.final_before_gap {
         line!(out, "final-height {height}");
     }
@@ -54,6 +57,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     }
     for (name, value) in &body.params {
         line!(out, "param {name} {value}");
+    }
+    for (name, value) in &body.int_params {
+        line!(out, "int-param {name} {value}");
     }
     for version in &body.recommended_versions {
         line!(out, "recommended-version {version}");
@@ -149,6 +155,12 @@ pub(super) fn read_header_line<E>(
                 digest: fields.next("a digest")?,
             });
         }
+        "log" => {
+            body.log = Some(Log {
+                size: fields.next("a size")?,
+                root: fields.next("a hash")?,
+            });
+        }
         "final-height" => body.final_before_gap = Some(fields.next("a height")?),
         "founding-height" => body.founding_height = Some(fields.next("a height")?),
         "voided" => {
@@ -175,6 +187,10 @@ pub(super) fn read_header_line<E>(
         "param" => {
             body.params
                 .insert(fields.next("a parameter's name")?, fields.next("a number")?);
+        }
+        "int-param" => {
+            let name = fields.next("a parameter's name")?;
+            (body.int_params).insert(name, fields.next("a signed 32-bit number")?);
         }
         "recommended-version" => {
             body.recommended_versions.insert(fields.next("a version")?);

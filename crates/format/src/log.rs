@@ -1,0 +1,88 @@
+//! The log, by which a document commits to its ancestors.
+//!
+//! The annex holds the tree's frontier. So the next log follows from the parent alone, and an authority that
+//! has lost its disk merges as the others do.
+
+use serde::Serialize;
+
+use crate::{
+    Body, DocumentId, Hash256, UnverifiedDocument,
+    merkle::{self, Frontier},
+};
+
+/// Starts each line of the frontier. With a line for each node, an annex's delta carries only the new one.
+const NODE: &str = "log-node ";
+
+/// The head of an RFC 6962 tree over a document's latest ancestors, the oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Log {
+    /// How many it has. The first is so many below the document in height.
+    pub size: u64,
+    /// The tree's root.
+    pub root: Hash256,
+}
+
+impl Log {
+    /// A document's leaf, before it is hashed.
+    pub fn leaf(document: DocumentId) -> String {
+        format!("{} {}\n", document.period, document.digest)
+    }
+
+    /// The log that a child of this document has, if it has any.
+    pub fn after(parent: Option<&UnverifiedDocument>) -> Self {
+        Self::of(&frontier_after(parent))
+    }
+
+    fn of(frontier: &Frontier) -> Self {
+        Self {
+            size: frontier.size(),
+            root: frontier.root(),
+        }
+    }
+}
+
+/// Why a document's `log` line is false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
+pub enum LogError {
+    #[error("its annex's `log-node` lines don't lead to its `log` line")]
+    Frontier,
+    #[error("its `log` line is not its parent's log with that parent added")]
+    Parent,
+}
+
+impl Body {
+    /// Gives a body that has no log its parent's, with the parent added.
+    pub fn continue_log(&mut self, parent: Option<&UnverifiedDocument>) {
+        let frontier = frontier_after(parent);
+        let lines = frontier.nodes().iter().map(|node| format!("{NODE}{node}"));
+        self.unknown_annex_lines.extend(lines);
+        self.log = Some(Log::of(&frontier));
+    }
+
+    /// Checks any `log` line against the annex and the parent.
+    pub fn check_log(&self, parent: Option<&UnverifiedDocument>) -> Result<(), LogError> {
+        match self.log {
+            Some(_) if self.frontier().is_none() => Err(LogError::Frontier),
+            Some(log) if log != Log::after(parent) => Err(LogError::Parent),
+            _ => Ok(()),
+        }
+    }
+
+    fn frontier(&self) -> Option<Frontier> {
+        let lines = self.unknown_annex_lines.iter();
+        let nodes = lines.filter_map(|line| line.strip_prefix(NODE));
+        let nodes = nodes.map(str::parse).collect::<Result<_, _>>().ok()?;
+        Frontier::new(self.log?.size, nodes).filter(|it| Some(Log::of(it)) == self.log)
+    }
+}
+
+/// After a parent with no log, or a broken one, a new log begins. Nothing may stop a merge.
+fn frontier_after(parent: Option<&UnverifiedDocument>) -> Frontier {
+    let Some(parent) = parent else {
+        return Frontier::default();
+    };
+    let mut frontier = parent.unverified_body().frontier().unwrap_or_default();
+    frontier.push(merkle::leaf([Log::leaf(parent.id()).as_bytes()]));
+    frontier
+}
