@@ -10,7 +10,7 @@ use lanternway_format::{Period, UnverifiedLean};
 use crate::guards::{Dealer, Kept};
 use crate::library::Library;
 use crate::preload::Preloader;
-use crate::prepare::Prepared;
+use crate::questions::Questions;
 use crate::visit::Kind;
 use crate::wave::Wave;
 use crate::{Caches, Clients, Setup, WaveRecord, floor, visit};
@@ -89,10 +89,8 @@ impl Generator {
 
         let lags = visits.iter().map(|visit| visit.behind);
         let lags: BTreeSet<_> = lags.chain([None, Some(1)]).collect();
-        let prepared = Arc::new(Prepared::new());
-        let needs = Prepared::needs(setup, &self.library, period, &visits);
         let wave = Wave {
-            prepared: prepared.clone(),
+            questions: Questions::new(),
             dealer: Dealer::new(self.guards.clone(), setup, popularity),
             setup: setup.clone(),
             library: self.library.clone(),
@@ -101,18 +99,12 @@ impl Generator {
             tally: Default::default(),
         };
         let cut = setup.instant(schedule.cut(period));
-        let starts = visits
-            .iter()
-            .map(|visit| wave.start_of(visit))
-            .min()
-            .unwrap_or(cut);
         let rehearsal = tokio::spawn(async move {
             // Work takes no virtual time, so there is nothing to spare the wave.
             if is_simulated {
                 return Ok(());
             }
             tokio::time::sleep_until(cut).await;
-            std::thread::spawn(move || prepared.make(&needs, starts));
             preloader.rehearse(oldest, period).await
         });
         let record = wave.run(visits).await;

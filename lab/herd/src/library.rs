@@ -14,7 +14,7 @@ use lanternway_download::Caches;
 use lanternway_format::{Digest, LeanDocument, Network, Period, PublicKey, Trust, UnverifiedLean};
 
 use crate::Via;
-use crate::prepare::processor_time;
+use crate::questions::processor_time;
 
 pub(crate) struct Library {
     pub network: Arc<Network>,

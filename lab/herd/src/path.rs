@@ -1,13 +1,12 @@
 //! How a simulated client, or any other part of the lab, reaches servers.
 
-use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 
 use lanternway_format::PublicKey;
-use lanternway_net::seal::{Agreement, SealError};
+use lanternway_net::seal::{Agreement, Repeats, SealError};
 use lanternway_net::{Binding, Connecting, Endpoint, Opening, Tcp, Transport};
 
 use crate::{link, sim};
@@ -17,8 +16,9 @@ use crate::{link, sim};
 pub enum Medium {
     /// The host's own network, from whichever address it has.
     Direct,
-    /// The kernel's sockets, through a [`Link`](crate::link::Link) on this machine.
-    Shaped,
+    /// A [`Link`](crate::link::Link) on this machine: by this trunk for light clients' datagrams, and
+    /// by the kernel's sockets for all else.
+    Shaped(Arc<link::Trunk>),
     /// A network in virtual time.
     Simulated(Arc<sim::Network>),
 }
@@ -28,12 +28,9 @@ pub enum Medium {
 pub(crate) struct Path {
     medium: Medium,
     from: Option<Ipv4Addr>,
-    /// Key agreements that were made before the wave, and how many this client has taken.
-    prepared: Option<(Arc<Agreements>, Arc<AtomicU32>)>,
+    /// A light client's shared questions, and how many of them it has asked.
+    light: Option<(Arc<Repeats>, Arc<AtomicU32>)>,
 }
-
-/// Unused key agreements, by the server's key.
-pub(crate) type Agreements = Mutex<HashMap<PublicKey, Vec<Agreement>>>;
 
 impl Medium {
     /// The path of client `number`.
@@ -47,7 +44,7 @@ impl Medium {
         Path {
             medium: self.clone(),
             from,
-            prepared: None,
+            light: None,
         }
     }
 
@@ -57,22 +54,22 @@ impl Medium {
 }
 
 impl Path {
-    /// Takes its key agreements from `prepared`, for as long as there are any.
-    pub fn with_prepared(self, prepared: Arc<Agreements>) -> Self {
-        let prepared = Some((prepared, Arc::default()));
-        Self { prepared, ..self }
+    /// The path of a light client, which takes its questions from `repeats`.
+    pub fn light(self, repeats: Arc<Repeats>) -> Self {
+        let light = Some((repeats, Arc::default()));
+        Self { light, ..self }
     }
 
-    /// How many prepared key agreements it has used.
-    pub fn agreements_taken(&self) -> u32 {
-        (self.prepared.as_ref()).map_or(0, |(_, taken)| taken.load(Relaxed))
+    /// How many key agreements a real client would have made in its place.
+    pub fn agreements_skipped(&self) -> u32 {
+        (self.light.as_ref()).map_or(0, |(_, asked)| asked.load(Relaxed))
     }
 
     fn own(&self) -> Option<IpAddr> {
         self.from.map(IpAddr::from)
     }
 
-    fn simulated_ends(&self, server: &Endpoint) -> io::Result<(Ipv4Addr, SocketAddrV4)> {
+    fn ipv4_ends(&self, server: &Endpoint) -> io::Result<(Ipv4Addr, SocketAddrV4)> {
         let server = server.socket_addr().and_then(sim::ipv4);
         let from = self.from.unwrap_or(Ipv4Addr::LOCALHOST);
         Ok((from, server.ok_or(io::ErrorKind::NetworkUnreachable)?))
@@ -83,7 +80,7 @@ impl Transport for Path {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         match (&self.medium, server.socket_addr()) {
             (Medium::Simulated(network), _) => Box::pin(async {
-                let (from, to) = self.simulated_ends(server)?;
+                let (from, to) = self.ipv4_ends(server)?;
                 Ok(Box::new(network.connect(from, to).await?) as _)
             }),
             (_, Some(address)) => Box::pin(Tcp::connect_from(self.own(), address)),
@@ -104,12 +101,18 @@ impl Transport for Path {
 
     fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
         Box::pin(async {
-            let Medium::Simulated(network) = &self.medium else {
-                return Ok(Box::new(self.datagram_socket(server).await?) as _);
-            };
-            let (from, to) = self.simulated_ends(server)?;
-            let port = network.bind(SocketAddrV4::new(from, 0));
-            Ok(Box::new(port.connected_to(SocketAddr::V4(to))) as _)
+            Ok(match &self.medium {
+                Medium::Simulated(network) => {
+                    let (from, to) = self.ipv4_ends(server)?;
+                    let port = network.bind(SocketAddrV4::new(from, 0));
+                    Box::new(port.connected_to(SocketAddr::V4(to))) as _
+                }
+                Medium::Shaped(trunk) if self.light.is_some() => {
+                    let (from, to) = self.ipv4_ends(server)?;
+                    Box::new(trunk.open(from, to)) as _
+                }
+                _ => Box::new(self.datagram_socket(server).await?) as _,
+            })
         })
     }
 
@@ -117,12 +120,10 @@ impl Transport for Path {
         if let Medium::Simulated(network) = &self.medium {
             return Ok(network.agree(server));
         }
-        let prepared = self.prepared.as_ref().and_then(|(prepared, taken)| {
-            let mut prepared = prepared.lock().expect("no holder panics");
-            let agreement = prepared.get_mut(server)?.pop()?;
-            taken.fetch_add(1, Relaxed);
-            Some(agreement)
-        });
-        prepared.map_or_else(|| Agreement::new(server), Ok)
+        let Some((repeats, asked)) = &self.light else {
+            return Agreement::new(server);
+        };
+        asked.fetch_add(1, Relaxed);
+        repeats.clone().dangerously_agree(*server)
     }
 }

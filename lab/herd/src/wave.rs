@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::assignment::Assignment;
 use crate::guards::Dealer;
 use crate::library::{Held, Library};
-use crate::prepare::Prepared;
+use crate::questions::Questions;
 use crate::tally::{Effort, Ending, Finish, Tally};
 use crate::visit::{self, FirstChoice, Kind, Visit};
 use crate::{Clients, Setup, Via, WaveRecord, light, real};
@@ -29,7 +29,7 @@ pub(crate) struct Wave {
     pub library: Arc<Library>,
     pub clients: Clients,
     pub period: Period,
-    pub prepared: Arc<Prepared>,
+    pub questions: Questions,
     pub dealer: Dealer,
     pub tally: Mutex<Tally>,
 }
@@ -72,7 +72,7 @@ impl Wave {
         self.clients.fetch_ahead && visit.behind == Some(1)
     }
 
-    pub fn start_of(&self, visit: &Visit) -> Instant {
+    fn start_of(&self, visit: &Visit) -> Instant {
         let schedule = self.library.network.schedule();
         if !self.fetches_ahead(visit) {
             return self
@@ -142,7 +142,7 @@ impl Wave {
             } else {
                 due
             };
-            ending.skipped_work += self.prepared.work * assignment.path.agreements_taken();
+            ending.skipped_work += self.questions.work * assignment.path.agreements_skipped();
             if self.setup.medium.is_simulated() {
                 ending.skipped_work = self.typical_work(&ending);
             }
@@ -220,7 +220,7 @@ impl Wave {
             datagrams: !self.clients.streams_only,
             first,
             path: match visit.kind {
-                Kind::Light => path.with_prepared(self.prepared.agreements.clone()),
+                Kind::Light => path.light(self.questions.repeats.clone()),
                 _ => path,
             },
             clock: self.setup.clock.clone(),

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use lanternway_herd::link::{self, Link};
+use lanternway_herd::link::{self, Link, Trunk};
 use lanternway_herd::{Caches, Clients, SharedAddresses};
-use lanternway_net::Tcp;
+use lanternway_net::{Datagrams, Tcp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UdpSocket};
 
@@ -26,7 +26,9 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
             stream.write_all(&reply).await.unwrap();
         }
     });
-    let link = Link::start(1).unwrap();
+    let link = Link::start(1, 1).unwrap();
+    let trunk = Arc::<Trunk>::default();
+    tokio::spawn(trunk.clone().run(0));
     let clients = Clients {
         round_trip_ms: Some([100, 100]),
         ..Clients::default()
@@ -65,12 +67,12 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
             .configure(&clients, &Caches::default(), &[cache]);
     };
     shape(0.0, 0.0);
-    assert_eq!(echoes(cache).await, 200);
+    assert_eq!(echoes(cache, &trunk).await, 200);
     shape(0.0, 0.5);
-    assert!((60..140).contains(&echoes(cache).await));
+    assert!((60..140).contains(&echoes(cache, &trunk).await));
     // A round trip survives with a chance of 0.25.
     shape(0.5, 0.0);
-    assert!((15..90).contains(&echoes(cache).await));
+    assert!((15..90).contains(&echoes(cache, &trunk).await));
     // Bursts are split where they lose a segment, and TCP must still make sense of the rest.
     shape(0.05, 1.0);
     let mut received = Vec::new();
@@ -93,7 +95,7 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
     link.paths()
         .configure(&sharing, &Caches::default(), &[cache]);
     senders.lock().unwrap().clear();
-    assert_eq!(echoes(cache).await, 200);
+    assert_eq!(echoes(cache, &trunk).await, 200);
     assert_eq!(senders.lock().unwrap().len(), 1);
     let lossy = Clients {
         packet_loss: 0.05,
@@ -117,14 +119,20 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
     );
 }
 
-/// How many of 200 clients get their one datagram back.
-async fn echoes(cache: SocketAddr) -> usize {
+/// How many of 200 clients get their one datagram back. Every other one uses the trunk.
+async fn echoes(cache: SocketAddr, trunk: &Arc<Trunk>) -> usize {
     let ask = |number| async move {
-        let socket = UdpSocket::bind((link::client_address(number), 0))
-            .await
-            .unwrap();
+        let from = link::client_address(number);
+        let socket: Box<dyn Datagrams> = match cache {
+            SocketAddr::V4(cache) if number % 2 == 0 => Box::new(trunk.open(from, cache)),
+            _ => Box::new(
+                Tcp::datagram_socket_from(Some(from.into()), cache)
+                    .await
+                    .unwrap(),
+            ),
+        };
         let start = Instant::now();
-        socket.send_to(b"hello", cache).await.unwrap();
+        socket.send(b"hello").await.unwrap();
         let mut buffer = [0; 16];
         let reply = tokio::time::timeout(ROUND_TRIP * 20, socket.recv(&mut buffer)).await;
         assert!(start.elapsed() >= ROUND_TRIP);

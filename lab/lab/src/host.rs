@@ -101,7 +101,7 @@ impl Host {
         );
         let client_link = stage
             .is_shaped()
-            .then(|| Link::start(stage.layout.seed).map(Arc::new))
+            .then(|| Link::start(stage.layout.seed, stage.layout.generators()).map(Arc::new))
             .transpose()?;
         let shared = HostShared {
             stage: stage.clone(),

@@ -11,6 +11,8 @@
 mod message;
 mod outline;
 mod pieces;
+#[cfg(feature = "testing")]
+mod repeats;
 mod reply;
 mod suite;
 #[cfg(feature = "testing")]
@@ -24,6 +26,8 @@ use message::ASK_BYTES;
 pub use message::{Answer, AnswerKind, Ask, Blocks, Extent, lags};
 pub use outline::{Hint, Outline};
 pub use pieces::PieceKey;
+#[cfg(feature = "testing")]
+pub use repeats::Repeats;
 use reply::ReplySecret;
 pub use reply::{MAX_ANSWER_BYTES, RECORD_BYTES, ReplyReader, ReplyWriter};
 

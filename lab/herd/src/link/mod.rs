@@ -21,6 +21,7 @@ mod queue;
 mod schedule;
 mod traffic;
 mod translator;
+mod trunk;
 
 use std::ffi::OsStr;
 use std::process::Command;
@@ -38,9 +39,13 @@ pub use self::paths::{Paths, client_address};
 pub use self::queue::Queue;
 pub(crate) use self::schedule::{Schedule, TICK};
 pub use self::traffic::Traffic;
+use self::trunk::LinkEnd;
+pub use self::trunk::Trunk;
 use crate::Histogram;
 
-/// The most threads that move packets. A herd of 200,000 keeps 7 to 12 cores busy.
+/// Ethernet's, IPv4's and UDP's headers.
+pub(crate) const DATAGRAM_HEADER_BYTES: usize = 42;
+/// The most threads that move packets.
 const MAX_THREADS: usize = 14;
 
 /// The shaped network. Dropping it cuts every client off.
@@ -62,22 +67,30 @@ pub struct LinkReport {
 struct Shared {
     epoch: Instant,
     paths: Paths,
+    /// One for each shard of the clients.
+    trunks: Vec<LinkEnd>,
     stopping: AtomicBool,
 }
 
 impl Link {
-    /// Starts moving packets, at first without delay. Needs [`enter_namespace`].
-    pub fn start(seed: u64) -> anyhow::Result<Self> {
+    /// Starts moving packets, at first without delay, with a [`Trunk`] for each of `shards`.
+    /// Needs [`enter_namespace`].
+    pub fn start(seed: u64, shards: usize) -> anyhow::Result<Self> {
+        let count = (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_THREADS);
+        let devices = namespace::open_device(count)?;
         let shared = Arc::new(Shared {
             epoch: Instant::now(),
             paths: Paths::new(seed),
+            trunks: (0..shards).map(LinkEnd::listen).collect::<Result<_, _>>()?,
             stopping: AtomicBool::new(false),
         });
-        let count = (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_THREADS);
-        let threads = namespace::open_device(count)?.into_iter().map(|device| {
+        let threads = devices.into_iter().enumerate().map(|(index, device)| {
             let shared = shared.clone();
             let thread = std::thread::Builder::new().name("link".into());
-            thread.spawn(move || line::run(&device, &shared))
+            thread.spawn(move || {
+                let trunks = Vec::from_iter(shared.trunks.iter().skip(index).step_by(count));
+                line::run(&device, &trunks, &shared)
+            })
         });
         let threads = threads.collect::<Result<_, _>>()?;
         Ok(Self { shared, threads })

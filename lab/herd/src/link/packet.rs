@@ -3,7 +3,9 @@
 use std::io;
 use std::net::SocketAddrV4;
 
-use etherparse::{IpNumber, Ipv4Header, Ipv4HeaderSlice, TcpHeaderSlice, UdpHeaderSlice};
+use etherparse::{
+    IpNumber, Ipv4Header, Ipv4HeaderSlice, PacketBuilder, TcpHeaderSlice, UdpHeaderSlice,
+};
 use tun_rs::{VIRTIO_NET_HDR_LEN, VirtioNetHdr, gso_split};
 
 /// What Ethernet's header adds to each segment.
@@ -58,6 +60,19 @@ impl Headers {
         })
     }
 
+    /// What the segments of the burst `bytes` carry, end to end.
+    pub fn payload<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[VIRTIO_NET_HDR_LEN + usize::from(self.offload.hdr_len)..]
+    }
+
+    /// The most that one segment carries.
+    pub fn segment_bytes(&self) -> usize {
+        match self.offload.gso_size {
+            0 => usize::MAX,
+            size => size.into(),
+        }
+    }
+
     /// The segments of the burst `bytes`, each a packet of its own.
     pub fn split(&self, bytes: &[u8]) -> io::Result<Vec<Vec<u8>>> {
         if self.segments == 1 {
@@ -79,6 +94,16 @@ impl Headers {
         }
         Ok(segments)
     }
+}
+
+/// A UDP packet, as the device takes it.
+pub(super) fn datagram([from, to]: [SocketAddrV4; 2], payload: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let headers = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), u8::MAX)
+        .udp(from.port(), to.port());
+    let mut bytes = Vec::with_capacity(VIRTIO_NET_HDR_LEN + headers.size(payload.len()));
+    bytes.resize(VIRTIO_NET_HDR_LEN, 0);
+    headers.write(&mut bytes, payload)?;
+    Ok(bytes)
 }
 
 /// Gives the packet other ends. Its TCP or UDP checksum needs no repair: the kernel left that to the

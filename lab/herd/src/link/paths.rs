@@ -215,7 +215,7 @@ fn shared_number(index: u64) -> u32 {
     (MAX_CLIENTS - 1 - index) as u32
 }
 
-fn client_number(address: Ipv4Addr) -> Option<u32> {
+pub(super) fn client_number(address: Ipv4Addr) -> Option<u32> {
     let [127, wide @ 128..=255, narrow, host] = address.octets().map(u32::from) else {
         return None;
     };

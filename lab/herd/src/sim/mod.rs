@@ -25,10 +25,8 @@ pub use self::port::Port;
 pub use self::processor::{Processor, Work};
 use self::tcp::{Connection, Segment};
 use crate::draw::Draw;
-use crate::link::{Downlink, Paths, Schedule, TICK};
+use crate::link::{DATAGRAM_HEADER_BYTES, Downlink, Paths, Schedule, TICK};
 
-/// Ethernet's, IPv4's and UDP's headers.
-const DATAGRAM_HEADER_BYTES: usize = 42;
 /// Linux's range for ports that it chooses.
 const EPHEMERAL_PORTS: std::ops::Range<u16> = 32_768..61_000;
 

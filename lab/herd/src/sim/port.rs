@@ -1,10 +1,9 @@
 //! A bound port of the simulated network: its datagrams, and the connections yet to be accepted.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
@@ -13,6 +12,7 @@ use lanternway_server::Carrier;
 use tokio_util::io::InspectWriter;
 
 use super::{Content, Event, Network, Packet, Processor, costs, ipv4, tcp};
+use crate::inbox::Inbox;
 use crate::link::TICK;
 
 /// Linux's usual limit on a listener's backlog.
@@ -31,15 +31,6 @@ pub struct Port {
 
 /// A client's port, which talks to one server.
 struct Connected(Arc<Port>, SocketAddr);
-
-struct Inbox<T>(Mutex<Unread<T>>);
-
-struct Unread<T> {
-    /// Each with the room that it takes.
-    items: VecDeque<(T, usize)>,
-    room: usize,
-    reader: Option<Waker>,
-}
 
 impl Port {
     pub(super) fn new(network: Arc<Network>, address: SocketAddrV4, processor: Processor) -> Self {
@@ -149,37 +140,5 @@ impl Datagrams for Connected {
                 }
             }
         })
-    }
-}
-
-impl<T> Inbox<T> {
-    fn new(room: usize) -> Self {
-        Self(Mutex::new(Unread {
-            items: VecDeque::new(),
-            room,
-            reader: None,
-        }))
-    }
-
-    /// Whether there was room for it.
-    fn push(&self, item: T, size: usize) -> bool {
-        let mut unread = self.0.lock().expect("no holder panics");
-        let fits = size <= unread.room;
-        if fits {
-            unread.room -= size;
-            unread.items.push_back((item, size));
-        }
-        unread.reader.take().into_iter().for_each(Waker::wake);
-        fits
-    }
-
-    fn poll(&self, context: &Context<'_>) -> Poll<T> {
-        let mut unread = self.0.lock().expect("no holder panics");
-        let Some((item, size)) = unread.items.pop_front() else {
-            unread.reader = Some(context.waker().clone());
-            return Poll::Pending;
-        };
-        unread.room += size;
-        Poll::Ready(item)
     }
 }

@@ -7,7 +7,9 @@ mod watchers;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context as _;
 use lanternway_format::Period;
+use lanternway_herd::link::Trunk;
 use lanternway_herd::{Generator, Medium, Setup, Shard, tor_sizes};
 use lanternway_net::system_time;
 use tokio::runtime::Builder;
@@ -69,14 +71,21 @@ pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
                 let crowds = crate::crowd::run(stage.clone(), recorder.clone());
                 tokio::try_join!(relays::run(&stage, shard, recorder), crowds).map(drop)
             }
-            Role::Clients(shard) => clients(stage, shard).await,
+            Role::Clients(shard) if stage.is_shaped() => {
+                let trunk = Arc::<Trunk>::default();
+                tokio::select! {
+                    ended = tokio::spawn(trunk.clone().run(shard)) => match ended?.context("the link is gone")? {},
+                    ended = clients(stage, shard, Medium::Shaped(trunk)) => ended,
+                }
+            }
+            Role::Clients(shard) => clients(stage, shard, Medium::Direct).await,
             Role::Watchers => watchers::run(stage).await,
         }
     })
 }
 
 /// Returns when the last wave is over.
-async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
+async fn clients(stage: Arc<Stage>, shard: usize, medium: Medium) -> anyhow::Result<()> {
     let recorder = Recorder::open(&stage.launch.records, &Role::Clients(shard).name())?;
     let (caches, authorities) = (
         stage::addresses(stage.prepared.caches())?,
@@ -104,11 +113,7 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
             index: shard,
             count: stage.layout.generators(),
         },
-        medium: if stage.is_shaped() {
-            Medium::Shaped
-        } else {
-            Medium::Direct
-        },
+        medium,
         clock: lanternway_net::Clock::system(),
     };
     let generator = Generator::new(setup.clone());

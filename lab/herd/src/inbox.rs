@@ -1,0 +1,46 @@
+//! What waits to be read at one of the lab's stand-ins for a socket.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::task::{Context, Poll, Waker};
+
+pub(crate) struct Inbox<T>(Mutex<Unread<T>>);
+
+struct Unread<T> {
+    /// Each with the room that it takes.
+    items: VecDeque<(T, usize)>,
+    room: usize,
+    reader: Option<Waker>,
+}
+
+impl<T> Inbox<T> {
+    pub fn new(room: usize) -> Self {
+        Self(Mutex::new(Unread {
+            items: VecDeque::new(),
+            room,
+            reader: None,
+        }))
+    }
+
+    /// Whether there was room for it.
+    pub fn push(&self, item: T, size: usize) -> bool {
+        let mut unread = self.0.lock().expect("no holder panics");
+        let fits = size <= unread.room;
+        if fits {
+            unread.room -= size;
+            unread.items.push_back((item, size));
+        }
+        unread.reader.take().into_iter().for_each(Waker::wake);
+        fits
+    }
+
+    pub fn poll(&self, context: &Context<'_>) -> Poll<T> {
+        let mut unread = self.0.lock().expect("no holder panics");
+        let Some((item, size)) = unread.items.pop_front() else {
+            unread.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        unread.room += size;
+        Poll::Ready(item)
+    }
+}
