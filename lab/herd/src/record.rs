@@ -128,6 +128,14 @@ impl WaveRecord {
     }
 }
 
+impl<'a> std::iter::Sum<&'a Self> for WaveRecord {
+    fn sum<I: Iterator<Item = &'a Self>>(records: I) -> Self {
+        let mut sum = Self::default();
+        records.for_each(|record| sum.merge(record));
+        sum
+    }
+}
+
 impl Class {
     fn merge(&mut self, other: &Self) {
         self.waits.merge(&other.waits);

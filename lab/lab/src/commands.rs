@@ -1,6 +1,6 @@
 //! The command line.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use crate::layout::{Deployment, Layout, Order};
 use crate::output::Output;
 use crate::record::Recorder;
 use crate::report::Report;
-use crate::scenario::{self, Scenario, Servers};
+use crate::scenario::Servers;
 use crate::stage::{Launch, Stage};
 use crate::supervisor::flood;
 use crate::{files, mixes, plan, roles, simulation};
@@ -43,6 +43,9 @@ pub enum Command {
     Simulate {
         #[command(flatten)]
         what: What,
+        /// Simulate this many separate copies, with successive seeds and on every core, and report them as one network
+        #[arg(long, value_name = "COUNT", default_value_t = NonZeroU16::MIN)]
+        slices: NonZeroU16,
     },
     /// Make the folder that every host of a run on separate hosts needs a copy of
     #[command(
@@ -173,8 +176,8 @@ impl Command {
     pub fn run(self, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::Run { what, out, checker } => run(&what, out, &checker.path(), output),
-            Self::Simulate { what } => {
-                let report = simulation::run(&what.order())?;
+            Self::Simulate { what, slices } => {
+                let report = simulation::run(&what.order(), slices)?;
                 output.report(&report, &report)
             }
             Self::Prepare {
@@ -258,7 +261,7 @@ impl Command {
 
 /// The steps of a run on separate hosts, with one host.
 fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> anyhow::Result<()> {
-    let scenario = Scenario::parse(&scenario::text_with(&what.scenario, &what.set)?)?;
+    let scenario = what.order().scenario()?;
     if scenario.run.servers != Servers::Caches {
         let found = std::process::Command::new("nginx").arg("-v").output();
         found.context("this comparison needs the program nginx")?;

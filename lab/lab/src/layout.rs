@@ -82,6 +82,17 @@ pub struct Order<'a> {
     pub consensuses: &'a [PathBuf],
 }
 
+impl Order<'_> {
+    /// The scenario as it will run.
+    pub fn scenario(&self) -> anyhow::Result<Scenario> {
+        Ok(Scenario::parse(&self.text()?)?.shrunk(self.shrink))
+    }
+
+    fn text(&self) -> anyhow::Result<String> {
+        scenario::text_with(self.scenario_file, self.set)
+    }
+}
+
 /// Where it will run.
 pub enum Deployment<'a> {
     /// On free ports, which stay claimed.
@@ -110,8 +121,7 @@ impl Layout {
 
     /// Writes the keys, the scenario and the layout to `dir`. No time is fixed yet.
     pub fn prepare(dir: &Path, order: &Order, mut deployment: Deployment) -> anyhow::Result<()> {
-        let text = scenario::text_with(order.scenario_file, order.set)?;
-        let scenario = Scenario::parse(&text)?.shrunk(order.shrink);
+        let scenario = order.scenario()?;
         let run = &scenario.run;
         let wanted = if run.replay { run.periods as usize } else { 0 };
         ensure!(
@@ -207,7 +217,7 @@ impl Layout {
             std::fs::copy(consensus, consensus_file(dir, round))
                 .map_err(|error| FileError::new(consensus, error))?;
         }
-        std::fs::write(dir.join(SCENARIO_FILE), text)?;
+        std::fs::write(dir.join(SCENARIO_FILE), order.text()?)?;
         let name = order
             .scenario_file
             .file_stem()

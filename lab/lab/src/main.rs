@@ -27,6 +27,7 @@ mod nginx;
 #[path = "../../../crates/lanternway/src/output.rs"]
 #[allow(dead_code, reason = "the lab has no command that shows progress")]
 mod output;
+mod parallel;
 mod plan;
 mod prebuilt;
 mod record;

@@ -295,3 +295,28 @@ fn later_guards_are_as_uneven_as_the_first_unless_paths_are_simple() {
         ["clients.simple_paths=false", "clients.simple_paths=true"].map(requests);
     assert!(uneven > simple + 0.5, "{uneven} and {simple}");
 }
+
+#[test]
+fn slices_add_up_to_the_runs_of_their_seeds() {
+    let run = |seed, slices| {
+        report(
+            HERD,
+            &["--shrink", "10", "--seed", seed, "--slices", slices],
+        )
+    };
+    let [whole, first, second] = [run("5", "2"), run("5", "1"), run("6", "1")];
+    let sent = |report: &Value| report["link"]["sent_bytes"].as_u64().unwrap();
+    assert_eq!(sent(&whole), sent(&first) + sent(&second));
+    let [count, longest] =
+        ["count", "max"].map(|figure| [&whole, &first, &second].map(|it| warm(it, 0, figure)));
+    assert_eq!(
+        (count[0], longest[0]),
+        (count[1] + count[2], longest[1].max(longest[2]))
+    );
+    assert!(
+        whole["periods"][0]["goodput"]["of_uplinks"]
+            .as_f64()
+            .unwrap()
+            < 1.0
+    );
+}

@@ -30,8 +30,8 @@ const BAD_CACHES: [&str; 12] = [
 const LONGEST_LAG: u32 = 24;
 
 /// What is drawn, each by itself, so that a search can change one and keep the rest.
-const TRAITS: [fn(&mut StdRng) -> Trait; 10] = [
-    churn, lags, cold, size, arrival, popularity, uplinks, paths, bad_caches, outage,
+const TRAITS: [fn(&mut StdRng) -> Trait; 11] = [
+    churn, lags, cold, size, arrival, popularity, uplinks, paths, bad_caches, outage, cpu,
 ];
 
 #[derive(Clone)]
@@ -226,6 +226,14 @@ fn outage(rng: &mut StdRng) -> Trait {
         ),
         ..Trait::default()
     }
+}
+
+/// Down to where the mean cache is about as short of processor time as of bandwidth.
+fn cpu(rng: &mut StdRng) -> Trait {
+    let share = pick(&[None, Some(1.0), Some(0.5), Some(0.25)], rng);
+    share.map_or_else(Trait::default, |share| {
+        keys(format!("cpu {share}"), format!("caches.cpu = {share:?}"))
+    })
 }
 
 fn fault(kind: &str, keys: &str) -> String {

@@ -3,10 +3,9 @@
 mod mix;
 
 use std::fmt::Write as _;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::Stdio;
-use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use rand::SeedableRng;
@@ -15,8 +14,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use self::mix::Mix;
+use crate::layout::Order;
 use crate::output::Output;
-use crate::simulation;
+use crate::{parallel, simulation};
 
 /// A mix's waits should stay within this multiple of the floor, plus its class's [`ALLOWANCES_S`].
 const FLOOR_FACTOR: f64 = 1.1;
@@ -41,7 +41,7 @@ pub struct Command {
     climb: u32,
     /// Run them in virtual time
     // A simulation repeats exactly, and took 42 s of one core for 200,000 clients. It is off because
-    // it has no processors: 25 of 28 waits were within 15% of real ones, and one was twice as long.
+    // its kernel is a model: 25 of 28 waits were within 15% of real ones, and one was twice as long.
     // Turn it on to search many mixes, and confirm the worst on real sockets. See
     // journal/simulating-the-herd.md.
     #[arg(long)]
@@ -49,14 +49,17 @@ pub struct Command {
     /// How many to simulate at a time
     #[arg(long, requires = "simulate", default_value_t = NonZeroUsize::MIN)]
     jobs: NonZeroUsize,
-    /// Divide the clients and the caches' uplinks by this
+    /// A key in place of each mix's own, in TOML, such as clients.simple_paths=true. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Divide the clients and the caches' uplinks and cpu by this
     #[arg(long, value_name = "TIMES", default_value_t = NonZeroU32::MIN)]
     shrink: NonZeroU32,
     /// Keep each mix's scenario in this folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Print the mix's scenario, and run nothing
-    #[arg(long, conflicts_with_all = ["count", "shrink", "climb", "simulate", "out"])]
+    #[arg(long, conflicts_with_all = ["count", "set", "shrink", "climb", "simulate", "out"])]
     print: bool,
 }
 
@@ -133,22 +136,11 @@ impl Command {
     }
 
     fn try_all(&self, mixes: Vec<(String, Mix)>) -> anyhow::Result<Vec<Trial>> {
-        let left = Mutex::new(mixes.into_iter());
-        let work = || {
-            let next = || left.lock().expect("no holder panics").next();
-            let each = |(name, mix): (String, _)| {
-                self.try_one(&name, mix)
-                    .with_context(|| format!("mix {name}"))
-            };
-            std::iter::from_fn(next).map(each).collect::<Vec<_>>()
+        let each = |(name, mix): (String, _)| {
+            self.try_one(&name, mix)
+                .with_context(|| format!("mix {name}"))
         };
-        std::thread::scope(|scope| {
-            let workers: Vec<_> = (0..self.jobs.get()).map(|_| scope.spawn(work)).collect();
-            let done = workers
-                .into_iter()
-                .flat_map(|worker| worker.join().expect("no run panics"));
-            done.collect()
-        })
+        parallel::map(mixes, self.jobs, each).into_iter().collect()
     }
 
     fn try_one(&self, name: &str, mix: Mix) -> anyhow::Result<Trial> {
@@ -158,18 +150,20 @@ impl Command {
         std::fs::create_dir_all(folder)?;
         std::fs::write(&file, mix.scenario())?;
         let report: Value = if self.simulate {
-            serde_json::to_value(simulation::run(&crate::layout::Order {
+            let order = Order {
                 scenario_file: &file,
                 seed: None,
                 shrink: self.shrink,
-                set: &[],
+                set: &self.set,
                 consensuses: &[],
-            })?)?
+            };
+            serde_json::to_value(simulation::run(&order, NonZeroU16::MIN)?)?
         } else {
             // In a process of its own, since each run needs a new network namespace.
             let mut command = std::process::Command::new(std::env::current_exe()?);
             command.args(["run", "--json"]).arg(&file);
             command.args(["--shrink", &self.shrink.to_string()]);
+            command.args(self.set.iter().flat_map(|key| ["--set", key]));
             serde_json::from_slice(&command.stderr(Stdio::inherit()).output()?.stdout)?
         };
         ensure!(report["periods"].is_array(), "{}", report["error"]);

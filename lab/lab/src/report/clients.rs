@@ -74,35 +74,38 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// `published` is when the period's document was first served, if it was.
+    /// Of one network's wave, or of those of its `slices`. `published` is when the period's document
+    /// was first served, if it was.
     pub fn new(
-        stage: &Stage,
+        slices: &[(&Stage, &WaveRecord)],
         round: u32,
-        wave: &WaveRecord,
         published: Option<Timestamp>,
     ) -> anyhow::Result<Self> {
-        let period = stage.period(round);
-        let (settings, top) = (
-            stage.scenario.settings(round),
-            stage.schedule().valid_after(period),
-        );
-        let (mut floor, mut goodput) = (None, None);
+        let wave: &WaveRecord = &slices.iter().map(|(_, wave)| *wave).sum();
+        let top = slices[0].0.begin(round + 1);
+        let (mut floor, mut goodput) = (None::<Floor>, None);
         if let Some(published) = published.filter(|_| !wave.body_bytes.is_empty()) {
-            let uplinks = live_uplinks(stage, round)?;
-            let demand = Demand {
-                clients: &settings.clients,
-                popularity: &settings
-                    .caches
-                    .popularity(stage.scenario.run.caches, stage.layout.seed),
-                seed: stage.layout.seed,
-                schedule: stage.schedule(),
-                period,
-                body_bytes: &wave.body_bytes,
-                published,
-                uplinks: &uplinks,
-            };
-            floor = Some(demand.floor()?);
-            goodput = Goodput::of(&wave.goodput_bytes, top, &uplinks);
+            let mut all_uplinks = Vec::new();
+            for (stage, wave) in slices {
+                let (settings, uplinks) =
+                    (stage.scenario.settings(round), live_uplinks(stage, round)?);
+                let demand = Demand {
+                    clients: &settings.clients,
+                    popularity: &(settings.caches)
+                        .popularity(stage.scenario.run.caches, stage.layout.seed),
+                    seed: stage.layout.seed,
+                    schedule: stage.schedule(),
+                    period: stage.period(round),
+                    body_bytes: &wave.body_bytes,
+                    published,
+                    uplinks: &uplinks,
+                };
+                let (all, own) = (floor.get_or_insert_default(), demand.floor()?);
+                all.warm.merge(&own.warm);
+                all.cold.merge(&own.cold);
+                all_uplinks.push(uplinks);
+            }
+            goodput = Goodput::of(&wave.goodput_bytes, top, &all_uplinks);
         }
         let mut running = wave.warm.finished_at.clone();
         running.merge(&wave.ahead.finished_at);
@@ -164,13 +167,16 @@ impl Waits {
 }
 
 impl Goodput {
-    fn of(each_second: &[u64], top: Timestamp, uplinks: &[(Timestamp, u64)]) -> Option<Self> {
+    fn of(each_second: &[u64], top: Timestamp, uplinks: &[Vec<(Timestamp, u64)>]) -> Option<Self> {
         let bulk = each_second.iter().sum::<u64>() as f64 * BULK;
         let first = each_second.iter().position(|bytes| *bytes > 0)?;
         let (mut seconds, mut delivered, mut offered) = (0.0, 0.0, 0.0);
         for (second, bytes) in (0..).zip(each_second).skip(first) {
             let middle = Timestamp(top.0 + second * 1000 + 500);
-            let live = uplinks.iter().rfind(|(from, _)| *from <= middle)?.1;
+            let live = uplinks
+                .iter()
+                .map(|slice| Some(slice.iter().rfind(|(from, _)| *from <= middle)?.1));
+            let live = live.sum::<Option<u64>>()?;
             seconds += 1.0;
             delivered += *bytes as f64;
             offered += live as f64 * 1000.0;
@@ -232,7 +238,7 @@ mod tests {
     #[test]
     fn goodput_leaves_out_the_wait_for_a_late_list_and_the_stragglers() {
         let each_second = [0, 0, 8000, 4000, 6000, 100, 0, 100];
-        let goodput = Goodput::of(&each_second, Timestamp(0), &[(Timestamp(0), 10)]).unwrap();
+        let goodput = Goodput::of(&each_second, Timestamp(0), &[vec![(Timestamp(0), 10)]]).unwrap();
         assert_eq!((goodput.of_peak, goodput.of_uplinks), (0.75, 0.6));
     }
 }

@@ -24,7 +24,7 @@ use self::clients::Waits;
 use self::figures::{Spread, Uploads, Usage};
 use self::history::History;
 use self::rounds::Round;
-pub use self::simulated::Simulated;
+pub use self::simulated::{Simulated, Slice};
 use crate::record::Event;
 
 #[derive(Serialize)]

@@ -268,7 +268,7 @@ fn summarise(
         peer_bytes: tally.traffic.iter().filter_map(spread).collect(),
         uploads_refused: uploads.failed_once,
         uploads,
-        clients: Outcome::new(&history.stage, round, &tally.wave, published)?,
+        clients: Outcome::new(&[(&history.stage, &tally.wave)], round, published)?,
         wave: tally.wave,
     })
 }

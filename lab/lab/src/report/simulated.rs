@@ -1,6 +1,7 @@
 //! What a simulation comes to: the clients' figures, under the names that they have in a real run.
 
 use std::fmt::{self, Display, Formatter};
+use std::sync::Arc;
 
 use lanternway_format::Timestamp;
 use lanternway_herd::WaveRecord;
@@ -18,6 +19,7 @@ pub struct Simulated {
     #[serde(flatten)]
     title: Title,
     simulated: bool,
+    slices: usize,
     link: Traffic,
     caches_work: Work,
     pub periods: Vec<Period>,
@@ -34,19 +36,33 @@ pub struct Period {
     wave: WaveRecord,
 }
 
+/// What came of one copy of the scenario.
+pub struct Slice {
+    pub stage: Arc<Stage>,
+    pub waves: Vec<WaveRecord>,
+    /// When each round's document reached the servers.
+    pub published: Vec<Timestamp>,
+    pub link: Traffic,
+    pub caches_work: Work,
+}
+
 impl Simulated {
-    /// `published` gives the time at which each period's document reached the servers.
-    pub fn new(
-        stage: &Stage,
-        waves: Vec<WaveRecord>,
-        published: impl Fn(lanternway_format::Period) -> anyhow::Result<Timestamp>,
-        link: Traffic,
-        caches_work: Work,
-    ) -> anyhow::Result<Self> {
-        let period = |(round, wave): (u32, WaveRecord)| {
-            let bytes = |lag| {
-                wave.body_bytes
+    /// The sizes of bodies, and the times of publication, are those of the first slice.
+    pub fn new(slices: &[Slice]) -> anyhow::Result<Self> {
+        let (first, mut link, mut caches_work) = (&slices[0], Traffic::default(), Work::default());
+        for slice in slices {
+            link += slice.link;
+            caches_work += slice.caches_work;
+        }
+        let period = |(index, round): (usize, u32)| {
+            let waves = Vec::from_iter(
+                slices
                     .iter()
+                    .map(|slice| (&*slice.stage, &slice.waves[index])),
+            );
+            let bytes = |lag| {
+                let mut sizes = first.waves[index].body_bytes.iter();
+                sizes
                     .find(|(behind, _)| *behind == lag)
                     .map(|(_, bytes)| *bytes)
             };
@@ -54,26 +70,28 @@ impl Simulated {
                 round,
                 delta_bytes: bytes(Some(1)),
                 snapshot_bytes: bytes(None),
-                clients: Outcome::new(stage, round, &wave, Some(published(stage.period(round))?))?,
-                wave,
+                clients: Outcome::new(&waves, round, Some(first.published[index]))?,
+                wave: waves.iter().map(|(_, wave)| *wave).sum(),
             })
         };
+        let rounds = first.stage.scenario.rounds().enumerate();
         Ok(Self {
-            title: Title::of(&stage.layout),
+            title: Title::of(&first.stage.layout),
             simulated: true,
+            slices: slices.len(),
             link,
             caches_work,
-            periods: (1..)
-                .zip(waves)
-                .map(period)
-                .collect::<anyhow::Result<_>>()?,
+            periods: rounds.map(period).collect::<anyhow::Result<_>>()?,
         })
     }
 }
 
 impl Display for Simulated {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}\n", self.title)?;
+        match self.slices {
+            1 => writeln!(f, "{}\n", self.title)?,
+            count => writeln!(f, "{}, {count} slices\n", self.title)?,
+        }
         for period in self
             .periods
             .iter()

@@ -6,6 +6,7 @@
 mod node;
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +20,10 @@ use tokio::task::JoinSet;
 
 use crate::layout::{Deployment, Layout, Order, Role};
 use crate::plan::Episode;
-use crate::report::Simulated;
+use crate::report::{Simulated, Slice};
 use crate::scenario::{Kind, Servers};
 use crate::stage::{self, Launch, Stage};
-use crate::{plan, prebuilt};
+use crate::{parallel, plan, prebuilt};
 
 /// Any fixed time would do. The documents' bytes depend on it.
 const START: Timestamp = Timestamp(1_800_000_000_000);
@@ -39,13 +40,28 @@ struct World {
     archive: Archive,
 }
 
-/// Simulates the ordered scenario. The same seed gives the same figures.
-pub fn run(order: &Order) -> anyhow::Result<Simulated> {
+/// Simulates copies of the ordered scenario as the `slices` of one network, between which no client
+/// passes. The same seed gives the same figures.
+pub fn run(order: &Order, slices: NonZeroU16) -> anyhow::Result<Simulated> {
+    let first = order.seed.unwrap_or(order.scenario()?.run.seed);
+    let orders = (0..slices.get()).map(|index| Order {
+        seed: Some(first.wrapping_add(index.into())),
+        ..*order
+    });
+    let slices = parallel::map(
+        orders.collect(),
+        std::thread::available_parallelism()?,
+        run_slice,
+    );
+    Simulated::new(&slices.into_iter().collect::<anyhow::Result<Vec<_>>>()?)
+}
+
+fn run_slice(order: Order) -> anyhow::Result<Slice> {
     let scratch = tempfile::Builder::new()
         .prefix("lanternway-lab-")
         .tempdir()?;
     let prepared = scratch.path().join("prepared");
-    Layout::prepare(&prepared, order, Deployment::Simulated)?;
+    Layout::prepare(&prepared, &order, Deployment::Simulated)?;
     let stage = Arc::new(Stage::new(Launch {
         prepared,
         start: START,
@@ -62,7 +78,7 @@ pub fn run(order: &Order) -> anyhow::Result<Simulated> {
     runtime.block_on(simulate(stage))
 }
 
-async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
+async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Slice> {
     let clock = Clock::system();
     clock.run_from(START);
     let (archive, worker) =
@@ -117,13 +133,18 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
     };
     let mut work = sim::Work::default();
     caches.iter().for_each(|cache| work += cache.work());
-    Simulated::new(
-        &world.stage,
+    let published = world
+        .stage
+        .scenario
+        .rounds()
+        .map(|round| published(world.stage.period(round)));
+    Ok(Slice {
         waves,
-        published,
-        world.network.paths().traffic(),
-        work,
-    )
+        published: published.collect::<anyhow::Result<_>>()?,
+        link: world.network.paths().traffic(),
+        caches_work: work,
+        stage: world.stage.clone(),
+    })
 }
 
 /// When the servers get the document of `period`.
