@@ -186,7 +186,7 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
 
     sleep_until(net.network.valid_after_ms(period))
     cache = net.caches[0]
-    assert cache.command[0] == LAST_RELEASE
+    assert os.path.samefile(cache.command[0], LAST_RELEASE)
     with release(LAST_RELEASE):
         fetched = {"old-client": net.fetch("old-client")}
         fetched["old-cold"] = net.fetch("old-cold", "--from", net.authorities[0].url)
