@@ -8,6 +8,8 @@ import base64
 import hashlib
 import json
 import os
+import re
+import secrets
 import shutil
 import subprocess
 import tarfile
@@ -59,6 +61,17 @@ def lost_at_upgrade(net: Testnet) -> set[str]:
     return {node.name for node in net.authorities if was_lost(net.folder / f"{node.name}.log")}
 
 
+def unpack(earlier: str, folder: Path) -> None:
+    """Gives each authority a new runtime folder, since another run may be using the packed one."""
+    with tarfile.open(FIXTURES / f"network-{earlier}.tar.xz") as archive:
+        archive.extractall(folder, filter="tar")
+    plan = folder / "net/testnet.toml"
+    for old in map(int, re.findall(r"runtime_id = (\d+)", plan.read_text())):
+        new = secrets.randbits(32)
+        for path in [plan, *folder.glob("net/*/config.toml")]:
+            path.write_text(path.read_text().replace(str(old), str(new)).replace(f"{old:08x}", f"{new:08x}"))
+
+
 def set_clocks(patch: pytest.MonkeyPatch, time_ms: int) -> None:
     """For this test, and each process that it starts."""
     true_ms = testnet.now_ms
@@ -75,8 +88,7 @@ def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
     bare: Testnet, monkeypatch: pytest.MonkeyPatch, earlier: str
 ) -> None:
     net = bare
-    with tarfile.open(FIXTURES / f"network-{earlier}.tar.xz") as archive:
-        archive.extractall(net.folder, filter="tar")
+    unpack(earlier, net.folder)
     end = json.loads((net.folder / "end.json").read_text())
     last, fetched = ((net.folder / name).read_bytes() for name in ("last.txt", "client.txt"))
     period, promised = period_of(last), [short_id(receipt["id"]) for receipt in end["receipts"]]
