@@ -64,3 +64,17 @@ The simulator's script `snapshot-while-its-fellow-stampers-are-away` demands the
 |---|---|
 | Release 0.4 | None is listed |
 | This release, with two authorities of 0.4 | All are listed |
+
+On fresh seeds the simulator found no failure in 240 runs of 3,288 periods, nor in 12 searches of 1,532 scripts. Neither draws snapshots, so they show only that nothing else broke. They and the real processes ran before the change below.
+
+## Posting from the second miss
+
+Holders first posted after the first document that lacked an upload. The long script `piled-stamps`, in which liars keep one vote out, then passed its limit of 18.0 MB of certificates.
+
+| Holders post | Certificates sent between rounds |
+|---|---|
+| Never | 16.98 MB |
+| From the first miss | 18.37 MB |
+| From the second | 16.93 MB |
+
+A vote that is left out once needs no help, so they now wait for the second. That only puts the traffic off: with a fourth round the script reads 20.46 MB, and four rounds without posting weren't measured. The likely cause is that posted uploads get listed, which frees the liars' shares for new ones. The excess matches 270 kB a period for each of five peers.

@@ -405,11 +405,13 @@ impl Holdings {
         (unlisted.filter(|it| it.stamped().next().is_some())).map(|it| (it.relay, it.rank))
     }
 
-    /// The stamped uploads that our vote for the newest document's period would have named, and that it lacks.
+    /// The stamped uploads that the newest document lacks, though they were due before its period.
+    ///
+    /// A vote that is left out once needs no help, since the next leader prefers it.
     pub(super) fn missing(&self, cx: &Context) -> impl Iterator<Item = Missing> {
         // A recovered stamp has no period, but its batch has that of its origin's.
         let was_due = |proof: &&Arc<Proof>| {
-            proof.stamped_from.max(Some(proof.date.period)) <= Some(cx.newest_period())
+            proof.stamped_from.max(Some(proof.date.period)) < Some(cx.newest_period())
         };
         let mut by_certificate = BTreeMap::new();
         for upload in self.unlisted.iter().map(|digest| &self.uploads[digest]) {

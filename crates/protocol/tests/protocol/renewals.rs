@@ -241,13 +241,16 @@ fn a_holder_never_posts_what_a_farewell_replaced_nor_that_once_it_would_have_bee
 }
 
 #[test]
-fn posts_take_a_quarter_of_an_origins_share() {
+fn posts_begin_at_the_second_miss_and_take_a_quarter_of_an_origins_share() {
     let mut rig = Rig::new();
     let all = rig.certify_all(&rig.relays(0..1280));
     for certificate in &all {
         rig.hold(certificate).unwrap().unwrap();
     }
     rig.forget();
+    rig.pass(1);
+    rig.wait_for_cut();
+    assert_eq!(count!(rig.sent(2), Message::Hold(_)), 0);
     rig.pass(1);
     rig.wait(2 * PING);
     let posted = rig
