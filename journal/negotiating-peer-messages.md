@@ -30,3 +30,4 @@ That leaves one wait, by reasoning. Five members of 0.4 that have all restarted,
 ## Test
 
 `wire-4.txt` has 45 messages of all 41 kinds, written by 0.4's encoder before any change. `link::tests::versions` has ends that offer only the old name.
+In `checker/outside/test_upgrade.py`, a lost authority catches up among eight real processes of 0.4, and none of them refuses a message.

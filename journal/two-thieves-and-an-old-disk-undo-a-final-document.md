@@ -35,3 +35,5 @@ Answers to pings also back a lapsed document. I first meant to count only ready 
 
 `two_thieves_beside_an_old_disk_undo_no_final_document` was marked as failing, and now passes. These fail without the fix: `until_it_is_ready_it_answers_a_ping_with_what_it_has_kept`,
 `a_peer_that_is_not_ready_is_not_one_of_the_five_that_a_commit_needs` and `a_lost_peer_is_not_one_of_three_that_have_nothing_newer`.
+
+Seed 5071014 now passes, and so do the 80 new seeds from 5093400.

@@ -279,3 +279,24 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
     wait_for("all nine to sign", lambda: len(lines(newest(net, net.authorities), "signature")) == 9)
     assert not any(was_lost(net.folder / f"{node.name}.log") for node in (killed, rebooted))
     assert not list(net.folder.rglob("*.damaged"))
+
+
+@needs_0_4
+def test_a_lost_authority_catches_up_among_peers_of_0_4_and_sends_them_nothing_unreadable(
+    bare: Testnet,
+) -> None:
+    net = bare
+    with release(LAST_RELEASE):
+        net.up("--period", "8s", "--relays", "20", "--caches", "1")
+    node = net.authorities[0]
+    net.published(node)
+    node.reboot()
+    shutil.rmtree(node.data_dir)
+    upgrade(net, node)
+    wait_for("it to catch up", lambda: "caught up" in (net.folder / f"{node.name}.log").read_text())
+
+    last = net.on_time(net.next_round() + 1, net.authorities)
+    assert was_lost(net.folder / f"{node.name}.log")
+    assert len(lines(last, "signature")) == 9
+    for peer in net.authorities[1:]:
+        assert "refused a message" not in (peer.home / "log").read_text(), peer.name
