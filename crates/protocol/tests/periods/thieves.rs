@@ -43,7 +43,7 @@ fn a_finally_revoked_key_makes_no_receipt_with_three_that_are_cut_off() {
     assert_free_of(&[Fault::Receipt], script);
 }
 
-// A proven limit, like the other two that are marked: nothing tells the three that this is not the key's owner.
+// A proven limit, as are the other two with such a thief: nothing tells the three that this is not the key's owner.
 #[test]
 #[should_panic(expected = "TwoDocuments")]
 fn a_thief_at_its_victims_address_makes_no_second_document() {
