@@ -1,5 +1,7 @@
 # A relay that comes long before all others is the only guard (no fix)
 
+Overtaken by [the founding waits for twenty ranges](the-founding-waits-for-twenty-ranges.md).
+
 A model that reviewed the project's records found it.
 
 Take two networks. In one, a stranger's relay comes first and honest ones a day later. In the other, an honest relay comes first and a stranger's crowd a day later. Keys and addresses are free, so the two have the same

@@ -1,5 +1,7 @@
 # Founders that come after most others aren't guards at once (open)
 
+Overtaken by [uptime counts from the founding's end](uptime-counts-from-the-foundings-end.md).
+
 A model that tested on real processes found it.
 
 Six relays came before genesis, and two each for the second and third documents. The late four had neither `Stable` nor `Guard` in the twelve documents watched, though the manual said that founders can be guards at once.

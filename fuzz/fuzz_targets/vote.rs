@@ -42,6 +42,7 @@ fn seeds() -> [Vec<u8>; 2] {
         measured: None,
         second_answers: Some(true),
         is_unheard: false,
+        is_hit: false,
     };
     [None, Some(handover(&OPEN))].map(|handover| {
         let vote = Vote {

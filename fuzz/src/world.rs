@@ -289,6 +289,7 @@ impl Judge for Approving {
                 measured: None,
                 second_answers: None,
                 is_unheard: false,
+                is_hit: false,
             };
             subjects.len()
         ]

@@ -53,6 +53,9 @@ pub struct Config {
     /// Relays that get `BadExit`.
     #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub bad_exits: Patterns,
+    /// Identities that those two lists name only by what they state now, and not by what they had.
+    #[serde(default, skip_serializing_if = "Patterns::is_unset")]
+    pub pardoned: Patterns,
     /// The releases of Lanternway to recommend. Without the key, the authority abstains.
     pub recommended_versions: Option<BTreeSet<Word>>,
     /// The same for the software that relays run.
@@ -90,6 +93,7 @@ impl Config {
             max_cache_capacity: None,
             reject: Patterns::default(),
             bad_exits: Patterns::default(),
+            pardoned: Patterns::default(),
             recommended_versions: None,
             recommended_relay_versions: None,
             required_version: None,
@@ -141,6 +145,12 @@ impl Config {
                 "the `version` of `required_version` must begin with a number, as in \"0.4.0\""
                     .into(),
             );
+        }
+        // Any sanctioned relay could move to a pardoned address.
+        if let Some(range) = self.pardoned.any_range() {
+            return Err(format!(
+                "`pardoned` has {range}, and takes only relays' ids and identity keys"
+            ));
         }
         config::check_keys_apart(&self.keys, &self.data_dir)?;
         if !self.settings().fit() {

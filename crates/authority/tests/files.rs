@@ -155,6 +155,20 @@ fn a_relay_is_rejected_by_the_id_that_the_document_shows_or_by_its_key() {
 }
 
 #[test]
+fn a_pardon_is_for_an_identity_and_not_for_an_address() {
+    let pardon = |name: &str| load(&format!("{REQUIRED}pardoned = ['{name}']"), Config::load);
+    let profile = testing::entry(0).profile;
+    assert!(
+        pardon(&profile.identity.id().to_string())
+            .unwrap()
+            .pardoned
+            .name(&profile)
+    );
+    let cause = pardon("192.0.2.1").unwrap_err();
+    assert!(cause.contains("`pardoned` has 192.0.2.1/32"), "{cause}");
+}
+
+#[test]
 fn a_range_names_the_relays_inside_it_however_it_is_written() {
     let list = "reject = ['192.0.2.77/25', '198.51.100.9', '2001:db8:1::/48']";
     let config = load(&format!("{REQUIRED}{list}"), Config::load).unwrap();

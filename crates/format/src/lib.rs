@@ -32,6 +32,7 @@ pub mod parts;
 mod rank;
 mod receipt;
 mod revocation;
+mod sanction;
 mod sealing;
 mod signed;
 mod span;
@@ -68,6 +69,7 @@ pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
+pub use sanction::{Hit, Sanctioned, Selectors};
 pub use sealing::Sealing;
 pub use signed::{
     AnyDocument, Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified,

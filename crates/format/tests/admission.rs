@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Entry, Height, Period, Profile, Role, Standing, Timestamp,
     admission::{
         AdmissionError, Crowding, MAX_DATE_ERROR, Prefix, Width,
-        params::{GUARD_AGE, PER_IPV4, Rules, UNLIMITED},
+        params::{PER_IPV4, Rules, UNLIMITED},
     },
     testing::{self, TestNetwork},
 };
@@ -154,32 +154,4 @@ fn a_network_is_founded_in_the_four_documents_from_its_first_relay() {
         [u32::MAX, 6, 5]
     );
     assert_eq!([13, 14].map(|height| at(height).age(None)), [u32::MAX, 0]);
-}
-
-/// Whether a relay that is listed from this height is old enough for `Guard` in the 20th document of a
-/// network whose first relay came in the 10th.
-fn may_be_guard(listed_since: u64) -> bool {
-    let listed = |since| Entry {
-        listed_since: Height(since),
-        ..testing::entry(1)
-    };
-    let rules = rules(false, |body| {
-        (body.height, body.entries) = (Height(19), vec![listed(10)])
-    });
-    rules.age(Some(&listed(listed_since))) >= rules.get(GUARD_AGE)
-}
-
-/// A known issue: founders are as old as can be, and one relay is enough to begin the founding.
-#[test]
-#[should_panic(expected = "only the early relay may be a guard")]
-fn a_relay_that_comes_four_documents_before_all_others_is_not_the_only_guard() {
-    assert!(
-        may_be_guard(14) || !may_be_guard(10),
-        "only the early relay may be a guard"
-    );
-}
-
-#[test]
-fn control_one_that_comes_three_documents_before_them_is_not() {
-    assert!(may_be_guard(13));
 }

@@ -3,7 +3,7 @@
 use std::{cell::LazyCell, collections::BTreeMap, ops::Deref};
 
 use lanternway_format::{
-    Body, Descriptor, Entry, ExitPolicy, Fingerprint, Flags, Network, Profile, Role,
+    Body, Descriptor, Entry, ExitPolicy, Fingerprint, Flags, Hit, Network, Profile, Role,
     SignedDescriptor, Standing,
     admission::{Crowding, params::Rules},
 };
@@ -15,7 +15,7 @@ use crate::{
         cost::{self, Vocabulary},
         size::Size,
     },
-    continues, retired, tally,
+    continues, hits, retired, tally,
 };
 
 /// Fills in the entries and the retired keys of a body that has its header.
@@ -67,10 +67,14 @@ pub(crate) fn merge<'a>(
         let before = parent.map(|(_, entry)| entry);
         let upload = uploads.next_if(|(other, _)| *other == id);
         let upload = upload.map(|(_, upload)| upload.descriptor());
+        let record = (version >= Version::V5 && before.is_none()).then(|| old.sanctioned(id));
+        let (last_flags, last_hits) = record.flatten().map(|it| (it.flags, it.hits)).unzip();
+        let last_hits = last_hits.unwrap_or_default();
         // Admission stops so far short that this never binds. If it did, an upload would wait,
         // where otherwise every authority would sign a list that nobody can read.
         let upload = upload.filter(|Descriptor { profile, .. }| {
-            let growth = Size::growth(before.map(|entry| &entry.profile), profile);
+            let growth = Size::growth(before.map(|entry| &entry.profile), profile)
+                .plus(Size::of_hits(last_hits.len()));
             let fits =
                 profile.standing == Standing::Retired || size.has_room(growth, Size::READABLE);
             if fits && profile.standing != Standing::Retired {
@@ -85,7 +89,13 @@ pub(crate) fn merge<'a>(
         };
         // Drop any fields that a later merge version added, since these rules can't keep them up to date.
         (entry.extension, entry.annex_extension) = Default::default();
-        claims.push(merger.vote_on(parent, &mut entry));
+        // One that was dropped under a sanction returns under it, so lifting that takes as many as ever.
+        let flags = parent.map(|_| entry.flags).or(last_flags);
+        claims.push(merger.vote_on(parent, flags, &mut entry));
+        if version >= Version::V5 && !tally::sanctions(entry.flags).is_empty() {
+            let of_listed = |(index, before)| merger.hits(index, before, &mut size);
+            entry.add_hits(&parent.map_or(last_hits, of_listed));
+        }
         if version >= Version::V4 && upload.is_some() {
             // The opinions may be on another revision's policy.
             let Profile { role, policy, .. } = &entry.profile;
@@ -95,15 +105,19 @@ pub(crate) fn merge<'a>(
     }
     let crowding = Crowding::new(&Rules::after(network, Some(body)));
     addresses::limit(&rules, crowding, &mut entries, &claims);
-    entries.retain_mut(|entry| {
+    let dropped = entries.extract_if(.., |entry| {
         if entry.is_usable() {
             entry.listed_since = rules.aging_since(entry);
         }
         let since = entry.idle_since.unwrap_or(body.height);
         entry.idle_since = (!entry.is_usable()).then_some(since);
-        entry.is_usable() || body.height.since(since) < Entry::IDLE_DOCUMENTS
+        !entry.is_usable() && body.height.since(since) >= Entry::IDLE_DOCUMENTS
     });
+    let dropped: Vec<_> = dropped.collect();
     body.entries = entries;
+    if version >= Version::V5 {
+        body.add_sanctioned(&hits::of_unlisted(old, body, &dropped));
+    }
 }
 
 /// Each relay's upload of the highest rank, if above the parent's; on a tie the smaller digest.
@@ -214,17 +228,33 @@ struct Merger<'a> {
 }
 
 impl Merger<'_> {
-    /// Moves an entry's flags and weight as the votes say.
-    fn vote_on(&mut self, parent: Option<(usize, &Entry)>, entry: &mut Entry) -> AddressClaim {
+    /// The hits of the parent's entry at this index, with one that the votes add, if the annex has room.
+    fn hits(&self, index: usize, before: &Entry, size: &mut Size) -> Vec<Hit> {
+        let mut all = before.hits().collect();
+        if let Some(hit) = hits::voted(self.rules, self.ballots, self.liars, index, before)
+            && size.has_room(Size::of_hits(1), Size::READABLE)
+        {
+            *size = size.plus(Size::of_hits(1));
+            hits::add(&mut all, hit);
+        }
+        all
+    }
+
+    /// Moves an entry's weight, and the `flags` that it had if it isn't new, as the votes say.
+    fn vote_on(
+        &mut self,
+        parent: Option<(usize, &Entry)>,
+        flags: Option<Flags>,
+        entry: &mut Entry,
+    ) -> AddressClaim {
         let profile = &entry.profile;
         let continued = parent.filter(|(_, before)| continues(&before.profile, profile));
         let ballots = self.ballots.iter();
         self.opinions.clear();
         (self.opinions)
             .extend(ballots.map(|ballot| ballot.vote.opinion(parent, profile, &self.revisions)));
-        let flags = parent.map(|_| entry.flags);
         entry.flags = tally::flags(flags, &self.opinions, self.majority_of_seats);
-        if self.version >= Version::V4 && parent.is_none() && self.is_denied_by_absence(entry) {
+        if self.version >= Version::V4 && flags.is_none() && self.is_denied_by_absence(entry) {
             entry.flags = (entry.flags | Flags::VALID) - Flags::RUNNING;
         }
         let is_held_back = self.version >= Version::V4

@@ -9,7 +9,9 @@
 mod addresses;
 pub mod budget;
 mod entries;
+mod founding;
 mod header;
+mod hits;
 mod keys;
 mod position;
 mod quiet;
@@ -25,7 +27,6 @@ use std::borrow::Cow;
 use lanternway_format::{
     Body, Digest, Entry, Height, MAX_BATCH_LEAD, Network, Period, Seat, SignedDescriptor,
     UnverifiedDocument,
-    admission::params::{FOUNDING_DOCUMENTS, Rules},
 };
 
 pub use entries::{carried_flags, is_exit};
@@ -111,18 +112,9 @@ pub fn merge_by<'a>(
         // Any other document shows its parent to be final, and a line would cost every delta bytes.
         let follows_a_gap = parent.is_some() && !body.follows_at_once();
         body.final_before_gap = follows_a_gap.then(|| old.final_height());
-        body.founding_height = founding_height(network, &old, &body);
+        body.founding_height = founding::height(version, network, &old, &body);
         body.voidings = voidings::merge(&old, &ballots);
     }
     body.position_weights = position_weights(&body.entries);
     body
-}
-
-/// The height from which the founding is counted. It moves only when the founding is made shorter, so
-/// that those who have come in it stay founders.
-fn founding_height(network: &Network, old: &Body, body: &Body) -> Option<Height> {
-    let start = old.founding().or_else(|| body.founding())?;
-    let [was, is] = [old, body].map(|it| Rules::after(network, Some(it)).get(FOUNDING_DOCUMENTS));
-    let reached = start.after(was.into()).min(body.height.next());
-    Some(start.max(reached.before(is.into())))
 }

@@ -130,6 +130,8 @@ pub struct Opinion {
     /// It abstains on `Running` only because no relay at all has answered it for long, and the fault
     /// may be its own.
     pub is_unheard: bool,
+    /// Its operator names the parent's entry by a family or range that none of its [hits](Entry::hits) has.
+    pub is_hit: bool,
 }
 
 impl Opinion {
@@ -157,6 +159,7 @@ impl Opinion {
             set: self.set & known,
             second_answers: None,
             is_unheard: false,
+            is_hit: false,
             ..kept.unwrap_or_default()
         }
     }
@@ -359,8 +362,9 @@ impl Vote {
                     },
             );
             let unheard = if opinion.is_unheard { UNHEARD } else { 0 };
-            answers
-                .push((answer_bits(opinion.second_answers, opinion.measured) | unheard) ^ answered);
+            let hit = if opinion.is_hit { HIT } else { 0 };
+            let bits = answer_bits(opinion.second_answers, opinion.measured) | unheard | hit;
+            answers.push(bits ^ answered);
             flipped.push(((opinion.set ^ flags) & opinion.known).bits());
             steps.push(
                 opinion
@@ -457,6 +461,7 @@ impl Vote {
                 second_answers,
                 measured,
                 is_unheard: answers[index] & UNHEARD != 0,
+                is_hit: answers[index] & HIT != 0,
                 weight: weight
                     .map(|weight| weight.ok_or(VoteError::Column))
                     .transpose()?,
@@ -489,6 +494,9 @@ const HAS_WEIGHT: u8 = 0x80;
 
 /// The bit of the last column that follows the [`answer_bits`].
 const UNHEARD: u8 = 0x10;
+
+/// The next bit. Release 0.4 ignores it, as merge version 4 does.
+const HIT: u8 = 0x20;
 
 /// What each opinion is coded against: the parent's values, then nothing.
 fn bases(parent: &[Entry]) -> impl Iterator<Item = (Flags, i32, u8)> {

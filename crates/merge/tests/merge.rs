@@ -25,6 +25,7 @@ fn opinion() -> impl Strategy<Value = Opinion> {
             measured: None,
             second_answers,
             is_unheard: false,
+            is_hit: false,
         })
 }
 

@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Entry, Height, Period, Role, SignedDescriptor, UnverifiedDocument, VoidPeriods,
     admission::params::Rules, testing,
 };
-use lanternway_merge::{Opinion, Version, Vote, merge};
+use lanternway_merge::{Opinion, Version, Vote, merge_by};
 use world::{DOWN, UP, World, ballots, newcomer};
 
 impl World {
@@ -18,7 +18,8 @@ impl World {
         };
         let (votes, period) = (vec![vote; 6], Period(self.parent.period().0 + periods));
         let (parent, uploads) = (Some(&self.parent), uploads.iter().copied());
-        let body = merge(
+        let body = merge_by(
+            self.only.unwrap_or(Version::NEWEST),
             &self.test.network,
             period,
             parent,
@@ -53,27 +54,35 @@ fn the_final_height_never_falls_and_has_a_line_only_after_a_gap() {
 
 #[test]
 fn the_founding_begins_with_the_first_relay_and_is_over_though_all_founders_leave() {
-    let mut world = World::new([]);
-    let cache = world.upload(0, |profile| profile.role = Role::Cache);
-    assert_eq!(world.step(1, UP, &[&cache]).founding_height, None);
-    let [founder, latecomer] = [1, 2].map(|relay| world.upload(relay, |_| {}));
-    assert_eq!(
-        world.step(1, UP, &[&founder]).founding_height,
-        Some(Height(3))
-    );
-    assert_eq!(world.age_of(1), u32::MAX);
-    while !world.step(1, DOWN, &[]).entries.is_empty() {}
-    assert_eq!(
-        world.step(1, UP, &[&latecomer]).founding_height,
-        Some(Height(3))
-    );
-    assert_eq!(world.age_of(2), 1);
+    for (version, start) in [(Version::V4, Height(3)), (Version::V5, Height(195))] {
+        let mut world = World::new([]);
+        world.only = Some(version);
+        let cache = world.upload(0, |profile| profile.role = Role::Cache);
+        assert_eq!(world.step(1, UP, &[&cache]).founding_height, None);
+        let [founder, latecomer] = [1, 2].map(|relay| world.upload(relay, |_| {}));
+        assert_eq!(world.step(1, UP, &[&founder]).founding_height, Some(start));
+        assert_eq!(world.age_of(1), u32::MAX);
+        while !world.step(1, DOWN, &[]).entries.is_empty() {}
+        while world.parent.unverified_body().height < start.after(3) {
+            world.step(1, DOWN, &[]);
+        }
+        assert_eq!(
+            world.step(1, UP, &[&latecomer]).founding_height,
+            Some(start)
+        );
+        assert_eq!(world.age_of(2), 1);
+    }
 }
 
 #[test]
 fn a_longer_founding_takes_in_those_who_came_late_and_unsetting_it_leaves_them_founders() {
+    lengthen_and_unset(Version::V4, 10);
+    lengthen_and_unset(Version::V5, 200);
+}
+
+fn lengthen_and_unset(version: Version, documents_late: u32) {
     let mut world = World::new([]);
-    world.only = Some(Version::V4);
+    world.only = Some(version);
     let set = |world: &mut World, documents| {
         let mut vote = world.vote(vec![UP; world.entries().len()]);
         vote.settings.params = [("founding-documents".parse().unwrap(), documents)].into();
@@ -81,7 +90,7 @@ fn a_longer_founding_takes_in_those_who_came_late_and_unsetting_it_leaves_them_f
     };
     let [early, late, last] = [1, 2, 3].map(|relay| world.upload(relay, |_| {}));
     world.step(1, UP, &[&early]);
-    for _ in 0..10 {
+    for _ in 0..documents_late {
         world.step(1, UP, &[]);
     }
     world.step(1, UP, &[&late]);

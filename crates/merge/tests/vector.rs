@@ -53,6 +53,7 @@ impl Dice {
             measured: [None, Some(false), Some(true), Some(true)][weight as usize % 4],
             second_answers: [None, Some(false), Some(true), Some(true)][self.below(4) as usize],
             is_unheard: false,
+            is_hit: false,
         }
     }
 }

@@ -80,6 +80,7 @@ fn random_opinions_on_25_000_relays_take_under_four_bytes_each() {
             measured: [None, Some(false), Some(true)][usize::from(second / 3 % 3)],
             second_answers: [None, Some(false), Some(true)][usize::from(second % 3)],
             is_unheard: false,
+            is_hit: false,
         }
     };
     let vote = World::new([]).vote((0..parent.len()).map(opinion).collect());
@@ -119,6 +120,7 @@ fn opinions_that_contradict_the_parent_in_everything_survive_their_encoding() {
             measured: None,
             second_answers,
             is_unheard: false,
+            is_hit: false,
         };
         let vote = World::new([]).vote(vec![opinion; 100]);
         assert_eq!(Vote::decode(&vote.encode(&parent), &parent), Ok(vote));

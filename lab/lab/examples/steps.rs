@@ -114,6 +114,7 @@ fn vote(test: &TestNetwork, old: &Body, all: &Population, uploads: &[SignedDescr
         measured: None,
         second_answers: entry.profile.second_address().map(|_| true),
         is_unheard: false,
+        is_hit: false,
     };
     let mut vote = Vote::new(test.signers[0].certificate);
     let listed = old.entries.iter().map(|it| &truth[&it.profile.identity]);

@@ -166,6 +166,7 @@ impl Judge for NoisyJudge {
                 measured: None,
                 second_answers: None,
                 is_unheard: false,
+                is_hit: false,
             }
         };
         subjects.iter().map(judge).collect()

@@ -8,7 +8,7 @@ use std::{
 };
 
 use ipnet::IpNet;
-use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey};
+use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey, Selectors};
 use serde::{Deserialize, Serialize};
 
 /// A list of patterns. It is indexed, since every vote holds every relay against it.
@@ -25,14 +25,29 @@ pub struct Patterns {
 impl Patterns {
     /// Whether any of them picks out this relay.
     pub fn name(&self, profile: &Profile) -> bool {
-        let is_in_range = |ip: IpAddr| {
+        self.have_id(profile.identity.id())
+            || self.matching(Selectors::of(profile)).next().is_some()
+    }
+
+    /// Whether one of them is this id, or a key that has it.
+    pub(crate) fn have_id(&self, id: Fingerprint) -> bool {
+        self.ids.contains(&id)
+    }
+
+    /// Those that pick out this family or one of these addresses.
+    pub(crate) fn matching(&self, selectors: Selectors) -> impl Iterator<Item = Pattern> {
+        let around = selectors.addresses().flat_map(|ip| {
             let lengths = self.prefix_lengths.iter();
-            let mut around = lengths.filter_map(|length| IpNet::new(ip, *length).ok());
-            around.any(|range| self.ranges.contains(&range.trunc()))
-        };
-        self.ids.contains(&profile.identity.id())
-            || (profile.family).is_some_and(|key| self.ids.contains(&key.id()))
-            || profile.addresses().any(|address| is_in_range(address.ip()))
+            lengths.filter_map(move |length| Some(IpNet::new(ip, *length).ok()?.trunc()))
+        });
+        let ranges = around.filter(|range| self.ranges.contains(range));
+        let family = selectors.family.filter(|id| self.have_id(*id));
+        (family.map(Pattern::Id).into_iter()).chain(ranges.map(Pattern::Range))
+    }
+
+    /// One of their addresses or ranges, if they have any.
+    pub(crate) fn any_range(&self) -> Option<&IpNet> {
+        self.ranges.iter().min()
     }
 
     /// Whether the list has this relay's onion key, and doesn't name the relay. Anyone can state another's

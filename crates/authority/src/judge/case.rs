@@ -10,7 +10,7 @@ use lanternway_merge::continues;
 use lanternway_protocol::Subject;
 
 use super::{
-    Measurement, Policy,
+    Measurement, Past, Policy,
     weights::{self, Basis, Shares, WeightClaim, earned},
 };
 
@@ -26,6 +26,7 @@ pub(super) struct Case<'a> {
     pub was_measured: Option<bool>,
     pub is_exit: bool,
     pub age: u32,
+    pub past: Past,
 }
 
 /// What a case would get without its neighbours.
@@ -109,9 +110,8 @@ pub(super) fn share_out(cases: &[Case<'_>], wanted: &[Wanted], rules: &Rules) ->
 }
 
 impl Case<'_> {
-    pub fn is_listed_as_bad(&self) -> bool {
-        let listed = self.subject.listed;
-        listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT))
+    pub fn is_marked_as_bad(&self) -> bool {
+        self.past.imposed.contains(Flags::BAD_EXIT)
     }
 
     fn stays(&self) -> bool {

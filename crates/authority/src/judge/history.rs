@@ -163,6 +163,28 @@ impl Uptime {
         }
     }
 
+    /// Only its last so many periods, if it was up in all of them. One that wasn't is known for no longer, and
+    /// its past runs count for no more, than those.
+    pub(super) fn within(self, periods: u64) -> Self {
+        let periods = u32::try_from(periods).unwrap_or(u32::MAX);
+        if self.run >= periods {
+            return Self {
+                last: self.last,
+                known_periods: periods,
+                run: periods,
+                weighted_up: 1.0,
+                weighted_known: 1.0,
+                ..Self::default()
+            };
+        }
+        Self {
+            known_periods: self.known_periods.min(periods),
+            weighted_run_periods: (self.weighted_run_periods)
+                .min(self.weighted_runs * (periods - self.run - 1) as f32),
+            ..self
+        }
+    }
+
     /// In how many periods it was seen, up or down.
     pub fn known_periods(&self) -> u32 {
         self.known_periods

@@ -5,10 +5,10 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use lanternway_format::{Body, Network, PublicKey, admission::params::Rules};
+use lanternway_format::{Body, Flags, Network, Profile, PublicKey, admission::params::Rules};
 use tokio::sync::watch;
 
-use super::{History, Policy, Thresholds};
+use super::{History, Naming, Past, Policy, Thresholds};
 use crate::{
     Config,
     prober::{Findings, Unlisted},
@@ -55,6 +55,12 @@ impl Knowledge {
     /// The rules for the next document.
     pub fn rules(&self) -> Rules {
         Rules::after(&self.network, self.list.borrow().as_deref())
+    }
+
+    /// Why the operator's list for a sanction names the relay with this profile, if it does.
+    pub fn naming(&self, sanction: Flags, profile: &Profile) -> Option<Naming> {
+        let past = Past::of(self.list.borrow().as_deref(), profile);
+        past.naming(&self.policy.borrow().config, sanction, profile)
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {

@@ -4,6 +4,7 @@ mod bandwidth;
 mod case;
 mod history;
 mod knowledge;
+mod past;
 mod policy;
 mod rules;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use case::{Case, share_out};
 pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
 pub use lanternway_merge::is_exit;
+pub(crate) use past::{Naming, Past};
 pub(crate) use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds};
 
@@ -36,7 +38,7 @@ pub(crate) use weights::earned;
 use crate::prober::{MIN_SUSPICIOUS_FAILURES, Question, sweep_time};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
-/// the network is so young that they know no more.
+/// the founding is so recent that they know no more.
 const MIN_HISTORY_PERIODS: u64 = 24;
 
 /// When many running relays fail at once, with most of the weight, the fault may be ours. The failures
@@ -150,7 +152,7 @@ impl Judge {
             }
         }
         let thresholds = Thresholds::among(candidates.iter().map(|(_, merits)| *merits));
-        let needed = MIN_HISTORY_PERIODS.min(rules.height().since(Height::FIRST) / 2);
+        let needed = MIN_HISTORY_PERIODS.min(rules.documents_since_founding().unwrap_or(0) / 2);
         let known = if u64::from(history.periods()) >= needed {
             Flags::FAST | Flags::STABLE | Flags::GUARD
         } else {
@@ -176,7 +178,9 @@ impl lanternway_protocol::Judge for Judge {
         );
         let policy = self.knowledge.policy.borrow().clone();
         let rules = self.knowledge.rules();
-        let shows_measured = (self.knowledge.list.borrow().as_deref())
+        let list = self.knowledge.list.borrow().clone();
+        let shows_measured = list
+            .as_deref()
             .is_some_and(|it| Version::of(it) >= Version::V4);
         let file = policy.fresh_measurements(now.wall);
 
@@ -198,6 +202,10 @@ impl lanternway_protocol::Judge for Judge {
             own_figure: history.own_figure_of(subject.profile, subject.listed),
             measurement: Measurement::of(&subject.profile.identity, file),
             was_measured: (subject.listed.filter(|_| shows_measured)).map(Entry::is_measured),
+            past: (subject.listed).map_or_else(
+                || Past::of(list.as_deref(), subject.profile),
+                Past::of_entry,
+            ),
             is_exit: is_exit(&subject.profile.policy),
             age: rules.age(
                 subject
@@ -252,7 +260,7 @@ impl lanternway_protocol::Judge for Judge {
         let thresholds = self.rank(&cases, &mut opinions, &rules);
         // An app that goes by the flags alone would move a bad exit's whole weight to the first hop.
         for (case, opinion) in cases.iter().zip(&mut opinions) {
-            if case.is_listed_as_bad() || opinion.set.contains(Flags::BAD_EXIT) {
+            if case.is_marked_as_bad() || opinion.set.contains(Flags::BAD_EXIT) {
                 opinion.known |= Flags::GUARD;
                 opinion.set -= Flags::GUARD;
             }
@@ -270,7 +278,7 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {
-        self.knowledge.policy.borrow().config.reject.name(profile)
+        self.knowledge.naming(Flags::VALID, profile).is_some()
     }
 
     fn certified(&mut self, descriptor: &Descriptor) {

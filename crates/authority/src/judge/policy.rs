@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanternway_format::{Entry, Flags, Role, Timestamp};
-use lanternway_merge::{Opinion, sanctions};
+use lanternway_merge::Opinion;
 
 use super::{BandwidthFile, Case, MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT};
 use crate::Config;
@@ -44,20 +44,23 @@ impl Policy {
         let is_relay = profile.role == Role::Relay;
         // A bad exit could otherwise avoid the mark, or lose it, by turning into a cache and back.
         let was_relay = (case.subject.listed).is_some_and(|it| it.profile.role == Role::Relay);
-        let can_be_bad = is_relay || was_relay || case.is_listed_as_bad();
+        let can_be_bad = is_relay || was_relay || case.is_marked_as_bad();
+        let is_named = |sanction| case.past.naming(&self.config, sanction, profile).is_some();
         let verdicts = [
             (Flags::RUNNING, case.running),
-            (Flags::VALID, Some(!self.config.reject.name(profile))),
+            (Flags::VALID, Some(!is_named(Flags::VALID))),
             (Flags::EXIT, Some(is_relay && case.is_exit)),
             (
                 Flags::BAD_EXIT,
-                Some(can_be_bad && self.config.bad_exits.name(profile)),
+                Some(can_be_bad && is_named(Flags::BAD_EXIT)),
             ),
         ];
-        let imposed = (case.subject.listed).map_or(Flags::empty(), |it| sanctions(it.flags));
-        let mut opinion = Opinion::default();
+        let mut opinion = Opinion {
+            is_hit: case.past.is_hit(&self.config),
+            ..Opinion::default()
+        };
         for (flag, verdict) in verdicts {
-            let verdict = verdict.filter(|_| !(imposed & left_alone).contains(flag));
+            let verdict = verdict.filter(|_| !(case.past.imposed & left_alone).contains(flag));
             opinion.known.set(flag, verdict.is_some());
             opinion.set.set(flag, verdict == Some(true));
         }

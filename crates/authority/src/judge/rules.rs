@@ -40,6 +40,9 @@ impl Merits {
         measurement: Measurement,
         rules: &Rules,
     ) -> Self {
+        // Time counts from the founding's end. Otherwise the medians would rank founders by their arrival.
+        let uptime =
+            (rules.documents_since_founding()).map_or(uptime, |since| uptime.within(since));
         Self {
             weight,
             uptime,

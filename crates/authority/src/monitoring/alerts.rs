@@ -1,6 +1,6 @@
 //! Decides what needs an operator's attention.
 
-use lanternway_format::{KeyRecord, Seat};
+use lanternway_format::{KeyRecord, Seat, admission::params::FOUNDING_RANGES};
 use lanternway_protocol::Waiting;
 
 use super::{
@@ -47,6 +47,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_rounds(status);
     alerts.on_merge_versions(status);
     alerts.on_planned_move(state);
+    alerts.on_founding(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
@@ -200,6 +201,29 @@ impl Alerts {
             ),
             _ => {}
         }
+    }
+
+    /// In a test network a founder has nothing that others lack.
+    fn on_founding(&mut self, state: &State) {
+        let rules = state.knowledge.rules();
+        if !rules.are_strict() || !rules.is_founding() {
+            return;
+        }
+        // An authority with no document can't tell a new network from one that it has yet to catch up with.
+        let Some(list) = state.list.borrow().clone() else {
+            return;
+        };
+        let end = match rules.founding_documents_left() {
+            None => "no relay has been listed yet".into(),
+            Some(left) if list.founding() > Some(list.height) => format!(
+                "it begins to close once relays run in {FOUNDING_RANGES} wide ranges, or five operators set `founding-documents`, and lasts for at most {left} more documents"
+            ),
+            Some(1) => "it ends with the next document".into(),
+            Some(left) => format!("it lasts for {left} more documents"),
+        };
+        let text =
+            format!("the founding window is open, so any new relay can be a guard at once; {end}");
+        self.add(Level::Notice, text);
     }
 
     /// The newest document's `merge` line still has the old version, so nothing else shows that it is too late.

@@ -3,7 +3,7 @@
 use lanternway_format::{Entry, Flags, Role, Span, Timestamp};
 
 use crate::{
-    judge::{Measurement, Merits, is_exit},
+    judge::{Measurement, Merits, Naming, is_exit},
     prober::Question,
     state::State,
 };
@@ -11,10 +11,18 @@ use crate::{
 /// What this authority knows now that bears on one flag, or nothing if the tally says it all.
 pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<String> {
     let (policy, profile) = (state.policy.borrow().clone(), &entry.profile);
-    let named = |is_named: bool, list| is_named.then(|| format!("its `{list}` list names it"));
+    let naming = |sanction| state.knowledge.naming(sanction, profile);
+    let named = |list| {
+        Some(match naming(flag)? {
+            Naming::Now => format!("its `{list}` list names it"),
+            Naming::Earlier(pattern) => {
+                format!("its `{list}` list has {pattern}, which named it when it was sanctioned")
+            }
+        })
+    };
     match flag {
-        Flags::VALID => named(policy.config.reject.name(profile), "reject"),
-        Flags::BAD_EXIT => named(policy.config.bad_exits.name(profile), "bad_exits"),
+        Flags::VALID => named("reject"),
+        Flags::BAD_EXIT => named("bad_exits"),
         Flags::RUNNING => {
             let asked = (profile.identity, profile.address()?, Question::First);
             Some(match state.findings.latest(asked) {
@@ -32,7 +40,7 @@ pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<S
             (!is_exit(&profile.policy)).then(|| "it doesn't allow ports 80 and 443".into())
         }
         Flags::GUARD
-            if entry.flags.contains(Flags::BAD_EXIT) || policy.config.bad_exits.name(profile) =>
+            if entry.flags.contains(Flags::BAD_EXIT) || naming(Flags::BAD_EXIT).is_some() =>
         {
             Some("a bad exit is never a guard".into())
         }

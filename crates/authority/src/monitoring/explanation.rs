@@ -1,8 +1,8 @@
 //! A relay's entry, traced back to the signed votes, for the health page and `lanternway explain`.
 
 use lanternway_format::{
-    Document, Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Seat, Standing, Trust,
-    Word,
+    Document, Entry, Flags, Hit, Member, Nickname, Period, Profile, PublicKey, Seat, Standing,
+    Trust, Word,
 };
 use lanternway_merge::{Opinion, Revisions, Version, carried_flags};
 use lanternway_protocol::Recomputed;
@@ -127,7 +127,8 @@ impl<'a> Trace<'a> {
             identity: profile.map(|profile| profile.identity),
             nickname: profile.map(|profile| profile.nickname),
             listed: self.after.is_some(),
-            reason: self.listing(votes.iter().filter(|vote| vote.has_upload).count()),
+            reason: self.listing(votes.iter().filter(|vote| vote.has_upload).count())
+                + &self.hits(),
             flags: flags.filter_map(tally).collect(),
             weight: self.after.map(|entry| self.weight(entry, &opinions)),
             limits: self.after.map_or_else(Vec::new, |entry| {
@@ -231,6 +232,24 @@ impl<'a> Trace<'a> {
         reason
     }
 
+    /// What a sanction goes on naming it by, as the end of a sentence.
+    fn hits(&self) -> String {
+        let record = self.merged.document.body().sanctioned(self.id.id());
+        let unlisted = record.into_iter().flat_map(|record| record.hits);
+        let describe = |Hit { selectors, .. }| {
+            let addresses = selectors.addresses().map(|ip| format!("the address {ip}"));
+            let family = selectors.family.map(|id| format!("the family {id}"));
+            Vec::from_iter(addresses.chain(family)).join(" and ")
+        };
+        let hits = self.after.into_iter().flat_map(Entry::hits).chain(unlisted);
+        match Vec::from_iter(hits.map(describe)).join(", and again with ") {
+            had if had.is_empty() => had,
+            had => format!(
+                "; it was sanctioned with {had}, and lists that name any of that go on naming it, whatever it changes, unless it is `pardoned`"
+            ),
+        }
+    }
+
     fn flag(
         &self,
         after: &Entry,
@@ -240,7 +259,17 @@ impl<'a> Trace<'a> {
     ) -> FlagTally {
         let parent = self
             .before
-            .map(|before| carried_flags(before, &after.profile));
+            .map(|before| carried_flags(before, &after.profile))
+            .or_else(|| {
+                Some(
+                    self.merged
+                        .parent
+                        .as_ref()?
+                        .body()
+                        .sanctioned(after.id())?
+                        .flags,
+                )
+            });
         let before = parent.is_some_and(|flags| flags.contains(flag));
         let set = after.flags.contains(flag);
         let count = |value| {

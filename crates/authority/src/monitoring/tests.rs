@@ -15,6 +15,7 @@ use super::{
 use crate::{Config, judge::Thresholds, prober::Question, state::State};
 
 mod ages;
+mod judging;
 mod links;
 mod present;
 
@@ -344,6 +345,9 @@ fn a_flag_that_a_relay_lacks_comes_with_its_cause() {
         weight: 5000,
         ..entry
     };
+    let long_after_the_founding = Height(1000);
+    (scene.state.list)
+        .send_modify(|list| Arc::make_mut(list.as_mut().unwrap()).height = long_after_the_founding);
     let identity = entry.profile.identity;
     for period in 1..=3 {
         scene

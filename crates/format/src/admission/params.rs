@@ -54,7 +54,13 @@ pub const WIDE_SNAPSHOT: Param = limit("wide-snapshot-bytes", 116_000);
 pub const ALLOWANCE_BYTES: Param = demand("allowance-bytes", 68);
 /// After how many documents that allowance is whole again.
 pub const ALLOWANCE_DOCUMENTS: Param = demand("allowance-documents", 168);
-/// For how many documents, from the first that lists a relay, a network is being founded.
+/// In how many wide ranges relays must be usable before the founding begins to close. Ranges count, since
+/// one host can run many relays. With so many, no one of them need have much of the guards' weight.
+pub const FOUNDING_RANGES: usize = 20;
+/// For how many documents after the first relay it waits for those. By then that relay would be old enough
+/// for `Guard` as no founder.
+pub const FOUNDING_WAIT_DOCUMENTS: u64 = GUARD_AGE.default as u64;
+/// For how many documents, from [`Body::founding`], a network is being founded.
 pub const FOUNDING_DOCUMENTS: Param = Param {
     name: "founding-documents",
     default: 4,
@@ -87,8 +93,8 @@ pub const KNOWN: &[Param] = &[
 ];
 
 impl Body {
-    /// The height at which the founding began, if a relay has come. A document of merge version 3
-    /// doesn't say, and its oldest relay is the only evidence.
+    /// The height from which the founding's last documents count, if a relay has come. It may be still to
+    /// come. A document of merge version 3 doesn't say, and its oldest relay is the only evidence.
     pub fn founding(&self) -> Option<Height> {
         let relays = (self.entries.iter()).filter(|entry| entry.profile.role == Role::Relay);
         (self.founding_height).or_else(|| relays.map(|entry| entry.listed_since).min())
@@ -102,6 +108,7 @@ pub struct Rules {
     height: Height,
     /// The first height at which a newcomer is no founder.
     founded_by: Height,
+    has_had_a_relay: bool,
 }
 
 impl Rules {
@@ -120,6 +127,7 @@ impl Rules {
         Self {
             values: std::array::from_fn(|index| value(KNOWN[index])),
             height,
+            has_had_a_relay: founding.is_some(),
             founded_by: founding
                 .unwrap_or(height)
                 .after(value(FOUNDING_DOCUMENTS).into()),
@@ -145,6 +153,16 @@ impl Rules {
     /// Whether that document is one of the network's first, in which everyone comes at once.
     pub fn is_founding(&self) -> bool {
         self.height < self.founded_by
+    }
+
+    /// The most documents that the founding still has, with that one. `None` until a relay has been listed.
+    pub fn founding_documents_left(&self) -> Option<u64> {
+        (self.has_had_a_relay).then(|| self.founded_by.since(self.height))
+    }
+
+    /// How many documents have followed the founding, with that one. `None` until a relay has been listed.
+    pub fn documents_since_founding(&self) -> Option<u64> {
+        (self.has_had_a_relay).then(|| self.height.next().since(self.founded_by))
     }
 
     /// The age in that document of an entry, or of a newcomer. Founders are as old as can be,

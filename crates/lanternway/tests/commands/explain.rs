@@ -1,7 +1,7 @@
 //! Causes that a running network takes too long to reach, explained from a saved folder.
 
 use lanternway_format::admission::params::PER_IPV4;
-use lanternway_format::{Body, Entry, Flags, Height, testing};
+use lanternway_format::{Body, Entry, Flags, Height, Hit, Selectors, testing};
 use serde_json::Value;
 
 use crate::saved::{PARENT, SAVED, Saved};
@@ -60,4 +60,31 @@ fn a_relay_past_its_address_limit_is_told_why_it_lacks_valid() {
     assert_eq!(valid("relay2", 1), (false, crowded.into()));
     assert_eq!(valid("relay1", 1), (true, "unchanged".into()));
     assert_eq!(valid("relay2", 2), (true, "changed by a majority".into()));
+}
+
+#[test]
+fn a_sanctioned_relay_is_told_what_it_was_named_by_also_as_it_is_dropped() {
+    for (idle_for, is_listed) in [(1, true), (Entry::IDLE_DOCUMENTS, false)] {
+        let explanation = explain("relay1", Flags::RUNNING, |body| {
+            let mut earlier = testing::entry(1).profile;
+            earlier.ipv4 = "127.222.0.1:1".parse().ok();
+            let mut entry = Entry {
+                flags: Flags::RUNNING,
+                idle_since: Some(Height(PARENT + 1 - idle_for)),
+                ..testing::entry(1)
+            };
+            entry.add_hits(&[Hit {
+                selectors: Selectors::of(&earlier),
+                age: 0,
+            }]);
+            body.entries.push(entry);
+            body.merge_version = 5;
+        });
+        assert_eq!(explanation["listed"], is_listed);
+        let reason = explanation["reason"].as_str().unwrap();
+        assert!(
+            reason.contains("sanctioned with the address 127.222.0.1"),
+            "{reason}"
+        );
+    }
 }

@@ -1,7 +1,7 @@
 //! How near a list is to the limits of those who read it.
 
 use lanternway_format::{
-    Entry, Profile,
+    Entry, Hit, Profile,
     limits::{self, MAX_ANNEX_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES},
 };
 
@@ -37,8 +37,19 @@ impl Size {
     };
 
     pub fn of(entries: &[Entry]) -> Self {
-        let add = |size: Self, entry: &Entry| size.plus(Self::growth(None, &entry.profile));
+        let add = |size: Self, entry: &Entry| {
+            size.plus(Self::growth(None, &entry.profile))
+                .plus(Self::of_hits(entry.hits().count()))
+        };
         entries.iter().fold(Self::default(), add)
+    }
+
+    /// What so many of an entry's [`Hit`]s add.
+    pub fn of_hits(count: usize) -> Self {
+        Self {
+            annex_bytes: count * Hit::MAX_BYTES,
+            ..Self::default()
+        }
     }
 
     /// What a profile adds, in place of `old`. Nothing is freed until a document shows it.

@@ -17,6 +17,7 @@ pub const UP: Opinion = Opinion {
     measured: None,
     second_answers: None,
     is_unheard: false,
+    is_hit: false,
 };
 pub const DOWN: Opinion = Opinion {
     known: Flags::RUNNING,
@@ -25,12 +26,13 @@ pub const DOWN: Opinion = Opinion {
     measured: None,
     second_answers: None,
     is_unheard: false,
+    is_hit: false,
 };
 
 pub struct World {
     pub test: TestNetwork,
     pub parent: UnverifiedDocument,
-    /// The version that merges. With none, both do, and they must agree.
+    /// The version that merges. With none, all do, and they must agree.
     pub only: Option<Version>,
 }
 
@@ -85,11 +87,12 @@ impl World {
         if let Some(version) = self.only {
             return by(version);
         }
-        let newest = by(Version::V4);
+        let [oldest, fourth, newest] = Version::ALL.map(by);
         assert!(
-            by(Version::V3) == as_version_3(newest.clone()),
-            "versions 3 and 4 disagree"
+            fourth == as_version_4(newest.clone(), &fourth),
+            "versions 4 and 5 disagree"
         );
+        assert!(oldest == as_version_3(fourth), "versions 3 and 4 disagree");
         newest
     }
 
@@ -143,6 +146,12 @@ impl World {
     pub fn entries(&self) -> &[Entry] {
         &self.parent.unverified_body().entries
     }
+}
+
+/// Without what version 5 does otherwise.
+fn as_version_4(mut body: Body, fourth: &Body) -> Body {
+    (body.merge_version, body.founding_height) = (4, fourth.founding_height);
+    body
 }
 
 /// Without what only version 4 records.

@@ -28,6 +28,7 @@ impl Behaviour for FalseOpinions {
                     measured: None,
                     second_answers: Some(number != 0),
                     is_unheard: false,
+                    is_hit: false,
                 };
                 vote.listed.fill(lie);
                 vote.newcomers

@@ -107,6 +107,7 @@ fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
         measured: None,
         second_answers: Some(true),
         is_unheard: false,
+        is_hit: false,
     };
     let batch = cabal.batch(&[descriptor.sign(cabal.network(), &key)])?;
     let upload = batch.header.descriptors[0];

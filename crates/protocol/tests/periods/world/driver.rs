@@ -222,6 +222,7 @@ impl Judge for AllIsWell {
             measured: None,
             second_answers: None,
             is_unheard: false,
+            is_hit: false,
         };
         subjects.iter().map(|_| opinion()).collect()
     }

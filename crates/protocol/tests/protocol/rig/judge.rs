@@ -33,6 +33,7 @@ impl Judge for Operator {
             measured: None,
             second_answers: None,
             is_unheard: false,
+            is_hit: false,
         };
         subjects.iter().map(opinion).collect()
     }

@@ -2,9 +2,9 @@
 
 use super::*;
 
-const SANCTIONS: [Flags; 2] = [Flags::BAD_EXIT, Flags::VALID];
+pub(super) const SANCTIONS: [Flags; 2] = [Flags::BAD_EXIT, Flags::VALID];
 
-fn name(chain: &Chain, seats: Range<usize>, sanction: Flags, patterns: &[&str]) {
+pub(super) fn name(chain: &Chain, seats: Range<usize>, sanction: Flags, patterns: &[&str]) {
     let patterns = Vec::from_iter(patterns.iter().map(|it| it.parse::<Pattern>().unwrap()));
     chain.set(seats, |policy| match sanction {
         Flags::VALID => policy.config.reject = patterns.clone().into(),
@@ -12,7 +12,7 @@ fn name(chain: &Chain, seats: Range<usize>, sanction: Flags, patterns: &[&str]) 
     });
 }
 
-fn is_good(entry: &Entry) -> bool {
+pub(super) fn is_good(entry: &Entry) -> bool {
     entry.is_usable() && !entry.flags.contains(Flags::BAD_EXIT)
 }
 

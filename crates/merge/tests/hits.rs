@@ -1,0 +1,114 @@
+//! What the annex records of sanctioned identities, and the bounds on that.
+
+mod world;
+
+use std::net::SocketAddrV4;
+
+use lanternway_format::{
+    Body, Entry, Flags, Height, Hit, Sanctioned, Selectors, UnverifiedDocument, testing,
+};
+use lanternway_merge::{Opinion, Version};
+use world::World;
+
+fn rejected(relay: u32) -> Entry {
+    Entry {
+        flags: Flags::RUNNING,
+        ..testing::entry(relay)
+    }
+}
+
+fn hit(relay: u32, age: u32) -> Hit {
+    let selectors = Selectors::of(&testing::entry(relay).profile);
+    Hit { selectors, age }
+}
+
+impl World {
+    fn edit(&mut self, edit: impl FnOnce(&mut Body)) {
+        let mut body = Body::clone(self.parent.unverified_body());
+        edit(&mut body);
+        self.parent = UnverifiedDocument::new(body, Vec::new());
+    }
+
+    /// Merges nine votes, of which so many say that the one entry is hit, and reads the result as text.
+    fn vote_hit(&mut self, version: Version, count: usize) {
+        let vote = |seat| {
+            self.vote(vec![Opinion {
+                is_hit: seat < count,
+                ..Opinion::default()
+            }])
+        };
+        let votes = Vec::from_iter((0..9).map(vote));
+        self.only = Some(version);
+        self.advance(&votes);
+        self.parent.check_limits().unwrap();
+        self.parent =
+            UnverifiedDocument::parse(self.parent.text(), &self.parent.annex_text()).unwrap();
+    }
+}
+
+#[test]
+fn a_hit_takes_version_5_a_sanction_and_more_votes_than_there_can_be_liars() {
+    let hits = |entry, version, votes| {
+        let mut world = World::new([entry]);
+        world.vote_hit(version, votes);
+        world.vote_hit(version, votes);
+        world.entries()[0].hits().count()
+    };
+    assert_eq!(hits(rejected(0), Version::V5, 3), 1);
+    assert_eq!(hits(rejected(0), Version::V5, 2), 0);
+    assert_eq!(hits(rejected(0), Version::V4, 9), 0);
+    assert_eq!(hits(testing::entry(0), Version::V5, 9), 0);
+}
+
+#[test]
+fn an_entry_keeps_its_first_three_hits_and_its_latest() {
+    let (mut world, mut had) = (World::new([rejected(0)]), Vec::new());
+    for host in 0..7 {
+        let address = SocketAddrV4::new([127, 0, 0, host].into(), 1);
+        world.edit(|body| body.entries[0].profile.ipv4 = Some(address));
+        had.push(Selectors::of(&world.entries()[0].profile));
+        world.vote_hit(Version::V5, 9);
+    }
+    let kept = Vec::from_iter(world.entries()[0].hits().map(|hit| hit.selectors));
+    assert_eq!(kept, [0, 1, 2, 6].map(|index| had[index]));
+}
+
+#[test]
+fn a_full_record_gives_way_only_to_a_relay_that_had_served_longer_when_it_was_hit() {
+    let record = |relay| Sanctioned {
+        id: testing::entry(relay).id(),
+        flags: Flags::empty(),
+        hits: vec![hit(0, if relay == 1 { 5 } else { 9 })],
+    };
+    let records = Vec::from_iter((1..=Sanctioned::MAX as u32).map(record));
+    for (age, is_taken) in [(0, false), (5, false), (6, true)] {
+        let mut entry = rejected(0);
+        entry.idle_since = Some(Height(1));
+        entry.add_hits(&[hit(0, age), hit(1, 1000)]);
+        let mut world = World::new([entry]);
+        world.edit(|body| {
+            body.height = Height(2000);
+            body.add_sanctioned(&records);
+        });
+        world.vote_hit(Version::V5, 0);
+        let body = world.parent.unverified_body();
+        assert_eq!(body.all_sanctioned().count(), Sanctioned::MAX);
+        let has = |relay| body.sanctioned(testing::entry(relay).id()).is_some();
+        assert_eq!([0, 1, 2].map(has), [is_taken, !is_taken, true]);
+    }
+}
+
+#[test]
+fn the_longest_hit_has_the_bytes_that_are_counted_for_it() {
+    let mut entry = rejected(0);
+    entry.profile.family = Some(entry.profile.identity);
+    entry.profile.ipv4 = "127.255.255.255:1".parse().ok();
+    entry.profile.ipv6 = "[fdff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:1".parse().ok();
+    let longest = Hit {
+        selectors: Selectors::of(&entry.profile),
+        age: u32::MAX,
+    };
+    entry.add_hits(&[longest]);
+    assert_eq!(entry.annex_extension.as_str().len(), Hit::MAX_BYTES);
+    assert_eq!(Vec::from_iter(entry.hits()), [longest]);
+}
