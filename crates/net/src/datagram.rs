@@ -4,8 +4,9 @@
 //! A request is therefore padded, and names one *part* of the reply: three *fragments*. A client
 //! that expects a longer reply sends up to five parts at once, and the rest once it knows of them.
 //!
-//! Only a proved address may wait long for a busy server. So a refusal carries a [`Token`], and a
-//! client that has nowhere better to go asks again with it.
+//! Only a proved address may wait long for a busy server. So that server makes an [`offer`] with a
+//! [`Token`], and a client that has nowhere better to go [joins](Exchange::join) its line. A client that
+//! expects an offer anyway [knocks](Exchange::knock) for it, which needs no padding.
 //!
 //! A client drives an [`Exchange`]. A server reads each datagram as an [`Incoming`].
 
@@ -21,7 +22,9 @@ pub const DATAGRAM_BYTES: usize = 1216;
 /// The most parts in a reply. Their 18,240 bytes hold twelve usual periods' changes, and are a
 /// quarter more than one TCP connection sends before it first waits.
 pub const MAX_PARTS: u8 = 5;
-/// The longest queue that a proved question is given a place in.
+/// The longest line that a server offers a place in.
+pub const MAX_LINE_WAIT: Duration = Duration::from_secs(30);
+/// The same for a client of release 0.4, which [proves](prove) its address with a padded question.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
 /// The longest sealed reply that goes in datagrams.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAGMENTS * FRAGMENT_BYTES;
@@ -45,6 +48,7 @@ const NO_TOKEN_YET: Token = [0xff; 8];
 const QUESTION: u8 = 0x01;
 const PROBE: u8 = 0x02;
 pub(crate) const PULL: u8 = 0x03;
+const JOIN: u8 = 0x04;
 const FRAGMENT: u8 = 0x81;
 const WAIT: u8 = 0x82;
 const BUSY: u8 = 0x83;
@@ -52,6 +56,14 @@ const UNREADABLE: u8 = 0x84;
 pub(crate) const PIECE: u8 = 0x85;
 pub(crate) const STATUS: u8 = 0x86;
 const PROVE: u8 = 0x87;
+const OFFER: u8 = 0x88;
+const PLACED: u8 = 0x89;
+
+/// Follows the token in the question of a client that reads an [`offer`].
+const READS_LINES: u8 = 1;
+// What can follow a probe's id.
+const BESIDE_A_PULL: u8 = 1;
+const KNOCK: u8 = 2;
 
 /// Ties a reply to its request: random bytes that someone off the path can't guess.
 pub type Id = [u8; 8];
@@ -92,6 +104,8 @@ pub const NEVER: Duration = Duration::from_millis(u16::MAX as u64);
 pub struct Exchange {
     question: Question,
     token: Token,
+    /// Whether the server has made an [`offer`], which release 0.4 never does.
+    has_line: bool,
     /// Tells apart two replies to one question, whose fragments don't fit together.
     edition: u8,
     /// Empty until a fragment says how many there are.
@@ -107,9 +121,15 @@ pub enum Progress {
     Partial,
     /// The server has no room. Anyone on the path could say so, and the true reply may yet come.
     Busy,
-    /// The same, but if it is asked again it expects to answer after this wait. From now on,
-    /// requests carry the token that came with this.
-    Deferred(Duration),
+    /// The same, but the client may [join](Exchange::join) its line.
+    Offered {
+        /// How long that is.
+        wait: Duration,
+        /// The number of the [knock](Exchange::knock) that drew this, or 0.
+        knock: u8,
+    },
+    /// The client has a place, and this long to wait.
+    Placed(Duration),
     /// The server has another key, or is flooded with datagrams: a stream may still work.
     /// Anyone on the path could say so too.
     Unreadable,
@@ -123,6 +143,7 @@ impl Exchange {
         Self {
             question,
             token: NO_TOKEN_YET,
+            has_line: false,
             edition: 0,
             fragments: Vec::new(),
         }
@@ -141,9 +162,40 @@ impl Exchange {
     /// The datagram that asks for a part, counted from 0.
     pub fn request(&self, part: u8) -> [u8; DATAGRAM_BYTES] {
         let mut datagram = [0; DATAGRAM_BYTES];
-        let head = [&[QUESTION, part][..], self.question.bytes(), &self.token].concat();
+        let head = [
+            &[QUESTION, part][..],
+            self.question.bytes(),
+            &self.token,
+            &[READS_LINES],
+        ]
+        .concat();
         datagram[..head.len()].copy_from_slice(&head);
         datagram
+    }
+
+    /// The datagram that asks only for an offer. Knocks have numbers, so that each can be timed.
+    pub fn knock(&self, number: u8) -> [u8; PROBE_BYTES] {
+        let mut id = self.id();
+        id[0] ^= number;
+        let mut datagram = probe(id);
+        datagram[REPLY_HEAD_BYTES] = KNOCK;
+        datagram
+    }
+
+    /// The datagrams that ask for these parts. After an offer that is a single short one, which takes
+    /// a place in the line, or with no parts leaves it.
+    pub fn join(&self, parts: impl IntoIterator<Item = u8>) -> Vec<Vec<u8>> {
+        let parts = parts.into_iter();
+        if !self.has_line {
+            return parts.map(|part| self.request(part).into()).collect();
+        }
+        let mask = parts.fold(0, |mask, part| mask | 1 << part);
+        vec![[&[JOIN, mask][..], self.question.bytes(), &self.token].concat()]
+    }
+
+    /// Whether the server will say that a [`join`](Self::join) has a place.
+    pub fn confirms_places(&self) -> bool {
+        self.has_line
     }
 
     /// The parts that lack a fragment. Until one has come, that is the first alone.
@@ -156,15 +208,34 @@ impl Exchange {
 
     /// Takes a datagram from the server. They may come in any order.
     pub fn handle(&mut self, datagram: &[u8]) -> Progress {
-        match split_reply(datagram).filter(|(_, id, _)| *id == self.id()) {
-            Some((BUSY, _, [])) => Progress::Busy,
-            Some((PROVE, _, &[high, low, ref token @ ..])) if token.len() == self.token.len() => {
+        let own = self.id();
+        let Some((kind, id, rest)) = split_reply(datagram).filter(|it| it.1[1..] == own[1..])
+        else {
+            return Progress::Ignored;
+        };
+        let knock = id[0] ^ own[0];
+        let wait = |high, low| Duration::from_millis(u16::from_be_bytes([high, low]).into());
+        match (kind, knock, rest) {
+            (BUSY, _, []) => Progress::Busy,
+            (OFFER | PROVE, _, &[high, low, ref token @ ..]) if token.len() == self.token.len() => {
                 self.token.copy_from_slice(token);
-                let wait_ms = u16::from_be_bytes([high, low]);
-                Progress::Deferred(Duration::from_millis(wait_ms.into()).min(MAX_PROVED_WAIT))
+                self.has_line = kind == OFFER;
+                let longest = if self.has_line {
+                    MAX_LINE_WAIT
+                } else {
+                    MAX_PROVED_WAIT
+                };
+                let wait = wait(high, low).min(longest);
+                Progress::Offered { wait, knock }
             }
-            Some((UNREADABLE, _, [])) => Progress::Unreadable,
-            Some((FRAGMENT, _, [place, edition, bytes @ ..])) => {
+            // Release 0.4 takes a knock for a probe. That shows only that a question is worth sending.
+            (WAIT, _, [_, _]) => Progress::Offered {
+                wait: Duration::ZERO,
+                knock,
+            },
+            (PLACED, 0, &[high, low]) => Progress::Placed(wait(high, low).min(MAX_LINE_WAIT)),
+            (UNREADABLE, 0, []) => Progress::Unreadable,
+            (FRAGMENT, 0, [place, edition, bytes @ ..]) => {
                 self.add((place >> 4).into(), (place & 15).into(), *edition, bytes)
             }
             _ => Progress::Ignored,
@@ -213,7 +284,20 @@ pub enum Incoming<'a> {
         part: u8,
         /// What may prove its address. `None` from a client that can't read [`prove`].
         token: Option<Token>,
+        /// Whether its client reads an [`offer`].
+        reads_lines: bool,
     },
+    /// Asks for a place in the line.
+    Join {
+        /// As above.
+        question: &'a [u8; QUESTION_BYTES],
+        /// Bit `p` asks for part `p`. With none, the client leaves the line.
+        parts: u8,
+        /// What may prove its address.
+        token: Token,
+    },
+    /// Asks for an [`offer`].
+    Knock(Id),
     /// Asks how long a large reply would wait.
     Probe(Id),
 }
@@ -228,12 +312,24 @@ impl<'a> Incoming<'a> {
                     question,
                     part: *part,
                     token: Some(*rest.first_chunk()?).filter(|token| *token != Token::default()),
+                    reads_lines: rest[size_of::<Token>()] == READS_LINES,
                 })
             }
-            // Release 0.4 marks a probe that goes with a pull, and gives up pulling if it is answered.
-            ([PROBE, rest @ ..], PROBE_BYTES) if datagram[REPLY_HEAD_BYTES] != 1 => {
-                Some(Self::Probe(*rest.first_chunk()?))
+            ([JOIN, parts, rest @ ..], _) if parts >> MAX_PARTS == 0 => {
+                let (question, rest) = rest.split_first_chunk()?;
+                let (parts, token) = (*parts, *rest.first_chunk()?);
+                Some(Self::Join {
+                    question,
+                    parts,
+                    token,
+                })
             }
+            ([PROBE, rest @ ..], PROBE_BYTES) => match datagram[REPLY_HEAD_BYTES] {
+                // Release 0.4 sends this one, and gives up pulling if it is answered.
+                BESIDE_A_PULL => None,
+                KNOCK => Some(Self::Knock(*rest.first_chunk()?)),
+                _ => Some(Self::Probe(*rest.first_chunk()?)),
+            },
             _ => None,
         }
     }
@@ -262,7 +358,22 @@ pub fn reply_part(question: &[u8; QUESTION_BYTES], reply: &[u8], part: u8) -> Ve
 
 /// The datagram that turns a question away unread.
 pub fn busy(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
-    reply_head(BUSY, question_id(question)).to_vec()
+    full(question_id(question))
+}
+
+/// The same, in place of an [`offer`].
+pub fn full(id: Id) -> Vec<u8> {
+    reply_head(BUSY, id).to_vec()
+}
+
+/// The datagram that offers a place with this `wait` to whoever joins with `token`.
+pub fn offer(id: Id, wait: Duration, token: Token) -> Vec<u8> {
+    [&reply_head(OFFER, id)[..], &millis(wait), &token].concat()
+}
+
+/// The datagram that confirms a place.
+pub fn placed(id: Id, wait: Duration) -> Vec<u8> {
+    [&reply_head(PLACED, id)[..], &millis(wait)].concat()
 }
 
 /// The datagram that says that a question was not read, and is better sent over a stream.
@@ -285,7 +396,8 @@ fn millis(wait: Duration) -> [u8; 2] {
     (wait.min(NEVER).as_millis() as u16).to_be_bytes()
 }
 
-fn question_id(question: &[u8; QUESTION_BYTES]) -> Id {
+/// What ties replies to this question.
+pub fn question_id(question: &[u8; QUESTION_BYTES]) -> Id {
     question.as_chunks().0[0]
 }
 

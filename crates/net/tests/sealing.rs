@@ -159,7 +159,10 @@ fn a_refusal_gives_a_token_that_later_requests_carry() {
     let refusal = datagram::prove(question.bytes(), datagram::NEVER, [5; 8]);
     let mut exchange = Exchange::new(question);
     // No server can keep a client waiting for longer than an honest one would.
-    let longest = Progress::Deferred(datagram::MAX_PROVED_WAIT);
+    let longest = Progress::Offered {
+        wait: datagram::MAX_PROVED_WAIT,
+        knock: 0,
+    };
     assert_eq!(exchange.handle(&refusal), longest);
     assert_eq!(exchange.handle(&refusal[..18]), Progress::Ignored);
     let Some(Incoming::Question { token, .. }) = Incoming::parse(&exchange.request(0)) else {

@@ -83,7 +83,7 @@ async fn ask(server: SocketAddr, question: Question, delta: &Bytes, by_datagram:
                 assert!(body == delta, "another delta came");
                 return Outcome::Datagram;
             }
-            Ok(Ok(Progress::Busy | Progress::Deferred(_))) => return Outcome::Refused,
+            Ok(Ok(Progress::Busy | Progress::Offered { .. })) => return Outcome::Refused,
             _ => {}
         }
     }

@@ -234,7 +234,10 @@ impl Checkup {
             match exchange.handle(&buffer[..length?]) {
                 Progress::Ignored => continue,
                 // The stream's answer tells whether the key is to blame.
-                Progress::Busy | Progress::Deferred(_) | Progress::Unreadable => {}
+                Progress::Busy
+                | Progress::Offered { .. }
+                | Progress::Placed(_)
+                | Progress::Unreadable => {}
                 _ => self.state().own_datagrams += 1,
             }
             return Ok(());

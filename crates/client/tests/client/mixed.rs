@@ -322,7 +322,9 @@ impl Server {
                     }
                     send(datagram::reply_part(question, reply, part));
                 }
-                (Some(Incoming::Probe(id)), _) => send(datagram::wait(id, self.pause())),
+                (Some(Incoming::Probe(id) | Incoming::Knock(id)), _) => {
+                    send(datagram::wait(id, self.pause()))
+                }
                 (_, Some(pull)) => {
                     let (period, body) = self.body(held);
                     let piece_key = reply.as_ref().and_then(|(_, key)| key.as_ref());

@@ -112,7 +112,7 @@ async fn ask_in_parts(
             // One refusal says that this server is popular, and the next is probably idle. A second
             // says that all are full, and a place in a queue then beats asking around. A server that
             // refuses with no queue is being flooded, and wants only the proof.
-            Progress::Deferred(wait)
+            Progress::Offered { wait, .. }
                 if queued_after.is_none()
                     && !was_refused
                     && (wait.is_zero() || outbox.mailbox.was_refused.load(Relaxed)) =>
@@ -121,14 +121,15 @@ async fn ask_in_parts(
                 outbox.tell(Event::Queue(wait));
                 send_parts(socket, exchange, 0..sent_parts).await?;
             }
-            Progress::Deferred(_) if queued_after.is_some() => {}
-            Progress::Busy | Progress::Deferred(_)
+            Progress::Offered { .. } if queued_after.is_some() => {}
+            Progress::Busy | Progress::Offered { .. }
                 if !std::mem::replace(&mut was_refused, true) =>
             {
                 outbox.mailbox.was_refused.store(true, Relaxed);
                 outbox.tell(Event::Answer(Answer::Busy(Vec::new())))
             }
-            Progress::Busy | Progress::Deferred(_) | Progress::Ignored => {}
+            Progress::Busy | Progress::Offered { .. } | Progress::Placed(_) | Progress::Ignored => {
+            }
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
             Progress::Done(answer, body) => {
                 let flight = measure();

@@ -111,6 +111,7 @@ impl<'a> Datagrams<'a> {
                         question,
                         part,
                         token,
+                        ..
                     }) => {
                         let is_proved = token.is_some_and(|it| self.pulls.is_proved(peer, it));
                         peer.is_proved = is_proved;
@@ -130,7 +131,8 @@ impl<'a> Datagrams<'a> {
                             Err(cause) => self.refuse(request, cause),
                         }
                     }
-                    Some(Incoming::Probe(id)) => self.answer_probe(peer, id),
+                    Some(Incoming::Probe(id) | Incoming::Knock(id)) => self.answer_probe(peer, id),
+                    Some(Incoming::Join { .. }) => {}
                     None => match Pull::parse(bytes) {
                         Some(pull) if self.pulls.is_proved(peer, pull.token) => {
                             peer.is_proved = true;

@@ -129,7 +129,9 @@ impl Session {
             heard = Instant::now();
             match (Incoming::parse(&request), Pull::parse(&request)) {
                 // An empty queue draws clients.
-                (Some(Incoming::Probe(id)), _) => self.send(&datagram::wait(id, Duration::ZERO)),
+                (Some(Incoming::Probe(id) | Incoming::Knock(id)), _) => {
+                    self.send(&datagram::wait(id, Duration::ZERO))
+                }
                 (Some(Incoming::Question { question, part, .. }), _) => {
                     let reply = match last.take() {
                         Some((known, reply)) if known == *question => reply,
@@ -141,7 +143,7 @@ impl Session {
                 (None, Some(pull)) => {
                     pulls::handle(self, conduct, &mut transfer, pull, request.len()).await?
                 }
-                (None, None) => {}
+                (None, None) | (Some(Incoming::Join { .. }), _) => {}
             }
         }
     }
