@@ -70,9 +70,14 @@ impl Host {
         })
     }
 
-    /// Whether setting up has used more than half of the warm-up, and a second.
+    /// Whether setting up has used more than a second, and half of a warm-up that has no clients.
     pub fn is_late(&self) -> bool {
-        let allowed = self.stage.scenario.run.warm_up / 2 + Duration::from_secs(1);
+        let (run, clients) = (
+            &self.stage.scenario.run,
+            &self.stage.scenario.settings(1).clients,
+        );
+        let is_quiet = !(run.quick && clients.fetch_ahead && clients.count > 0);
+        let allowed = run.warm_up / 2 * u32::from(is_quiet) + Duration::from_secs(1);
         self.last_seen.is_none() && system_time() > self.stage.launch.start + allowed
     }
 

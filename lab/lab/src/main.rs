@@ -16,6 +16,7 @@ mod commands;
 mod crowd;
 mod files;
 mod handovers;
+mod held_lists;
 mod host;
 mod layout;
 mod relay_model;

@@ -17,7 +17,7 @@ use crate::relay_model::RelayModel;
 use crate::scenario::Servers;
 use crate::scenario::crowd;
 use crate::stage::Stage;
-use crate::{layout, nginx};
+use crate::{held_lists, layout, nginx};
 
 /// One for each authority that has a bandwidth file in this round.
 pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {
@@ -52,7 +52,7 @@ pub fn last(stage: &Stage) -> anyhow::Result<Option<UnverifiedDocument>> {
 /// Signs the history and stores it in its [`folder`]. Every host gets the same bytes.
 pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Result<()> {
     let archive = Archive::open(&folder(stage), &stage.network, Clock::system())?;
-    let mut documents = Vec::new();
+    let (mut documents, mut held) = (Vec::new(), held_lists::Writer::new(stage));
     sign(stage, 0, |document| {
         let period = document.period();
         if let Some((bodies, recorder)) = record {
@@ -63,6 +63,7 @@ pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Res
             );
         }
         archive.insert(document.clone())?;
+        held.add(&document)?;
         if stage.scenario.run.servers == Servers::Nginx {
             documents.push(document);
         }

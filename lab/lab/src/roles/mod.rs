@@ -20,7 +20,7 @@ use crate::layout::Role;
 use crate::record::{Event, Recorder};
 use crate::scenario::{Kind, Servers};
 use crate::stage::{self, Launch, Stage, sleep_until};
-use crate::{nginx, plan};
+use crate::{held_lists, nginx, plan};
 
 pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
     let stage = Arc::new(Stage::new(Launch::load(launch)?)?);
@@ -117,6 +117,7 @@ async fn clients(stage: Arc<Stage>, shard: usize, medium: Medium) -> anyhow::Res
         clock: lanternway_net::Clock::system(),
     };
     let generator = Generator::new(setup.clone());
+    held_lists::load(&stage, &generator)?;
     let mut waves = JoinSet::<anyhow::Result<()>>::new();
     for round in stage.scenario.rounds() {
         let period = stage.period(round);
