@@ -15,6 +15,8 @@ from Crypto.Signature import eddsa
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from commitments import check_frontier, check_log, check_parts
+
 UNITS = {
     "nanos nsec ns": Fraction(1, 10**9),
     "usec us µs": Fraction(1, 10**6),
@@ -154,6 +156,7 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
         check("document", certificate[0], identity, period, body, signature)
     count = sum(int(words[2]) >= floors.get(words[0], 0) for words in signatures)
     require(count >= quorum, f"{count} signatures count, and {quorum} are needed")
+    check_parts(body)
     require(now >= start, "not valid yet")
     require(now <= end + 3 * length, "expired")
     return period, sha256(body.encode()).hexdigest()
@@ -162,6 +165,17 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
 def verify_annex(document: bytes, annex: bytes) -> None:
     """Raises ValueError unless a document, which `verify` has accepted, names this annex."""
     require(f"\nannex {sha256(annex).hexdigest()}\n".encode() in document, "another annex")
+    check_frontier(document.decode("ascii"), annex.decode("ascii"))
+
+
+def verify_parent(document: bytes, parent: bytes, annex: bytes) -> None:
+    """Raises ValueError unless an accepted document builds on this parent, whose annex is given."""
+    body = re.split(rb"(?m)^signature ", parent)[0]
+    period = re.findall(rb"(?m)^period (.*)$", body)[0].decode()
+    leaf = f"{period} {sha256(body).hexdigest()}\n".encode()
+    require(b"\nparent " + leaf in document, "another parent")
+    verify_annex(body, annex)
+    check_log(document.decode("ascii"), leaf, body.decode("ascii"), annex.decode("ascii"))
 
 
 if __name__ == "__main__":
@@ -169,6 +183,7 @@ if __name__ == "__main__":
     parser.add_argument("--network", type=Path, required=True)
     parser.add_argument("--at", type=datetime.fromisoformat, default=datetime.now(UTC))
     parser.add_argument("--annex", type=Path)
+    parser.add_argument("--parent", type=Path, help="check the log against this file and PARENT.annex")
     parser.add_argument("document", type=Path)
     options = parser.parse_args()
     try:
@@ -177,6 +192,9 @@ if __name__ == "__main__":
         verdict = verify(trusted, document, options.at.timestamp())
         if options.annex:
             verify_annex(document, options.annex.read_bytes())
+        if options.parent:
+            parent_annex = Path(f"{options.parent}.annex").read_bytes()
+            verify_parent(document, options.parent.read_bytes(), parent_annex)
         print("valid: period", *verdict)
     except (ValueError, LookupError, OverflowError, OSError) as error:
         sys.exit(f"refused: {error}")

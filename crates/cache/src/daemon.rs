@@ -96,6 +96,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         archive: archive.clone(),
         gate: server.gate(),
         checkup: Checkup::new(server.metrics()),
+        parts: Default::default(),
         listing: Mutex::new(Listing::Untold(match &addresses {
             Ok(_) => Finding::good("it is asking to be listed"),
             Err(finding) => finding.clone(),
@@ -133,6 +134,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         never = follower.run() => Ok(never),
         never = announce => Ok(never),
         never = check_up(&network, &status) => Ok(never),
+        never = status.parts.run(&archive) => Ok(never),
         never = status.log_changes() => Ok(never),
     }
 }

@@ -5,6 +5,7 @@
 
 mod config;
 mod daemon;
+mod parts_check;
 mod status;
 
 pub use config::Config;

@@ -8,6 +8,8 @@ use lanternway_format::{Document, Flags, Period, Timestamp};
 use lanternway_server::{Archive, Checkup, Finding, Gate};
 use maud::{DOCTYPE, PreEscaped, html};
 
+use crate::parts_check::PartsCheck;
+
 const USABLE: Flags = Flags::RUNNING.union(Flags::VALID);
 
 /// The page loads itself again every half period, within these bounds.
@@ -21,6 +23,7 @@ pub(crate) struct Status {
     pub(crate) gate: Gate,
     pub(crate) checkup: Arc<Checkup>,
     pub(crate) listing: Mutex<Listing>,
+    pub(crate) parts: PartsCheck,
 }
 
 /// What its uploads and the documents since have shown.
@@ -206,6 +209,7 @@ impl Status {
             let text = "it can't store documents, so clients that are behind get whole snapshots; its log has the cause";
             topics.push(("Disk", vec![Finding::bad(text)]));
         }
+        topics.extend(self.parts.finding().map(|it| ("Authorities", vec![it])));
         topics
     }
 

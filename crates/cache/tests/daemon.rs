@@ -417,6 +417,20 @@ async fn a_cache_that_the_authorities_refuse_says_why_and_their_words_stay_text(
 }
 
 #[tokio::test]
+async fn a_cache_reports_a_false_parts_line_and_serves_the_signed_list_all_the_same() {
+    let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
+    let mut body = test.body(Period(1), None, relays(20));
+    body.commit_to_parts();
+    body.entries[0].weight += 1;
+    let documents = [test.sign(body)];
+    let cache = Cache::start(&test, &documents);
+    let page = cache.says("problem: period 1 is signed").await;
+    assert!(page.contains("`parts` line is false"), "{page}");
+    let served = cache.first_answer("/v1/document/1").await;
+    assert_eq!(served.body(), documents[0].text());
+}
+
+#[tokio::test]
 async fn a_cache_says_which_of_its_ways_in_fail() {
     let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
     let wrong = free_address();

@@ -52,8 +52,13 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Reads what [`encode`] wrote, and nothing after it.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BinaryError> {
-    match postcard::take_from_bytes(bytes).map_err(BinaryError::Malformed)? {
+    match take(bytes)? {
         (value, []) => Ok(value),
         (_, rest) => Err(BinaryError::Trailing(rest.len())),
     }
+}
+
+/// Reads what [`encode`] wrote, and returns what follows it too.
+pub fn take<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), BinaryError> {
+    postcard::take_from_bytes(bytes).map_err(BinaryError::Malformed)
 }

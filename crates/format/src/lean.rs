@@ -100,7 +100,7 @@ impl Body {
     }
 
     /// The entries' lines, with the families named as [`LeanEntry::name_families`] does.
-    pub(crate) fn lines(&self) -> impl Iterator<Item = LeanEntry> {
+    pub(crate) fn lines(&self) -> impl ExactSizeIterator<Item = LeanEntry> {
         let member = |entry: &Entry| (entry.id(), entry.profile.family.map(|key| key.id()));
         let names = family_names(self.entries.iter().map(member));
         (self.entries.iter().zip(names)).map(|(entry, name)| entry.line(name))

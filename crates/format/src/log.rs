@@ -52,11 +52,12 @@ pub enum LogError {
 }
 
 impl Body {
-    /// Gives a body that has no log its parent's, with the parent added.
+    /// Gives a body that has no log its parent's, with the parent added. The annex's other lines must be there already.
     pub fn continue_log(&mut self, parent: Option<&UnverifiedDocument>) {
         let frontier = frontier_after(parent);
         let lines = frontier.nodes().iter().map(|node| format!("{NODE}{node}"));
-        self.unknown_annex_lines.extend(lines);
+        // Not at the end, since `sanctioned` lines are found by bisection.
+        self.unknown_annex_lines.splice(..0, lines);
         self.log = Some(Log::of(&frontier));
     }
 

@@ -16,7 +16,7 @@ pub use self::{
     map::{Map, MapEntry},
     midstate::Midstate,
 };
-use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, text};
+use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};
 
 const KEYWORD: &str = "parts";
 
@@ -49,8 +49,15 @@ impl Parts {
         format!("{KEYWORD} {hash}")
     }
 
-    fn of<E: Listed>(body: &Body<E>, map: &Map, keys: &KeyTree) -> Self {
-        Self::new(&body.map_header(), map, keys.root())
+    /// It builds no [`KeyTree`], since a merge needs only the root.
+    fn of<E: Listed>(
+        body: &Body<E>,
+        lines: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>,
+    ) -> Self {
+        let (map, leaves) = split(lines, |keys| merkle::leaf(keys.leaf()));
+        let mut tree = merkle::Frontier::default();
+        leaves.for_each(|leaf| tree.push(leaf));
+        Self::new(&body.map_header(), &map, tree.root())
     }
 }
 
@@ -65,13 +72,13 @@ pub struct FalseParts {
 impl Body {
     /// Ends it with its `parts` line, in place of any that it has. Nothing in the document may change afterwards.
     pub fn commit_to_parts(&mut self) {
+        self.unknown_lines.retain(|line| !is_parts_line(&line.text));
         let line = self.parts().line();
         if let Some(last) = self.entries.last_mut() {
             let (rest, _) = take_line(last.extension.as_str());
             last.extension = (format!("{rest}\n{line}").parse())
                 .expect("a merge leaves each entry room for this line");
         } else {
-            self.unknown_lines = self.map_header().unknown_lines;
             let after = header_text(self).lines().count() - self.unknown_lines.len();
             self.unknown_lines.push(UnknownLine { after, text: line });
         }
@@ -83,23 +90,20 @@ impl Body {
     }
 
     fn parts(&self) -> Parts {
-        let (map, keys) = split(self.lines());
-        Parts::of(self, &map, &keys)
+        Parts::of(self, self.lines())
     }
 }
 
 impl LeanBody {
     /// Its map and its keys.
     pub fn split(&self) -> (Map, KeyTree) {
-        split(self.entries.iter())
+        let (map, keys) = split(self.entries.iter(), |keys| keys);
+        (map, KeyTree::new(keys.collect()))
     }
 
     /// Checks its `parts` line, if it ends with one. A client that holds the text needn't.
     pub fn check_parts(&self) -> Result<(), FalseParts> {
-        self.compare_parts(|| {
-            let (map, keys) = self.split();
-            Parts::of(self, &map, &keys)
-        })
+        self.compare_parts(|| Parts::of(self, self.entries.iter()))
     }
 }
 
@@ -132,27 +136,35 @@ impl<E: Listed> Body<E> {
     }
 }
 
-fn split(entries: impl Iterator<Item = impl Borrow<LeanEntry>>) -> (Map, KeyTree) {
-    let mut draft = map::Draft::with_capacity(entries.size_hint().0);
-    let mut keys: Vec<_> = entries
-        .map(|entry| {
-            draft.add(entry.borrow());
-            EntryKeys::of(entry.borrow())
-        })
-        .collect();
-    if let Some(last) = keys.last_mut() {
-        last.lines = take_line(&last.lines).0.into();
+/// The map, and in its order what `keep` makes of each entry's keys.
+fn split<T: Clone>(
+    entries: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>,
+    keep: impl Fn(EntryKeys) -> T,
+) -> (Map, impl Iterator<Item = T>) {
+    let count = entries.len();
+    let (mut draft, mut kept) = (map::Draft::with_capacity(count), Vec::with_capacity(count));
+    for entry in entries {
+        let mut keys = EntryKeys::of(entry.borrow());
+        if kept.len() + 1 == count {
+            keys.lines = take_line(&keys.lines).0.into();
+        }
+        draft.add(entry.borrow(), &keys);
+        kept.push(keep(keys));
     }
-    let (map, keys) = draft.finish(&keys);
-    (map, KeyTree::new(keys))
+    let (map, order) = draft.finish();
+    (map, order.into_iter().map(move |index| kept[index].clone()))
 }
 
 /// Parts a text at its last line feed, if a `parts` line follows that.
 fn take_line(text: &str) -> (&str, Option<&str>) {
     match text.rsplit_once('\n') {
-        Some((rest, line)) if line.split(' ').next() == Some(KEYWORD) => (rest, Some(line)),
+        Some((rest, line)) if is_parts_line(line) => (rest, Some(line)),
         _ => (text, None),
     }
+}
+
+fn is_parts_line(line: &str) -> bool {
+    line.split(' ').next() == Some(KEYWORD)
 }
 
 fn header_text<E>(body: &Body<E>) -> String {

@@ -225,6 +225,7 @@ fn the_line_comes_last_and_once_and_reads_back() {
         body.commit_to_parts();
         body.merge_version += 1;
         assert!(body.check_parts().is_err());
+        body.continue_log(None);
         body.commit_to_parts();
         assert_eq!(body.check_parts(), Ok(()));
         let document = UnverifiedDocument::new(body.clone(), Vec::new());

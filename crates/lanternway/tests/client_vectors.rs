@@ -95,6 +95,18 @@ fn a_stored_document_keeps_the_signature_rule_of_its_format() {
 }
 
 #[test]
+fn verify_refuses_a_signed_document_whose_parts_line_is_false() {
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternway"))
+        .current_dir(vector(""))
+        .args("verify --network network.toml --at 2027-01-01T00:06:30Z false-parts.txt".split(' '))
+        .output()
+        .unwrap();
+    let cause = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(cause.contains("its `parts` line is false"), "{cause}");
+}
+
+#[test]
 fn an_odd_approval_counts_in_a_document_but_not_on_a_new_hand_over() {
     let test = founders();
     let chain = with_odd_approval(&test, &replace_five(&test).1);

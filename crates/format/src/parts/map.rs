@@ -92,7 +92,8 @@ fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
 /// A map that is still in order of id, and numbered in that order. So each large entry is read once, in turn.
 #[derive(Default)]
 pub(super) struct Draft {
-    entries: Vec<(MapEntry, Role)>,
+    /// Each with its keys, if it is a cache.
+    entries: Vec<(MapEntry, Option<Box<EntryKeys>>)>,
     traits: HashMap<Vec<u8>, u32>,
     families: HashMap<Fingerprint, NonZeroU32>,
     /// Saves an allocation for each entry.
@@ -107,7 +108,7 @@ impl Draft {
         }
     }
 
-    pub(super) fn add(&mut self, entry: &LeanEntry) {
+    pub(super) fn add(&mut self, entry: &LeanEntry, keys: &EntryKeys) {
         self.spelled.clear();
         text::write_traits(entry, &mut self.spelled);
         let traits = self.traits.get(&self.spelled).copied().unwrap_or_else(|| {
@@ -123,26 +124,25 @@ impl Draft {
             family: (entry.family).map(|name| *self.families.entry(name).or_insert(next)),
             traits,
         };
-        self.entries.push((drafted, entry.role));
+        let keys = (entry.role == Role::Cache).then(|| keys.clone().into());
+        self.entries.push((drafted, keys));
     }
 
-    /// The map, and the entries' keys in its order.
-    pub(super) fn finish(self, keys: &[EntryKeys]) -> (Map, Vec<EntryKeys>) {
+    /// The map, and the entries' indices in its order.
+    pub(super) fn finish(self) -> (Map, Vec<usize>) {
         let order = self.order();
         let mut traits = Renumbering::new(self.traits.len());
         let mut families = Renumbering::new(self.families.len());
         let mut cache_keys = Vec::new();
         let place = |index: &usize| {
-            let (entry, role) = self.entries[*index];
-            if role == Role::Cache {
-                cache_keys.push(keys[*index].clone());
-            }
+            let (entry, keys) = &self.entries[*index];
+            cache_keys.extend(keys.as_deref().cloned());
             let family =
                 |old: NonZeroU32| NonZeroU32::MIN.saturating_add(families.of(old.get() - 1));
             MapEntry {
                 family: entry.family.map(family),
                 traits: traits.of(entry.traits),
-                ..entry
+                ..*entry
             }
         };
         let entries = order.iter().map(place).collect();
@@ -155,7 +155,7 @@ impl Draft {
             traits: texts,
             cache_keys,
         };
-        (map, order.iter().map(|at| keys[*at].clone()).collect())
+        (map, order)
     }
 
     /// The entries' indices, in map order.

@@ -29,6 +29,12 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let document = trust
         .verify(read_document(&options.file)?)
         .with_context(refusal)?;
+    (document.body().check_parts()).with_context(|| {
+        format!(
+            "{} is signed, but contradicts itself",
+            options.file.display()
+        )
+    })?;
     let now = options.at.unwrap_or_else(system_time);
     let schedule = trust.network().schedule();
     schedule

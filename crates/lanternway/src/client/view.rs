@@ -34,7 +34,9 @@ pub struct Header<'a> {
     merge_version: u32,
     voters: &'a [Seat],
     signers: Vec<Seat>,
+    log: Option<lanternway_format::Log>,
     params: &'a BTreeMap<Word, u32>,
+    int_params: &'a BTreeMap<Word, i32>,
     recommended_versions: Vec<&'a Word>,
     recommended_relay_versions: Vec<&'a Word>,
     position_weights: PositionWeights,
@@ -112,7 +114,9 @@ impl<'a> Header<'a> {
                 .iter()
                 .map(|signature| signature.seat)
                 .collect(),
+            log: body.log,
             params: &body.params,
+            int_params: &body.int_params,
             recommended_versions: body.recommended_versions.iter().collect(),
             recommended_relay_versions: body.recommended_relay_versions.iter().collect(),
             position_weights: body.position_weights,

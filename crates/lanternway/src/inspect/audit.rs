@@ -30,7 +30,7 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         period: Option<u64>,
     },
-    /// Walk back from the newest document, checking each one's signatures and link to its parent
+    /// Walk back from the newest document, checking each one's signatures, parts, log and link to its parent
     #[command(after_help = "Example:\n  lanternway audit chain --network network.toml --to 100")]
     Chain {
         #[command(flatten)]
@@ -113,12 +113,14 @@ async fn chain(
         && let Some(parent) = source.parent(&oldest).await?
     {
         check_link(&source, &parent, &oldest)?;
+        check_parts(&oldest)?;
         if parent.period().next() < oldest.period() {
             gaps.insert(0, (parent.period().next(), oldest.period().previous()));
         }
         documents += 1;
         oldest = parent;
     }
+    check_parts(&oldest)?;
     let unseen = oldest.body().parent.map(|parent| parent.period);
     let (is_first, oldest) = (unseen.is_none(), oldest.period());
     let is_cut_short = to.is_none_or(|to| oldest > to);
@@ -150,6 +152,11 @@ async fn chain(
     output.report(&object, text)
 }
 
+fn check_parts(document: &Document) -> anyhow::Result<()> {
+    let checked = document.body().check_parts();
+    checked.with_context(|| format!("period {} contradicts itself", document.period()))
+}
+
 /// What the parent's digest alone doesn't settle.
 fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyhow::Result<()> {
     let (before, after) = (parent.body(), child.body());
@@ -167,6 +174,7 @@ fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyho
             before.height
         );
     }
+    after.check_log(Some(parent)).with_context(broken)?;
     let trust = source.trust_at(parent);
     trust
         .verify((**child).clone())

@@ -331,3 +331,22 @@ fn a_chain_that_builds_on_a_void_period_fails_its_audit() {
     let cause = "period 101 builds on period 100, which the network file declares void";
     fail(saved.dir(), line, 1, cause);
 }
+
+#[test]
+fn a_false_parts_line_or_log_fails_the_audit_of_the_chain() {
+    let saved = listing();
+    let line = format!("audit chain {SAVED} --to {PARENT}");
+    let refused = |cause, edit: fn(&mut Body)| {
+        saved.put(&saved.doctored(&saved.child, edit));
+        fail(saved.dir(), &line, 1, cause);
+    };
+    refused("`parts` line is false", |body| {
+        body.commit_to_parts();
+        body.entries[0].weight += 1;
+    });
+    refused("`log` line is not its parent's log", |body| {
+        body.unknown_annex_lines.clear();
+        body.continue_log(None);
+        body.commit_to_parts();
+    });
+}

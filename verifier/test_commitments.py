@@ -1,0 +1,47 @@
+"""The `parts` and `log` lines of the committed vectors, which the product wrote."""
+
+import tomllib
+
+import pytest
+
+from commitments import check_frontier, parts, spell
+from test_verify import VECTORS, judge
+from verify import verify_annex, verify_parent
+
+AT = "2027-01-01T00:06:30Z"
+DOCUMENT, ANNEX, PARENT, PARENT_ANNEX = (
+    (VECTORS / f"{name}.txt{end}").read_bytes()
+    for name in ("parts", "parts-parent")
+    for end in ("", ".annex")
+)
+
+
+def test_each_part_has_the_products_hash() -> None:
+    steps = tomllib.loads((VECTORS / "parts.toml").read_text())
+    start = DOCUMENT.decode().split("\nparts ")[0]
+    assert [spell(part) for part in parts(start)] == [steps["header"], steps["map"], steps["keys"]]
+
+
+def test_a_signed_but_false_parts_line_is_refused() -> None:
+    with pytest.raises(ValueError, match="false parts line"):
+        judge((VECTORS / "false-parts.txt").read_bytes(), AT)
+
+
+def test_a_log_must_be_the_parents_with_the_parent_added() -> None:
+    verify_parent(DOCUMENT, PARENT, PARENT_ANNEX)
+    false = (VECTORS / "false-log.txt").read_bytes()
+    judge(false, AT)
+    with pytest.raises(ValueError, match="false log line"):
+        verify_parent(false, PARENT, PARENT_ANNEX)
+    with pytest.raises(ValueError, match="another parent"):
+        verify_parent(DOCUMENT, DOCUMENT, ANNEX)
+    with pytest.raises(ValueError, match="another annex"):
+        verify_parent(DOCUMENT, PARENT, ANNEX)
+
+
+def test_the_frontier_must_lead_to_the_root() -> None:
+    verify_annex(DOCUMENT, ANNEX)
+    first, left, right, *rest = ANNEX.decode().splitlines(keepends=True)
+    for nodes in [right, left], [left], []:
+        with pytest.raises(ValueError, match="false frontier"):
+            check_frontier(DOCUMENT.decode(), "".join([first, *nodes, *rest]))
