@@ -65,6 +65,9 @@ pub struct Config {
     /// Values for network parameters; zero unsets one. It abstains on all others.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub params: BTreeMap<Word, u32>,
+    /// The same for those that may be zero or negative.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub int_params: BTreeMap<Word, params::IntParam>,
     /// Where to dial a peer, by its name, in place of the address that the network gives.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<Word, Endpoint>,
@@ -98,6 +101,7 @@ impl Config {
             recommended_relay_versions: None,
             required_version: None,
             params: BTreeMap::new(),
+            int_params: BTreeMap::new(),
             peer_addresses: BTreeMap::new(),
         }
     }
@@ -156,7 +160,7 @@ impl Config {
         if !self.settings().fit() {
             let most = Settings::MAX_NAMES;
             return Err(format!(
-                "`params`, `recommended_versions` and `recommended_relay_versions` may each have at most {most} names"
+                "`params`, `int_params`, `recommended_versions` and `recommended_relay_versions` may each have at most {most} names"
             ));
         }
         let positive = [
@@ -208,6 +212,9 @@ impl Config {
         }
         Settings {
             params: self.params.clone(),
+            int_params: (self.int_params.iter())
+                .map(|(name, value)| (name.clone(), value.0))
+                .collect(),
             recommended_versions: self.recommended_versions.is_some().then_some(releases),
             recommended_relay_versions: for_relays,
             required_version: self.required_version.clone(),

@@ -130,6 +130,30 @@ fn a_bad_configuration_is_refused_with_its_key() {
             format!("{REQUIRED}[peer_addresses]\nreject = []"),
             "`reject` is below `[peer_addresses]`",
         ),
+        (
+            format!("{REQUIRED}params.bias = -1"),
+            "`bias` is negative, so it belongs under `[int_params]`",
+        ),
+        (
+            format!("{REQUIRED}int_params.guard-age = 0"),
+            "`guard-age` is read only from `[params]`",
+        ),
+        (
+            format!("{REQUIRED}int_params.bias = 2147483648"),
+            "key `int_params.bias`",
+        ),
+        (
+            format!("{REQUIRED}int_params.bias = '-1'"),
+            "from -2147483648 to 2147483647, or \"unset\"",
+        ),
+        (
+            format!("{REQUIRED}[int_params]\nmax_connections = 2"),
+            "`max_connections` is below `[int_params]`",
+        ),
+        (
+            format!("{REQUIRED}{}", params(65).replace("params", "int_params")),
+            "at most 64 names",
+        ),
         (REQUIRED.replace("'data'", "''"), "`data_dir` is empty"),
         (REQUIRED.replace("'keys'", "''"), "`keys` is empty"),
         (format!("{REQUIRED}{}", params(65)), "at most 64 names"),

@@ -38,6 +38,7 @@ pub(crate) fn merge(
         voters: ballots.iter().map(|ballot| ballot.seat).collect(),
         votes: Digest::of_value(&digests),
         params: params(version, old, ballots, needed),
+        int_params: int_params(version, old, ballots, needed),
         recommended_versions: versions(&old.recommended_versions, ballots, needed, |said| {
             &said.recommended_versions
         }),
@@ -64,24 +65,48 @@ fn params(
     ballots: &[Ballot<'_>],
     needed: usize,
 ) -> BTreeMap<Word, u32> {
-    let opinions = || ballots.iter().map(|ballot| &ballot.vote.settings.params);
-    let names: BTreeSet<&Word> = opinions()
-        .chain([&old.params])
-        .flat_map(BTreeMap::keys)
-        .collect();
-    let tally = |name: &Word| {
-        let parent = old.params.get(name).copied().unwrap_or(0);
-        let votes = opinions().map(|params| params.get(name).copied());
+    let opinions = ballots.iter().map(|ballot| &ballot.vote.settings.params);
+    tally_each(&old.params, opinions, |parent, votes| {
+        let (parent, votes) = (parent.unwrap_or(0), votes.iter().copied());
         let value = match version {
             Version::V3 => tally::number_by(parent, votes, needed, &mut Vec::new()),
             // Zero stands for a default, which is on no particular side of the other values.
             Version::V4 | Version::V5 => tally::alike(votes.flatten(), needed).unwrap_or(parent),
         };
-        (value != 0).then(|| (name.clone(), value))
+        (value != 0).then_some(value)
+    })
+}
+
+fn int_params(
+    version: Version,
+    old: &Body,
+    ballots: &[Ballot<'_>],
+    needed: usize,
+) -> BTreeMap<Word, i32> {
+    if version < Version::V5 {
+        return BTreeMap::new();
+    }
+    let opinions = ballots.iter().map(|it| &it.vote.settings.int_params);
+    tally_each(&old.int_params, opinions, |parent, votes| {
+        tally::alike(votes.iter().copied().flatten(), needed).unwrap_or(parent)
+    })
+}
+
+/// Sets each parameter to what `decide` makes of the parent's value and the votes on it.
+fn tally_each<'a, T: Copy, V: Copy + 'a>(
+    old: &BTreeMap<Word, T>,
+    opinions: impl Iterator<Item = &'a BTreeMap<Word, V>> + Clone,
+    decide: impl Fn(Option<T>, &[Option<V>]) -> Option<T>,
+) -> BTreeMap<Word, T> {
+    let mut names: BTreeSet<&Word> = opinions.clone().flat_map(BTreeMap::keys).collect();
+    names.extend(old.keys());
+    let tally = |name: &Word| {
+        let votes = Vec::from_iter(opinions.clone().map(|params| params.get(name).copied()));
+        Some((name.clone(), decide(old.get(name).copied(), &votes)?))
     };
     // A parameter stays until it is unset, so over time they could outgrow the lines that readers take.
     let set = names.into_iter().filter_map(tally);
-    let (kept, new): (Vec<_>, Vec<_>) = set.partition(|(name, _)| old.params.contains_key(name));
+    let (kept, new): (Vec<_>, Vec<_>) = set.partition(|(name, _)| old.contains_key(name));
     let room = MAX_PARAMS.saturating_sub(kept.len());
     kept.into_iter().chain(new.into_iter().take(room)).collect()
 }

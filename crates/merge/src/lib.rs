@@ -10,6 +10,7 @@ mod addresses;
 pub mod budget;
 mod entries;
 mod founding;
+mod head;
 mod header;
 mod hits;
 mod keys;
@@ -97,6 +98,25 @@ pub fn merge_by<'a>(
     ballots: &[Ballot<'_>],
     uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) -> Body {
+    committed(draft(version, network, period, parent, ballots, uploads))
+}
+
+/// Ends a body with its `parts` line, if its version has one. That covers the header, so it must come last of all.
+fn committed(mut body: Body) -> Body {
+    if Version::of(&body) >= Version::V5 {
+        body.commit_to_parts();
+    }
+    body
+}
+
+fn draft<'a>(
+    version: Version,
+    network: &Network,
+    period: Period,
+    parent: Option<&UnverifiedDocument>,
+    ballots: &[Ballot<'_>],
+    uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
+) -> Body {
     let mut ballots = ballots.to_vec();
     ballots.sort_by_key(|ballot| ballot.seat);
     let nothing = Body::default();
@@ -114,6 +134,9 @@ pub fn merge_by<'a>(
         body.final_before_gap = follows_a_gap.then(|| old.final_height());
         body.founding_height = founding::height(version, network, &old, &body);
         body.voidings = voidings::merge(&old, &ballots);
+    }
+    if version >= Version::V5 {
+        body.continue_log(parent);
     }
     body.position_weights = position_weights(&body.entries);
     body

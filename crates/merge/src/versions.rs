@@ -123,15 +123,15 @@ impl Merges {
         let body = match *rules {
             Rules::Own(version) => {
                 let uploads = uploads.iter().copied();
-                crate::merge_by(version, network, period, parent, ballots, uploads)
+                crate::draft(version, network, period, parent, ballots, uploads)
             }
             Rules::Added(merge) => merge(network, period, parent, ballots, uploads),
         };
-        Ok(Body {
+        Ok(crate::committed(Body {
             merge_version: version,
             merge_plan: Some(plan).filter(|plan| *plan != unchanged(version)),
             ..body
-        })
+        }))
     }
 }
 

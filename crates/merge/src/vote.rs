@@ -2,22 +2,22 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt,
     net::SocketAddr,
 };
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
+    Body, Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
     RequiredVersion, Role, Seat, SignedDescriptor, Timestamp, VoidPeriods, Voidings, Word,
     binary::{self, BinaryError},
 };
-use serde::{
-    Deserialize, Deserializer, Serialize,
-    de::{DeserializeOwned, SeqAccess, Visitor},
-};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{MergeOffer, Version, tally, weight};
+use crate::{
+    MergeOffer, Version,
+    head::{self, Head, Names, Tail},
+    tally, weight,
+};
 
 /// One authority's input to the merge, relative to a parent document.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,6 +170,8 @@ impl Opinion {
 pub struct Settings {
     /// Network parameters; zero votes to unset one.
     pub params: BTreeMap<Word, u32>,
+    /// Those that may be zero or negative; `None` votes to unset one.
+    pub int_params: BTreeMap<Word, Option<i32>>,
     /// Every release of Lanternway that it recommends.
     pub recommended_versions: Option<BTreeSet<Word>>,
     /// Every version of relay software that it recommends.
@@ -192,6 +194,7 @@ impl Settings {
     pub fn fit(&self) -> bool {
         self.params
             .len()
+            .max(self.int_params.len())
             .max(self.recommended_versions.as_ref().map_or(0, BTreeSet::len))
             .max(
                 self.recommended_relay_versions
@@ -199,6 +202,19 @@ impl Settings {
                     .map_or(0, BTreeSet::len),
             )
             <= Self::MAX_NAMES
+    }
+
+    /// Those that a vote on this parent may have. Until the parent is of merge version 5, peers may run release 0.4,
+    /// and all must judge a vote alike.
+    #[must_use]
+    pub fn allowed_on(mut self, parent: Option<&Body>) -> Self {
+        if !crate::may_name_void(parent) {
+            self.void.clear();
+        }
+        if parent.map(Version::of) < Some(Version::V5) {
+            self.int_params.clear();
+        }
+        self
     }
 }
 
@@ -211,70 +227,6 @@ pub struct VoteParts {
     pub head: Bytes,
     /// Its opinions on the listed entries and then on the uploads, as compressed columns.
     pub columns: [Bytes; 4],
-}
-
-#[derive(Serialize, Deserialize)]
-struct Head {
-    certificate: KeyCertificate,
-    handover: Option<Handover>,
-    params: Names<(Word, u32)>,
-    recommended_versions: Option<Names<Word>>,
-    recommended_relay_versions: Option<Names<Word>>,
-    /// With its time in seconds, so that every value has a spelling in a document.
-    required_version: Option<(Word, u32)>,
-    merge: MergeOffer,
-    sealing_key: Option<PublicKey>,
-    next_handover: Option<Handover>,
-    revocations: Vec<(Seat, KeyCertificate)>,
-}
-
-/// A head, and the void periods that follow it.
-fn read_head(bytes: &[u8]) -> Result<(Head, BTreeSet<VoidPeriods>), VoteError> {
-    let (head, void): (_, Names<_>) = match binary::decode(bytes) {
-        Err(BinaryError::Trailing(_)) => binary::decode(bytes)?,
-        head => return Ok((head?, BTreeSet::new())),
-    };
-    match void.0.len() {
-        0 => Err(BinaryError::Content.into()),
-        1..=Voidings::MAX_RUNS => Ok((head, void.collect()?)),
-        _ => Err(VoteError::TooMany),
-    }
-}
-
-/// A list that keeps one item more than a vote may have, and passes over the rest. Sorting the
-/// millions that fit in a vote's bytes would take longer than a view lasts.
-#[derive(Serialize)]
-struct Names<T>(Vec<T>);
-
-impl<T> Names<T> {
-    fn collect<C: FromIterator<T>>(self) -> Result<C, VoteError> {
-        let fits = self.0.len() <= Settings::MAX_NAMES;
-        fits.then(|| self.0.into_iter().collect())
-            .ok_or(VoteError::TooMany)
-    }
-}
-
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Names<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Self(Vec::new()))
-    }
-}
-
-impl<'de, T: Deserialize<'de>> Visitor<'de> for Names<T> {
-    type Value = Self;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a list")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
-        while let Some(item) = items.next_element()? {
-            if self.0.len() <= Settings::MAX_NAMES {
-                self.0.push(item);
-            }
-        }
-        Ok(self)
-    }
 }
 
 impl Vote {
@@ -372,7 +324,7 @@ impl Vote {
                     .map_or(0, |weight| weight::to_step(weight) - step) as i16,
             );
         }
-        let mut head = binary::encode(&Head {
+        let head = Head {
             certificate: self.certificate,
             handover: self.handover.clone(),
             next_handover: self.next_handover.clone(),
@@ -390,14 +342,13 @@ impl Vote {
             }),
             sealing_key: self.settings.sealing_key,
             merge: self.settings.merge.clone(),
-        });
-        // Without void periods a vote has the bytes that release 0.3 reads.
-        if !self.settings.void.is_empty() {
-            head.extend(binary::encode(&self.settings.void));
-        }
+        };
+        let tail = Tail {
+            int_params: Names(Vec::from_iter(self.settings.int_params.clone())),
+        };
         binary::seal(&VoteParts {
             uploads: self.uploads.clone(),
-            head: head.into(),
+            head: head::write(&head, &self.settings.void, &tail).into(),
             columns: [
                 compress(&known),
                 compress(&flipped),
@@ -417,9 +368,10 @@ impl Vote {
             head,
             columns,
         } = binary::open(bytes)?;
-        let (wire, void) = read_head(&head)?;
+        let (wire, void, tail) = head::read(&head)?;
         let settings = Settings {
             params: wire.params.collect()?,
+            int_params: tail.int_params.collect()?,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
             recommended_relay_versions: wire
                 .recommended_relay_versions

@@ -278,7 +278,9 @@ fn twins_and_unknown_parts_of_a_parent_do_not_reach_the_next_document() {
     let world = World::new([first.clone(), twin]);
     let merged = world.merge(&vec![world.vote(vec![Opinion::default(); 2]); 6], &[]);
     first.extension = Default::default();
-    assert_eq!(merged.entries, [first]);
+    let mut expected = merged.with_entries(vec![first]);
+    expected.commit_to_parts();
+    assert_eq!(merged.entries, expected.entries);
 }
 
 #[test]

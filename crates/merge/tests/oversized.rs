@@ -19,6 +19,7 @@ fn vote(params: usize, versions: usize) -> Vote {
             merge: Default::default(),
             required_version: None,
             params: words(params).zip(1..).collect(),
+            int_params: Default::default(),
             recommended_versions: Some(words(versions).collect()),
             recommended_relay_versions: Some(words(versions).collect()),
         },

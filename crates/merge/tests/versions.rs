@@ -212,3 +212,28 @@ fn the_child_of_an_earlier_release_is_of_version_3_whatever_its_parent_planned()
         assert_eq!(replayed, Ok(if plan.is_some() { 3 } else { 4 }));
     }
 }
+
+#[test]
+fn version_5_has_true_parts_and_a_log_which_begins_anew_after_an_order_back() {
+    let mut chain = Chain::unfounded(5);
+    let (back, up) = (order(4, 1, 6), order(5, 2, 9));
+    let mut log_after = |offer, orders: &[&MergeOrder]| {
+        let parent = chain.newest.clone();
+        let version = chain.next(&[offer; 9], orders).unwrap();
+        let document = chain.newest.as_ref().unwrap();
+        let (body, text) = (document.unverified_body(), document.text());
+        let has_parts = str::from_utf8(text).unwrap().contains("\nparts ");
+        assert_eq!(has_parts, version == 5);
+        assert_eq!(body.check_parts(), Ok(()));
+        assert_eq!(body.check_log(parent.as_ref()), Ok(()));
+        assert!(version == 5 || body.unknown_annex_lines.is_empty());
+        body.log.map(|log| log.size)
+    };
+    assert_eq!([log_after(4, &[]), log_after(5, &[])], [None; 2]);
+    assert_eq!([log_after(5, &[]), log_after(5, &[])], [Some(1), Some(2)]);
+    assert_eq!([log_after(5, &[&back]), log_after(5, &[])], [None; 2]);
+    assert_eq!(
+        [log_after(5, &[&up]), log_after(5, &[])],
+        [Some(1), Some(2)]
+    );
+}

@@ -180,8 +180,8 @@ impl SignedVote {
             .and_then(|committee| committee.member(seat));
         let is_own_key = vote.certificate == self.signed.endorsement.certificate
             || voter.is_some_and(|voter| vote.certificate.is_from(&voter.identity));
-        let may_name_void = lanternway_merge::may_name_void(parent.map(|it| &**it));
-        if !follows || !is_own_key || !(vote.settings.void.is_empty() || may_name_void) {
+        let allowed = vote.settings.clone().allowed_on(parent.map(|it| &**it));
+        if !follows || !is_own_key || vote.settings != allowed {
             return Err(EvidenceError::Envelope(seat));
         }
         check_carried(&vote, self, trust)?;

@@ -88,8 +88,10 @@ impl World {
             return by(version);
         }
         let [oldest, fourth, newest] = Version::ALL.map(by);
+        let mut committed = fourth.clone();
+        committed.commit_to_parts();
         assert!(
-            fourth == as_version_4(newest.clone(), &fourth),
+            committed == as_version_4(newest.clone(), &fourth),
             "versions 4 and 5 disagree"
         );
         assert!(oldest == as_version_3(fourth), "versions 3 and 4 disagree");
@@ -148,9 +150,12 @@ impl World {
     }
 }
 
-/// Without what version 5 does otherwise.
+/// Without what version 5 does otherwise, but with a `parts` line.
 fn as_version_4(mut body: Body, fourth: &Body) -> Body {
     (body.merge_version, body.founding_height) = (4, fourth.founding_height);
+    let nodes = body.log.take().unwrap().size.count_ones();
+    body.unknown_annex_lines.drain(..nodes as usize);
+    body.commit_to_parts();
     body
 }
 

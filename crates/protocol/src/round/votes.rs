@@ -144,6 +144,7 @@ impl Round {
                 ..Some(effects.judge.settings())
                     .filter(Settings::fit)
                     .unwrap_or_default()
+                    .allowed_on(body)
             },
         };
         let (content, parent) = (

@@ -135,6 +135,26 @@ fn settings_that_peers_would_refuse_are_left_out_of_its_vote() {
 }
 
 #[test]
+fn int_params_are_neither_voted_nor_taken_while_a_peer_may_run_release_0_4() {
+    for (version, is_allowed) in [(4, false), (5, true)] {
+        let mut rig = Rig::with(|body| body.merge_version = version);
+        let params = [("bias".parse().unwrap(), Some(-1))];
+        rig.operator.desk().settings.int_params = params.clone().into();
+        rig.wait_for_cut();
+        assert_eq!(
+            rig.opened_vote().settings.int_params.len(),
+            usize::from(is_allowed)
+        );
+        let vote = rig.vote(1, |vote| vote.settings.int_params = params.into());
+        let refusal = vote.open(&rig.trust, rig.newest.as_deref()).err();
+        assert_eq!(
+            refusal,
+            (!is_allowed).then_some(EvidenceError::Envelope(Seat(1)))
+        );
+    }
+}
+
+#[test]
 pub fn a_votes_claim_must_name_its_content_its_parent_and_its_seat() {
     let mut rig = Rig::voting();
     let good = rig.vote(1, |_| {});

@@ -1,0 +1,92 @@
+"""The `log`, `parts` and `int-param` lines of merge version 5, among programs of release 0.4."""
+
+import subprocess
+import sys
+
+from .record_release import period_of, succeed
+from .test_operators import configure
+from .test_upgrade import LAST_RELEASE, needs_0_4, release, upgrade
+from .test_verifiers import VERIFIER
+from .testnet import Testnet, lines, sleep_until, wait_for
+
+
+def last_entry(file: bytes) -> bytes:
+    """Release 0.4 takes the `parts` line for a part of this one."""
+    return file[: file.index(b"\nparts ")].splitlines()[-1].split()[1]
+
+
+def fetch_by_each_release_from_each(net: Testnet, via: str) -> bytes:
+    file = net.published(net.caches[0])
+    sleep_until(net.network.valid_after_ms(period_of(file)))
+    for server in net.caches[0], net.authorities[0]:
+        options = "--from", server.url, "--annex"
+        with release(LAST_RELEASE):
+            old = net.fetch(f"old-{server.name}", *options)
+        for answer in old, net.fetch(f"new-{server.name}", *options):
+            assert answer["via"] == via
+            assert net.verified(answer["file"]).period >= period_of(file)
+    return file
+
+
+def verify_in_python(net: Testnet, period: int) -> None:
+    cache = net.caches[0]
+    for each in period - 1, period:
+        (net.folder / f"{each}").write_bytes(cache.document(each))
+        (net.folder / f"{each}.annex").write_bytes(cache.ask(f"/v1/annex/{each}")[1])
+    options = ["--network", net.network_file, "--annex", f"{period}.annex", "--parent", period - 1, period]
+    subprocess.run([sys.executable, VERIFIER / "verify.py", *map(str, options)], cwd=net.folder, check=True)
+
+
+@needs_0_4
+def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Testnet) -> None:
+    net = bare
+    with release(LAST_RELEASE):
+        net.up("--period", "6s", "--relays", "1", "--caches", "1")
+    early, late = net.authorities[:5], net.authorities[5:]
+    for node in early:
+        node.kill()
+        upgrade(net, node)
+    configure(early, "int_params = { bias = -5, floor = 0 }")
+    wait_for("nine votes", lambda: len(lines(net.published(late[0]), "votes")[0]) == 1 + 9)
+    file = net.published(late[0])
+    assert len(lines(file, "votes")[0]) == 1 + 9, "release 0.4 reads the votes of the five"
+    assert lines(file, "merge") == [["4"]]
+    assert not any(lines(file, keyword) for keyword in ("log", "parts", "int-param"))
+
+    for node in late:
+        node.kill()
+        upgrade(net, node)
+    wait_for("the parameters", lambda: lines(net.caches[0].document(), "int-param"), seconds=90)
+    assert net.caches[0].command[0] == LAST_RELEASE
+    file = fetch_by_each_release_from_each(net, "snapshot")
+    shown = net.run("show", net.folder / f"new-{net.caches[0].name}.txt")
+    assert shown["int_params"] == {"bias": -5, "floor": 0}
+
+    configure(early, 'int_params = { bias = "unset" }')
+    before, count = last_entry(file), 0
+    while last_entry(file) == before:
+        for number in range(count, count := 2 * count + 8):
+            net.upload(f"relay{number}", late[0])
+        file = fetch_by_each_release_from_each(net, "delta")
+    file = fetch_by_each_release_from_each(net, "delta")
+    assert lines(file, "int-param") == [["floor", "0"]]
+    verify_in_python(net, period_of(file))
+    succeed("audit", "chain", "--network", net.network_file)
+    assert not list(net.folder.rglob("*.damaged"))
+
+
+@needs_0_4
+def test_release_0_4_follows_the_parts_line_from_an_empty_list_to_the_first_relay(bare: Testnet) -> None:
+    net = bare
+    net.up("--period", "4s", "--relays", "0", "--caches", "0")
+
+    def relays_by_0_4(via: str) -> int:
+        sleep_until(net.network.valid_after_ms(period_of(net.published(net.authorities[0]))))
+        with release(LAST_RELEASE):
+            answer = net.fetch("old")
+        assert answer["via"] == via and lines(answer["file"], "parts")
+        return len(lines(answer["file"], "relay"))
+
+    assert [relays_by_0_4("snapshot"), relays_by_0_4("delta")] == [0, 0]
+    net.upload("relay", net.authorities[0])
+    assert relays_by_0_4("delta") == 1
