@@ -85,6 +85,7 @@ fn main() -> anyhow::Result<()> {
                 &uploads,
             )
         });
+        times.of("merge: its parts line alone", || body.check_parts())?;
         let unsigned = times.of("digest", || UnverifiedDocument::new(body, Vec::new()));
         let document: Document = test.sign(Body::clone(unsigned.unverified_body()));
         let delta = times.of("delta", || encode(Some(old), &document));

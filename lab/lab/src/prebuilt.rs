@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, UnverifiedDocument};
-use lanternway_merge::{position_weights, round_weight};
+use lanternway_merge::{MERGE_VERSION, position_weights, round_weight};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::Archive;
 use lanternway_testnet::Node;
@@ -106,6 +106,9 @@ pub fn sign(
         body.height = population.height();
         body.params.clone_from(&stage.scenario.run.params);
         body.position_weights = position_weights(&body.entries);
+        body.merge_version = MERGE_VERSION;
+        body.continue_log(parent.as_deref());
+        body.commit_to_parts();
         let document = signing.sign(body);
         each(document.clone())?;
         (parent, period) = (Some(document), period.next());

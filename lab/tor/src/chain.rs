@@ -70,13 +70,17 @@ impl Chain {
             period: period.previous(),
             digest: Digest::of_value(&period.previous()),
         };
-        let document = self.network.sign(Body {
+        let mut body = Body {
             height: Height(period.0),
             parent: before.or(Some(unknown)),
             position_weights: consensus.position_weights,
             recommended_versions: consensus.recommended_versions.iter().cloned().collect(),
             ..self.network.body(period, None, entries)
-        });
+        };
+        // The log lacks the documents that are not at hand, but costs a delta what a whole one would.
+        body.continue_log(self.newest.as_ref().map(|(newest, _)| &**newest));
+        body.commit_to_parts();
+        let document = self.network.sign(body);
         self.newest = Some((document.clone(), consensus.valid_after));
         document
     }
@@ -98,6 +102,8 @@ fn idle(old: &Body, running: &[Entry], documents: u64) -> Vec<Entry> {
         listed.then(|| Entry {
             flags: entry.flags - Flags::RUNNING,
             idle_since: Some(since),
+            // The last entry holds the old `parts` line.
+            extension: Default::default(),
             ..entry.clone()
         })
     };
