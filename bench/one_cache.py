@@ -5,6 +5,7 @@ rate     replies a second beside stock nginx serving the same bytes, in alternat
 sealed   CPU and goodput for sealed deltas on 100 Mbit/s: at full load, at four times that, and
          under a flood of junk datagrams
 cpu      CPU for each delta and each snapshot, by datagram and by stream, on a third of 100 Mbit/s
+cores    the most sealed deltas a second, on one core and on four, with a link that is no limit
 memory   resident memory and disk over many periods, with full history and under load
 """
 
@@ -82,16 +83,16 @@ def running(cpus: str, *command: str | Path) -> Iterator[int]:
 
 
 class Rig:
-    """An origin, and a cache that follows it on a core of its own."""
+    """An origin, and a cache that follows it on cores of its own."""
 
     def __init__(
-        self, stack: ExitStack, first_cpu: int, periods: int, capacity: int, relays: int = 8000
+        self, stack: ExitStack, first_cpu: int, periods: int, capacity: int, relays: int = 8000, cores: int = 1
     ) -> None:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        self.server_cpu, self.load_cpus = (
-            str(first_cpu),
-            f"{first_cpu + 2}-{first_cpu + 5}",
-        )
+        cpus = [str(cpu) for cpu in sorted(os.sched_getaffinity(0)) if cpu >= first_cpu]
+        if len(cpus) <= cores:
+            raise SystemExit(f"the cache needs {cores} CPUs and its load more, but there are {len(cpus)}")
+        self.server_cpu, self.load_cpus = ",".join(cpus[:cores]), ",".join(cpus[cores : cores + 5][-4:])
         self.origin, self.cache = free_address(), free_address()
         origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(periods), str(relays))
         stack.enter_context(running(self.load_cpus, *origin))
@@ -113,6 +114,15 @@ class Rig:
     def publish(self) -> None:
         period = int(fetch(self.origin, "/publish", b""))
         fetch(self.cache, f"/v1/next/{period - 1}")
+
+    def ask(self, example: str, *arguments: str | int) -> dict[str, int]:
+        """What an example counts, which is given the cache's address and key first."""
+        fetch(self.cache, "/health")
+        print_key = (PROGRAMS / "lanternway", "keys", "sealing", "--keys", self.folder / "keys")
+        key = subprocess.check_output(print_key, text=True).strip()
+        command = map(str, (PROGRAMS / "examples" / example, self.cache, key, *arguments))
+        output = subprocess.check_output(["taskset", "-c", self.load_cpus, *command], text=True)
+        return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", output)}
 
 
 def cpu_seconds(pid: int) -> float:
@@ -159,24 +169,6 @@ def rate(stack: ExitStack, options: argparse.Namespace) -> None:
             print(line, flush=True)
 
 
-def ask(rig: Rig, held: int, transport: str, rate: int, junk: int, seconds: int) -> dict[str, int]:
-    """What the example `askers` counts."""
-    fetch(rig.cache, "/health")
-    print_key = (PROGRAMS / "lanternway", "keys", "sealing", "--keys", rig.folder / "keys")
-    key = subprocess.check_output(print_key, text=True).strip()
-    numbers = (str(number) for number in (rate, seconds, junk))
-    command = (
-        str(PROGRAMS / "examples/askers"),
-        rig.cache,
-        key,
-        str(held),
-        transport,
-        *numbers,
-    )
-    output = subprocess.check_output(["taskset", "-c", rig.load_cpus, *command], text=True)
-    return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", output)}
-
-
 def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
     rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
     rig.publish()
@@ -192,7 +184,7 @@ def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
     runs += [("datagram", 1000, junk) for junk in (10_000, 100_000)]
     for transport, rate, junk in runs:
         before = cpu_seconds(rig.pid)
-        counts = ask(rig, 2, transport, rate, junk, options.seconds)
+        counts = rig.ask("askers", 2, transport, rate, options.seconds, junk)
         core = (cpu_seconds(rig.pid) - before) / options.seconds
         served = (counts["datagram"] + counts["stream"]) / options.seconds
         print(
@@ -209,7 +201,7 @@ def cpu(stack: ExitStack, options: argparse.Namespace) -> None:
     rig.publish()
     for transport in ("datagram", "stream"):
         before = cpu_seconds(rig.pid)
-        served = ask(rig, 2, transport, 2000, 0, options.seconds)[transport]
+        served = rig.ask("askers", 2, transport, 2000, options.seconds, 0)[transport]
         print(f"a delta by {transport}: {(cpu_seconds(rig.pid) - before) / served * 1e6:.0f} us")
     for transport in ("stream", "datagram"):
         before, rate = cpu_seconds(rig.pid), 10
@@ -218,6 +210,17 @@ def cpu(stack: ExitStack, options: argparse.Namespace) -> None:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         each = (cpu_seconds(rig.pid) - before) / (rate * options.seconds)
         print(f"a snapshot by {transport}: {each * 1e6:.0f} us", flush=True)
+
+
+def cores(stack: ExitStack, options: argparse.Namespace) -> None:
+    for count in (1, 4):
+        rig = Rig(stack, options.first_cpu, 3, UNPACED_KB_S, cores=count)
+        rig.publish()
+        rig.publish()
+        before = cpu_seconds(rig.pid)
+        served = rig.ask("crowd", 2, options.seconds)["served"]
+        each = (cpu_seconds(rig.pid) - before) / served
+        print(f"on {count}: {served / options.seconds:.0f} deltas/s, {each * 1e6:.0f} us each", flush=True)
 
 
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
@@ -245,8 +248,8 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("what", choices=["rate", "sealed", "cpu", "memory"])
-    parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use")
+    parser.add_argument("what", choices=["rate", "sealed", "cpu", "cores", "memory"])
+    parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use, or nine for `cores`")
     parser.add_argument("--seconds", type=int, default=3, help="length of a run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of `rate`")
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
@@ -259,7 +262,7 @@ def main() -> None:
     ):
         subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
     with ExitStack() as stack:
-        measures = {"rate": rate, "sealed": sealed, "cpu": cpu, "memory": memory}
+        measures = {"rate": rate, "sealed": sealed, "cpu": cpu, "cores": cores, "memory": memory}
         measures[options.what](stack, options)
 
 
