@@ -249,7 +249,9 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("what", choices=["rate", "sealed", "cpu", "cores", "memory"])
-    parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use, or nine for `cores`")
+    parser.add_argument(
+        "--first-cpu", type=int, default=0, help="first of the six CPUs to use, or nine for `cores`"
+    )
     parser.add_argument("--seconds", type=int, default=3, help="length of a run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of `rate`")
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")

@@ -56,26 +56,19 @@ pub enum SealError {
 
 /// A server's secret X25519 key. Its `Debug` form shows only the public half.
 pub struct SealingKey {
-    secret: [u8; KEY_BYTES],
     public: PublicKey,
-    open: Box<Open>,
+    open: suite::Opener,
     /// Tried in turn when this one doesn't open a question.
     retired: Vec<SealingKey>,
 }
-
-/// Gives the ask of a question, and the secret for its reply.
-type Open = dyn Fn(&SealingKey, &[u8; QUESTION_BYTES]) -> Option<([u8; ASK_BYTES], [u8; KEY_BYTES])>
-    + Send
-    + Sync;
 
 impl SealingKey {
     /// The key with this RFC 7748 secret.
     pub fn from_secret(secret: [u8; KEY_BYTES]) -> Self {
         let public = PublicKey(suite::public_key(&secret));
         Self {
-            secret,
             public,
-            open: Box::new(|key, question| suite::open_question(&key.secret, question)),
+            open: suite::opener(&secret),
             retired: Vec::new(),
         }
     }
@@ -106,7 +99,7 @@ impl SealingKey {
     pub fn open(&self, question: &[u8]) -> Result<Opened, SealError> {
         let question = question.try_into().map_err(|_| SealError::Unreadable)?;
         let mut keys = std::iter::once(self).chain(&self.retired);
-        let opened = keys.find_map(|key| (key.open)(key, question));
+        let opened = keys.find_map(|key| (key.open)(question));
         let (ask, exported) = opened.ok_or(SealError::Unreadable)?;
         Ok(Opened {
             ask: Ask::from_bytes(&ask),

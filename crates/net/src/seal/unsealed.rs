@@ -22,11 +22,12 @@ impl SealingKey {
     /// The same key, which opens only questions from [`Agreement::dangerously_unsealed`].
     #[must_use]
     pub fn dangerously_unsealed(self) -> Self {
+        let public = self.public;
         Self {
-            open: Box::new(|key, question| {
+            open: Box::new(move |question| {
                 let (id, rest) = question.split_first_chunk::<KEY_BYTES>()?;
                 let (ask, tag) = rest.split_first_chunk::<ASK_BYTES>()?;
-                key.public.0.starts_with(tag).then_some((*ask, *id))
+                public.0.starts_with(tag).then_some((*ask, *id))
             }),
             ..self
         }
@@ -37,9 +38,9 @@ impl SealingKey {
     pub fn counted_by(self, count: impl Fn() + Send + Sync + 'static) -> Self {
         let open = self.open;
         Self {
-            open: Box::new(move |key, question| {
+            open: Box::new(move |question| {
                 count();
-                open(key, question)
+                open(question)
             }),
             ..self
         }

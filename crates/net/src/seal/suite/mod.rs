@@ -1,7 +1,7 @@
 //! The cryptography, from either of two sets of libraries that give the same bytes.
 //!
 //! `small` adds three crates to an app that embeds the client, which seals once a period. `fast`
-//! adds a dozen, and saves a third of the time of a server that opens thousands a second.
+//! adds a large one in C, and saves most of the time of a server that opens thousands a second.
 
 #[cfg(feature = "fast-sealing")]
 mod fast;
@@ -30,22 +30,24 @@ type AskBytes = [u8; ASK_BYTES];
 type QuestionBytes = [u8; QUESTION_BYTES];
 /// Seals one ask, and gives the question and the secret for its reply.
 pub(super) type Sealer = Box<dyn FnOnce(&AskBytes) -> (QuestionBytes, Key) + Send>;
+/// Gives the ask of a question, and the secret for its reply.
+pub(super) type Opener = Box<dyn Fn(&QuestionBytes) -> Option<(AskBytes, Key)> + Send + Sync>;
 
 #[cfg(all(test, feature = "fast-sealing"))]
 #[test]
 fn each_set_of_libraries_reads_what_the_other_writes() {
     let (secret, ask) = ([1; KEY_BYTES], [7; ASK_BYTES]);
     let (question, exported) = small::agree(&public_key(&secret)).unwrap()(&ask);
-    assert_eq!(
-        fast::open_question(&secret, &question),
-        Some((ask, exported))
-    );
+    assert_eq!(fast::opener(&secret)(&question), Some((ask, exported)));
     let (question, exported) = fast::agree(&public_key(&secret)).unwrap()(&ask);
-    assert_eq!(
-        small::open_question(&secret, &question),
-        Some((ask, exported))
-    );
+    assert_eq!(small::opener(&secret)(&question), Some((ask, exported)));
     assert!(small::agree(&[0; 32]).is_none() && fast::agree(&[0; 32]).is_none());
+    for index in 0..QUESTION_BYTES {
+        let mut changed = question;
+        changed[index] ^= 0x80;
+        assert_eq!(fast::opener(&secret)(&changed), None);
+        assert_eq!(small::opener(&secret)(&changed), None);
+    }
 
     let (key, nonce) = small::derive(b"salt", &exported);
     assert_eq!(fast::derive(b"salt", &exported), (key, nonce));

@@ -6,8 +6,8 @@ use orion::hazardous::kdf::hkdf::{Hkdf, SHA256};
 use orion::hazardous::kem::x25519_hkdf_sha256 as kem;
 
 use super::{
-    AskBytes, FIXED_LENGTHS, KEY_BYTES, Key, Nonce, QUESTION_BYTES, QUESTION_LABEL, QuestionBytes,
-    REPLY_LABEL, Sealer, Tag,
+    AskBytes, FIXED_LENGTHS, KEY_BYTES, Key, Nonce, Opener, QUESTION_BYTES, QUESTION_LABEL,
+    QuestionBytes, REPLY_LABEL, Sealer, Tag,
 };
 
 type Hpke = ModeBase<DHKEM_X25519_SHA256_CHACHA20>;
@@ -34,8 +34,12 @@ pub fn agree_with(server: &Key, secret: Key) -> Option<Sealer> {
     }))
 }
 
-/// The ask and the secret for its reply.
-pub fn open_question(secret: &Key, question: &QuestionBytes) -> Option<(AskBytes, Key)> {
+/// The server's side, for the key with this secret.
+pub fn opener(&secret: &Key) -> Opener {
+    Box::new(move |question| open_question(&secret, question))
+}
+
+fn open_question(secret: &Key, question: &QuestionBytes) -> Option<(AskBytes, Key)> {
     let (ephemeral, sealed) = question.split_first_chunk::<KEY_BYTES>()?;
     let mut hpke =
         Hpke::new_recipient(&(*ephemeral).into(), &(*secret).into(), QUESTION_LABEL).ok()?;
