@@ -37,6 +37,8 @@ def summarise(report: dict[str, Any]) -> None:
         if not report.get("simulated"):
             link = seconds(report["link"]["lateness"]["p99"]) if report["link"] else "0"
             figures.append(f"generator late {seconds(waits['generator_lateness']['p99'])}, link late {link}")
+        if starved := report.get("caches_starved"):
+            figures.append(f"caches starved {starved:.0%}")
         if period.get("void"):
             figures.append("TOO LATE TO COUNT")
         print(f"{title}:", "; ".join(figures))

@@ -146,6 +146,8 @@ pub enum Event {
     },
     Usage {
         cpu_ms: u64,
+        #[serde(default)]
+        starved_ms: u64,
         resident_bytes: u64,
         peak_bytes: u64,
         disk_bytes: u64,

@@ -159,6 +159,7 @@ impl Usage {
                 peak_bytes,
                 disk_bytes,
                 ref thread_cpu_ms,
+                ..
             } = line.event
             {
                 for (thread, ms) in thread_cpu_ms {

@@ -7,6 +7,7 @@ mod history;
 mod replay;
 mod rounds;
 mod simulated;
+mod starved;
 mod text;
 mod title;
 
@@ -45,6 +46,7 @@ pub struct Report {
     waits: BTreeMap<&'static str, Waits>,
     /// On shaped links.
     link: Option<LinkFigures>,
+    caches_starved: Option<f64>,
     #[serde(skip)]
     wave: WaveRecord,
     uploads: Uploads,
@@ -152,6 +154,9 @@ impl Report {
         });
         Ok(Self {
             title: title::Title::of(&history.stage.layout),
+            caches_starved: starved::share(
+                history.lines.iter().map(|line| (&*line.node, &line.event)),
+            ),
             passed: problems.is_empty() && verdicts.all().all(|each| each.verdict != "fail"),
             verdicts,
             problems,

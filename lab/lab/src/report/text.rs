@@ -46,6 +46,13 @@ impl Display for Report {
                     link.lateness.seconds.p99, link.lateness.seconds.max, link.traffic
                 )?;
             }
+            if let Some(share) = self.caches_starved {
+                writeln!(
+                    f,
+                    "caches waited for a core for {:.0}% of the time that they wanted one",
+                    share * 100.0
+                )?;
+            }
             write_floors(
                 f,
                 self.periods

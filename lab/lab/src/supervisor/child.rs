@@ -64,7 +64,8 @@ impl Child {
             (stage.launch.records.join(LAUNCH_FILE), stage.log_file(role));
         Self {
             role,
-            yields: stage.is_shaped(),
+            // A generator must keep time as the link must. What that costs caches is reported.
+            yields: stage.is_shaped() && !matches!(role, Role::Clients(_)),
             launch_file,
             log_file,
             recorder,
@@ -215,6 +216,8 @@ impl Child {
 pub struct Usage {
     thread_cpu_ms: BTreeMap<String, u64>,
     cpu_ms: u64,
+    /// How long its living threads have waited for a core.
+    starved_ms: u64,
     resident_bytes: u64,
     peak_bytes: u64,
 }
@@ -236,7 +239,12 @@ impl Usage {
         {
             *thread_cpu_ms.entry(stat.comm.clone()).or_default() += cpu_ms(&stat);
         }
+        let threads = process.tasks().into_iter().flatten().flatten();
+        let starved_ns = threads
+            .flat_map(|thread| thread.schedstat())
+            .map(|stat| stat.run_delay);
         Some(Self {
+            starved_ms: starved_ns.sum::<u64>() / 1_000_000,
             thread_cpu_ms,
             cpu_ms: cpu(&process)?.0,
             resident_bytes: bytes(|status| status.vmrss),
@@ -248,11 +256,13 @@ impl Usage {
         let Self {
             thread_cpu_ms,
             cpu_ms,
+            starved_ms,
             resident_bytes,
             peak_bytes,
         } = self;
         Event::Usage {
             cpu_ms,
+            starved_ms,
             resident_bytes,
             peak_bytes,
             disk_bytes,
