@@ -1,6 +1,5 @@
 //! The public port of a cache or an authority: HTTP on TCP, and sealed datagrams on UDP.
 
-mod agreements;
 mod body;
 mod carrier;
 mod conditions;
@@ -10,9 +9,11 @@ mod old_texts;
 mod port;
 mod progress;
 mod pulls;
+mod questions;
 mod roll;
 mod scheduler;
 mod sealed;
+mod seats;
 mod socket;
 mod uplink;
 
@@ -45,7 +46,6 @@ use crate::{Archive, Metrics, raise_open_files_limit};
 use body::Paced;
 pub use carrier::Carrier;
 use carrier::{Bound, Listener};
-use datagrams::Datagrams;
 use downloads::{Download, Downloads};
 use progress::Progress;
 use scheduler::{Class, Unqueued};
@@ -254,13 +254,11 @@ impl Server {
             http,
         });
         let (listener, port) = self.bound.start();
-        let datagrams = Datagrams::new(&port, &service.downloads, &service.key);
         tokio::select! {
             biased;
-            never = service.downloads.uplink.run() => never,
             never = service.downloads.roll.keep(&service.downloads.archive) => never,
             never = service.accept(&listener) => never,
-            never = datagrams.run() => never,
+            never = datagrams::serve(&port, &service.downloads, &service.key) => never,
         }
     }
 }

@@ -134,15 +134,16 @@ impl<'a> Pulls<'a> {
         Some(pulls)
     }
 
-    /// Serves one proved client until it has gone. A delta's question must have been `opened`.
+    /// Serves one proved client until it has gone. A delta's question must be `opened`.
     pub(super) async fn serve(
         &self,
         peer: Peer,
         mut pulls: watch::Receiver<Pull>,
-        opened: Option<Arc<Opened>>,
+        opened: impl Future<Output = Option<Arc<Opened>>>,
     ) {
         let mut entry = pulls.clone();
         let work = async {
+            let opened = opened.await;
             let ended = timeout(MAX_AGE, self.transfer(peer, &mut pulls, opened)).await;
             if let Err(verdict) = ended.unwrap_or(Err(Verdict::Busy)) {
                 let status = self.status(peer, &pulls.borrow(), 0, verdict);

@@ -1,6 +1,5 @@
 //! Runs the [scheduler](super::scheduler) on the runtime's clock, and wakes replies at their turns.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -57,6 +56,11 @@ impl Uplink {
         self.scheduler().expected_wait(now, party, class, room)
     }
 
+    /// How much longer a reply will wait for the turn that it has asked for.
+    pub(super) fn wait_left(&self, ticket: &Ticket) -> Duration {
+        (self.scheduler().wait_left(self.started.elapsed(), ticket)).unwrap_or_default()
+    }
+
     /// A place for a reply, unless it would wait too long.
     pub(super) fn admit(self: &Arc<Self>, party: Party, class: Class) -> Result<Transfer, Refusal> {
         let now = self.started.elapsed();
@@ -75,23 +79,43 @@ impl Uplink {
         self.scheduler().charge(self.started.elapsed(), kind, bytes)
     }
 
-    /// Releases waiting replies as the link has room, for ever.
-    pub(super) async fn run(&self) -> Infallible {
-        loop {
-            self.queued.notified().await;
-            while self.release() {
+    /// Waits until the link has room for a reply that waits.
+    pub(super) async fn due(&self) {
+        while !self.scheduler().has_turn(self.started.elapsed()) {
+            if self.scheduler().is_idle() {
+                self.queued.notified().await;
+            } else {
                 tokio::time::sleep(TICK).await;
             }
         }
     }
 
-    /// Returns whether any reply still waits.
-    fn release(&self) -> bool {
+    /// Whether a slice goes before more requests are read.
+    pub(super) fn owes_slice(&self) -> bool {
+        self.scheduler().owes_slice(self.started.elapsed())
+    }
+
+    /// Lets the processor take another slice of turns.
+    pub(super) fn begin_slice(&self) {
+        self.scheduler().begin_slice();
+    }
+
+    /// Wakes as many replies as the link and the slice have room for.
+    pub(super) fn release(&self) {
         let (mut scheduler, now) = (self.scheduler(), self.started.elapsed());
         while let Some((waker, _)) = scheduler.poll(now) {
             waker.wake();
         }
-        !scheduler.is_idle()
+    }
+
+    /// Notes how long those replies took.
+    pub(super) fn end_slice(&self, took: Duration) {
+        self.scheduler().end_slice(took);
+    }
+
+    /// Notes time that went on reading requests, between slices.
+    pub(super) fn note_reading(&self, took: Duration) {
+        self.scheduler().note_reading(self.started.elapsed(), took);
     }
 
     fn transfer(self: &Arc<Self>, ticket: Ticket) -> Transfer {
@@ -130,6 +154,11 @@ impl Transfer {
         self.waiting = true;
         self.uplink.queued.notify_one();
         Poll::Pending
+    }
+
+    /// Corrects the charge for a turn whose length was guessed.
+    pub(super) fn settle(&self, guessed_bytes: usize, bytes: usize) {
+        (self.uplink.scheduler()).settle(&self.ticket, guessed_bytes, bytes);
     }
 
     /// Leaves the queue until it next asks for a turn, and keeps its place. Says if it was waiting.

@@ -210,7 +210,7 @@ async fn a_question_to_another_key_is_not_answered() {
 async fn a_server_that_is_catching_up_says_so_under_its_seal() {
     let (test, documents) = documents();
     let host = Host::closed(free_address(), &test, &documents[2..], Limits::default());
-    let (kind, _) = in_datagrams(host.address, 3).await;
+    let (kind, _) = in_datagrams(host.address, 0).await;
     assert!(matches!(kind, AnswerKind::Busy { hints } if hints.len() == 1));
 }
 

@@ -1,4 +1,6 @@
 //! Replies that wait for the link: class by class, and within a class in the order of their tickets.
+//!
+//! Its bytes are [weights](super::Scheduler::weigh).
 
 use std::collections::BTreeMap;
 
@@ -30,6 +32,7 @@ struct Queue<T> {
 pub(super) struct Waiter<T> {
     pub(super) ticket: Ticket,
     pub(super) left_bytes: usize,
+    pub(super) weight: usize,
     pub(super) token: T,
 }
 
@@ -90,20 +93,28 @@ impl<T> Line<T> {
 
     pub(super) fn insert(&mut self, waiter: Waiter<T>) {
         let queue = &mut self.queues[waiter.ticket.class as usize];
-        queue.bytes += waiter.left_bytes;
+        queue.bytes += waiter.weight;
         queue.waiters.insert(waiter.ticket.order, waiter);
     }
 
     pub(super) fn remove(&mut self, ticket: &Ticket) -> Option<Waiter<T>> {
         let queue = &mut self.queues[ticket.class as usize];
         let waiter = queue.waiters.remove(&ticket.order)?;
-        queue.bytes -= waiter.left_bytes;
+        queue.bytes -= waiter.weight;
         Some(waiter)
     }
 
     pub(super) fn get(&mut self, ticket: &Ticket) -> Option<&mut Waiter<T>> {
         let queue = &mut self.queues[ticket.class as usize];
         queue.waiters.get_mut(&ticket.order)
+    }
+
+    /// About what part of its class waits ahead of a reply.
+    pub(super) fn part_ahead(&self, ticket: &Ticket) -> f64 {
+        let orders = || self.queues[ticket.class as usize].waiters.keys();
+        let gap = |end: Option<&Order>| end.map_or(0, |end| end.1.abs_diff(ticket.order.1)) as f64;
+        let [ahead, behind] = [orders().next(), orders().next_back()].map(gap);
+        ahead / (ahead + behind + 1.0)
     }
 
     /// The oldest of a class that is owed its share, or else of the first class that has any.
@@ -114,16 +125,16 @@ impl<T> Line<T> {
     }
 
     /// Adds bytes to a class's rates.
-    pub(super) fn count(&mut self, class: Class, bytes: usize) {
+    pub(super) fn count(&mut self, class: Class, bytes: f64) {
         let queue = &mut self.queues[class as usize];
-        queue.recent_bytes += bytes as f64;
-        queue.lasting_bytes += bytes as f64;
+        queue.recent_bytes += bytes;
+        queue.lasting_bytes += bytes;
     }
 
     /// Notes that a class has had a turn.
     pub(super) fn spend(&mut self, class: Class, bytes: usize) {
-        self.count(class, bytes);
         let bytes = bytes as f64;
+        self.count(class, bytes);
         let (queue, later) = self.queues[class as usize..]
             .split_first_mut()
             .expect("a queue for each class");

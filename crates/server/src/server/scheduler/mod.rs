@@ -1,4 +1,4 @@
-//! Shares out the server's outgoing link. It has no sockets and no clock.
+//! Shares out the server's outgoing link and its [processor]. It has no sockets and no clock.
 //!
 //! Bytes are released at just under the link's rate, so the queue forms here, where it can be
 //! reordered and measured, and not in the kernel or a router. A reply waits only while it could
@@ -14,17 +14,19 @@
 //! datagram, and the tables of those are bounded.
 
 mod line;
+mod processor;
 mod shares;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use lanternway_net::datagram::{DATAGRAM_BYTES, MAX_PROVED_WAIT};
+use lanternway_net::datagram::{DATAGRAM_BYTES, MAX_LINE_WAIT, MAX_PROVED_WAIT};
 use lanternway_net::seal::RECORD_BYTES;
 use lanternway_net::wire::{MAX_PROMISE, SMALL_BYTES};
 
 use line::{Line, Waiter};
+use processor::Processor;
 pub(super) use shares::Range;
 use shares::Shares;
 
@@ -41,7 +43,7 @@ const DATAGRAM_FRAMING_BYTES: usize = 42;
 const SLACK_S: f64 = 0.010;
 /// A cache that stays full refuses as many with a long queue as with a short one, and the next
 /// cache is probably idle. So a client's first try at a small reply waits no longer than this.
-const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
+pub(super) const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
 /// All followers ask at the same moment, and thousands of clients wait behind each.
 const MAX_FOLLOW_WAIT: Duration = Duration::from_secs(2);
 /// A client with this round trip or a longer one gives way to nobody.
@@ -71,9 +73,10 @@ pub(super) enum Class {
     Notice,
     /// A new document for another server.
     Follow,
-    /// The few pieces with which a cold client measures its line. Without them it starts slowly.
+    /// The few pieces with which a cold client measures its line, without which it starts slowly.
+    /// Also the missing parts of a reply that has had its turn.
     FirstFlight,
-    /// A reply that goes in one flight of datagrams. It costs the link less than the same on a stream.
+    /// *The* line: a reply that goes in one flight of datagrams. It costs less than the same on a stream.
     Datagram,
     Small,
     /// A longer delta. It is still a fraction of a snapshot, and its client expects to wait less.
@@ -100,6 +103,9 @@ pub(super) enum Unqueued {
     /// The answer to a probe or to a pull without padding. Those are cheap to send, so they must not
     /// use up the refusals' share.
     Wait,
+    /// An offer for a request without padding. A crowd needs many, so they come out of the refusals'
+    /// share, but only while padded questions leave that unused.
+    Knock,
 }
 
 /// An admitted reply's place in line, which it keeps from turn to turn.
@@ -110,6 +116,8 @@ pub(super) struct Ticket {
     /// The most that one turn is worth.
     pub(super) turn_bytes: usize,
     pub(super) class: Class,
+    /// Whether its turn also pays for a key agreement.
+    pub(super) opens_question: bool,
     party: Party,
     order: Order,
     /// What it has sent since it last came to the common line, and the turn that it last asked for.
@@ -127,14 +135,15 @@ pub(super) struct Scheduler<T> {
     ticked_s: f64,
     credit_bytes: f64,
     unqueued_credit_bytes: [f64; 3],
-    issued_tickets: u64,
+    issued_tickets: [u64; Class::COUNT],
+    processor: Processor,
     shares: Shares,
     common: Line<T>,
     /// None of these is empty.
     aside: BTreeMap<Range, Line<T>>,
 }
 
-/// From when a reply counts as waiting, and a number that no other has.
+/// From when a reply counts as waiting, and a number that no other of its class has.
 type Order = (Duration, u64);
 
 /// The side line of a range, or with `None` the common line.
@@ -187,7 +196,8 @@ impl<T> Scheduler<T> {
             ticked_s: 0.0,
             credit_bytes: bytes_per_s * SLACK_S,
             unqueued_credit_bytes: [UNQUEUED_BURST_BYTES; 3],
-            issued_tickets: 0,
+            issued_tickets: [0; Class::COUNT],
+            processor: Processor::new(),
             shares: Shares::new(bytes_per_s),
             common: Line::new(0.0),
             aside: BTreeMap::new(),
@@ -220,17 +230,7 @@ impl<T> Scheduler<T> {
     ) -> Result<Duration, Refusal> {
         self.advance(now);
         let place = self.place(party, class, 0, None);
-        let [bytes_per_s, lasting_bytes_per_s] = match place {
-            None => [self.bytes_per_s; 2],
-            Some(range) => {
-                let sharers = self.aside.len() + usize::from(!self.aside.contains_key(&range));
-                let speed = |taken: f64| {
-                    let unused = (self.bytes_per_s - taken).max(0.0) / sharers as f64;
-                    (self.shares.bytes_per_s(range) + unused).min(self.bytes_per_s)
-                };
-                self.common.bytes_per_s().map(speed)
-            }
-        };
+        let [bytes_per_s, lasting_bytes_per_s] = self.speeds(place);
         let line = place.map_or(Some(&self.common), |range| self.aside.get(&range));
         // A moment's burst, which may be the range's own, says little about the next minute.
         let draining = if class.goes_whole() {
@@ -238,11 +238,12 @@ impl<T> Scheduler<T> {
         } else {
             lasting_bytes_per_s
         };
-        let longest = match (class, party, place) {
+        let longest = match (class, party) {
             (Class::Notice, ..) => Duration::MAX,
             (Class::Follow, ..) => MAX_FOLLOW_WAIT,
-            // Only a client that has been refused elsewhere proves its address for this.
-            (Class::Datagram, Party::Client(_), None) => MAX_PROVED_WAIT,
+            (Class::Datagram, Party::Client(_)) => MAX_LINE_WAIT,
+            // Many clients may share an address, and a refused repair wastes a whole wait.
+            (Class::FirstFlight, Party::Client(_)) => MAX_PROVED_WAIT,
             (Class::FirstFlight | Class::Datagram | Class::Small, ..) => MAX_SMALL_WAIT,
             (Class::Medium | Class::Large, ..) => MAX_PROMISE,
         };
@@ -267,6 +268,16 @@ impl<T> Scheduler<T> {
         })
     }
 
+    /// How much longer a reply will wait. `None` if it isn't waiting.
+    pub(super) fn wait_left(&mut self, now: Duration, ticket: &Ticket) -> Option<Duration> {
+        self.advance(now);
+        let place = self.find(ticket)?;
+        let [bytes_per_s, _] = self.speeds(place);
+        let line = self.line(place)?;
+        let wait_s = line.wait_s(ticket.class, bytes_per_s) * line.part_ahead(ticket);
+        Some(Duration::from_secs_f64(wait_s))
+    }
+
     /// A place for a reply, unless it would wait too long.
     pub(super) fn admit(
         &mut self,
@@ -282,7 +293,7 @@ impl<T> Scheduler<T> {
 
     /// A place for a reply that has been let in already.
     pub(super) fn join(&mut self, now: Duration, party: Party, class: Class) -> Ticket {
-        self.issued_tickets += 1;
+        self.issued_tickets[class as usize] += 1;
         // A proved question has spent round trips on refusals, so it passes the unproved ones.
         let now = match (class, party) {
             (Class::Datagram, Party::Unproved) => now + 2 * MAX_SMALL_WAIT,
@@ -296,7 +307,8 @@ impl<T> Scheduler<T> {
             },
             party,
             class,
-            order: (now, self.issued_tickets),
+            opens_question: false,
+            order: (now, self.issued_tickets[class as usize]),
             own_bytes: 0,
             asked_bytes: 0,
         }
@@ -313,7 +325,7 @@ impl<T> Scheduler<T> {
     ) -> Option<usize> {
         self.advance(now);
         ticket.own_bytes += ticket.asked_bytes;
-        ticket.asked_bytes = left_bytes.min(ticket.turn_bytes);
+        ticket.asked_bytes = self.weigh(ticket, left_bytes.min(ticket.turn_bytes));
         let place = self.place(ticket.party, ticket.class, ticket.own_bytes, None);
         if place.is_some() {
             (ticket.own_bytes, ticket.asked_bytes) = (0, 0);
@@ -322,13 +334,17 @@ impl<T> Scheduler<T> {
             true => self.bytes_per_s * SLACK_S / 2.0 + self.chunk_bytes() as f64,
             false => 0.0,
         };
-        let has_credit = self.credit_bytes > -overdraft;
+        // Putting these off would cost the processor more than sending them does.
+        let is_cheap =
+            matches!(ticket.class, Class::Notice | Class::Small) && !ticket.opens_question;
+        let has_credit = self.credit_bytes > -overdraft && (is_cheap || self.processor.has_room());
         if has_credit && self.is_idle() {
             return Some(self.spend(place, ticket, left_bytes));
         }
         let waiter = Waiter {
             ticket: *ticket,
             left_bytes,
+            weight: self.weigh(ticket, left_bytes),
             token,
         };
         self.insert(place, waiter);
@@ -353,23 +369,87 @@ impl<T> Scheduler<T> {
 
     /// The next reply that may be sent now, and how many of its bytes.
     pub(super) fn poll(&mut self, now: Duration) -> Option<(T, usize)> {
-        self.advance(now);
-        let (place, ticket) = self.first().filter(|_| self.credit_bytes > 0.0)?;
+        let has_room = self.has_turn(now) && self.processor.has_room();
+        let (place, ticket) = self.first().filter(|_| has_room)?;
         self.grant(place, &ticket)
+    }
+
+    /// Whether a reply waits that the link has room for.
+    pub(super) fn has_turn(&mut self, now: Duration) -> bool {
+        self.advance(now);
+        self.credit_bytes > 0.0 && !self.is_idle()
+    }
+
+    /// Whether such a reply goes before more requests are read.
+    pub(super) fn owes_slice(&mut self, now: Duration) -> bool {
+        self.processor.owes_slice() && self.has_turn(now)
+    }
+
+    /// Lets the processor take another slice of turns.
+    pub(super) fn begin_slice(&mut self) {
+        self.processor.begin_slice();
+    }
+
+    /// Notes how long the work of the turns that were given since then took.
+    pub(super) fn end_slice(&mut self, took: Duration) {
+        self.processor.end_slice(took);
+    }
+
+    /// Notes time that went on reading requests, between slices.
+    pub(super) fn note_reading(&mut self, now: Duration, took: Duration) {
+        if self.has_turn(now) {
+            let line_s = self.common.backlog_s(Class::Datagram, self.bytes_per_s);
+            self.processor.hold_up(took, line_s);
+            (self.common).count(Class::Notice, took.as_secs_f64() * self.bytes_per_s);
+        }
+    }
+
+    /// Corrects the charge for a turn whose length was guessed.
+    pub(super) fn settle(&mut self, ticket: &Ticket, guessed_bytes: usize, bytes: usize) {
+        self.credit_bytes += guessed_bytes as f64 - bytes as f64;
+        let more = self.weigh(ticket, bytes) as f64 - self.weigh(ticket, guessed_bytes) as f64;
+        let place = self.place(ticket.party, ticket.class, ticket.asked_bytes, None);
+        if let Some(line) = self.line(place) {
+            line.count(ticket.class, more);
+        }
+        self.charge_ranges(place, ticket.party, more);
     }
 
     /// Accounts for packets that go at once, and says whether their kind had room.
     pub(super) fn charge(&mut self, now: Duration, kind: Unqueued, bytes: usize) -> bool {
         self.advance(now);
+        let (kind, reserved_bytes) = match kind {
+            Unqueued::Knock => (Unqueued::Refusal, UNQUEUED_BURST_BYTES / 2.0),
+            _ => (kind, 0.0),
+        };
         let credit_bytes = &mut self.unqueued_credit_bytes[kind as usize];
-        let has_room = *credit_bytes > 0.0;
+        let has_room = *credit_bytes > reserved_bytes;
         if has_room {
             *credit_bytes -= bytes as f64;
             self.credit_bytes -= bytes as f64;
             // They are no turn. Shares of them could exceed what is left, and heads would never go.
-            self.common.count(Class::Notice, bytes);
+            self.common.count(Class::Notice, bytes as f64);
         }
         has_room
+    }
+
+    /// What a reply takes of the link or of the processor, whichever is more, in the link's bytes.
+    /// Waits and shares go by this, so they hold whichever of the two is scarce.
+    fn weigh(&self, ticket: &Ticket, bytes: usize) -> usize {
+        let time_s = self.processor.time_s(bytes, ticket.opens_question);
+        bytes.max((time_s * self.bytes_per_s) as usize)
+    }
+
+    /// How fast a line moves: just now, and over the last several seconds.
+    fn speeds(&self, place: Place) -> [f64; 2] {
+        let Some(range) = place else {
+            return [self.bytes_per_s; 2];
+        };
+        let sharers = self.aside.len() + usize::from(!self.aside.contains_key(&range));
+        self.common.bytes_per_s().map(|taken| {
+            let unused = (self.bytes_per_s - taken).max(0.0) / sharers as f64;
+            (self.shares.bytes_per_s(range) + unused).min(self.bytes_per_s)
+        })
     }
 
     /// Where a reply waits: with the narrowest of its ranges that is over its share, or that still
@@ -404,18 +484,24 @@ impl<T> Scheduler<T> {
     fn spend(&mut self, place: Place, ticket: &Ticket, left_bytes: usize) -> usize {
         let bytes = left_bytes.min(ticket.turn_bytes);
         self.credit_bytes -= bytes as f64;
+        self.processor.spend(bytes, ticket.opens_question);
+        let weight = self.weigh(ticket, bytes);
         if let Some(line) = self.line(place) {
-            line.spend(ticket.class, bytes);
+            line.spend(ticket.class, weight);
         }
+        self.charge_ranges(place, ticket.party, weight as f64);
+        bytes
+    }
+
+    fn charge_ranges(&mut self, place: Place, party: Party, weight: f64) {
         let others_wait = place.is_none() && self.common.len() > 0;
-        for range in ticket.party.ranges() {
-            self.shares.charge(self.now_s, range, bytes, others_wait);
+        for range in party.ranges() {
+            self.shares.charge(self.now_s, range, weight, others_wait);
             // Nobody else wanted these bytes, so they don't count against the range's neighbours.
             if Some(range) == place {
                 break;
             }
         }
-        bytes
     }
 
     fn insert(&mut self, place: Place, waiter: Waiter<T>) {
@@ -425,7 +511,7 @@ impl<T> Scheduler<T> {
             return line.or_insert_with(|| Line::new(self.now_s)).insert(waiter);
         }
         for range in party.ranges() {
-            *self.shares.queued_bytes(range, class) += waiter.left_bytes;
+            *self.shares.queued_bytes(range, class) += waiter.weight;
         }
         self.common.insert(waiter);
     }
@@ -437,7 +523,7 @@ impl<T> Scheduler<T> {
             Some(range) if line.len() == 0 => drop(self.aside.remove(&range)),
             Some(_) => {}
             None => ticket.party.ranges().for_each(|range| {
-                *self.shares.queued_bytes(range, ticket.class) -= waiter.left_bytes;
+                *self.shares.queued_bytes(range, ticket.class) -= waiter.weight;
             }),
         }
         Some(waiter)
@@ -488,8 +574,9 @@ impl<T> Scheduler<T> {
                 return;
             }
             let waiter = self.remove(from, &ticket).expect("it is first in line");
+            let weight = self.weigh(&ticket, left_bytes.min(ticket.turn_bytes));
             if let Some(line) = self.line(from) {
-                line.spend(ticket.class, left_bytes.min(ticket.turn_bytes));
+                line.spend(ticket.class, weight);
             }
             self.insert(to, waiter);
         }

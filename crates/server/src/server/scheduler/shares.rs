@@ -128,8 +128,8 @@ impl Shares {
         debt_s.max(0.0) + coming_s.max(0.0) > BURST_S
     }
 
-    /// Notes that `bytes` have left.
-    pub(super) fn charge(&mut self, now_s: f64, range: Range, bytes: usize, others_wait: bool) {
+    /// Notes that `bytes` have left, or if they are negative that fewer did than were charged.
+    pub(super) fn charge(&mut self, now_s: f64, range: Range, bytes: f64, others_wait: bool) {
         if self.accounts.len() >= self.sweep_at {
             self.accounts.retain(|_, account| {
                 account.settled_s.max(account.repaid_s) > now_s
@@ -137,7 +137,7 @@ impl Shares {
             });
             self.sweep_at = 2 * self.accounts.len() + 64;
         }
-        let cost_s = bytes as f64 / self.bytes_per_s(range);
+        let cost_s = bytes / self.bytes_per_s(range);
         let account = self.accounts.entry(range).or_default();
         account.settled_s = (account.settled_s.max(now_s) + cost_s).min(now_s + MAX_DEBT_S);
         if others_wait {

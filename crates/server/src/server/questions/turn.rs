@@ -1,0 +1,206 @@
+//! A question's time in the line: its client is told the wait, and at its turn it is opened and answered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt as _;
+use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
+use lanternway_net::seal::Opened;
+use tokio::time::{sleep, timeout};
+
+use super::super::port::Peer;
+use super::super::scheduler::{Class, MAX_SMALL_WAIT, Ticket, Unqueued, datagram_cost};
+use super::super::sealed;
+use super::super::uplink::Transfer;
+use super::{Kind, Known, Place, Question, Questions, Request};
+
+/// A server that has just started is about to catch up, so for this long it holds questions. If all
+/// have restarted, a refusal would only send each client round the others.
+const START_UP: Duration = Duration::from_secs(2);
+/// How often a held question looks whether it has.
+const START_UP_POLL: Duration = Duration::from_millis(100);
+/// An unopened question is expected to cost the mean of about this many replies.
+const AVERAGED_REPLIES: usize = 32;
+
+pub(super) struct Waiting {
+    pub(super) request: Request,
+    pub(super) place: Arc<Place>,
+    pub(super) known: Option<Known>,
+    pub(super) transfer: Transfer,
+}
+
+impl Questions<'_> {
+    /// Ends when the question has been answered, or its client has left.
+    pub(super) async fn serve(&self, waiting: &mut Waiting) {
+        let Waiting {
+            request,
+            place,
+            transfer,
+            known,
+        } = waiting;
+        transfer.ticket.opens_question = known.is_none();
+        let guessed_bytes = self.state().usual_bytes[request.parts.count_ones() as usize];
+        let ticket = transfer.ticket;
+        tokio::select! {
+            biased;
+            _ = transfer.turn(guessed_bytes) => {}
+            () = self.tell_until_left(request, place, &ticket) => return,
+        }
+        // Boxed, so that those who wait stay small.
+        Box::pin(self.answer(waiting, guessed_bytes)).await;
+    }
+
+    /// The question of a pull. Opening it takes a turn, unless it is remembered.
+    pub(in crate::server) async fn open_for_pull(
+        &self,
+        peer: Peer,
+        question: Question,
+    ) -> Option<Arc<Opened>> {
+        let key = self.key_of(peer, &question);
+        if let Some(known) = self.state().memory.get(key) {
+            return Some(known.opened);
+        }
+        let mut transfer = (self.downloads.uplink)
+            .admit(peer.party(), Class::FirstFlight)
+            .ok()?;
+        transfer.ticket.opens_question = true;
+        // It weighs as much as a question, so shares hold before the processor has been measured.
+        transfer.turn(PART_BYTES).await;
+        transfer.settle(PART_BYTES, 0);
+        let opened = self.open(&question)?;
+        self.state().memory.note_opened(key, opened.clone());
+        Some(opened)
+    }
+
+    async fn tell_until_left(&self, request: &Request, place: &Place, ticket: &Ticket) {
+        let uplink = &self.downloads.uplink;
+        let mut told = Some(ticket.expected_wait)
+            .filter(|wait| *wait > MAX_SMALL_WAIT && request.kind == Kind::Join);
+        while place.parts() != 0 {
+            if let Some(wait) = told {
+                Box::pin(self.confirm(request, wait)).await;
+            }
+            place.nudged.notified().await;
+            told = Some(uplink.wait_left(ticket));
+        }
+    }
+
+    /// It is charged to the client's range, so that no forged flood can crowd it out.
+    async fn confirm(&self, request: &Request, wait: Duration) {
+        let datagram = datagram::placed(request.id(), wait.max(self.start_up_left()));
+        let mut notice = (self.downloads.uplink).join(request.peer.party(), Class::Notice);
+        notice.turn(datagram_cost(datagram.len())).await;
+        self.port.send(request.peer, &datagram);
+    }
+
+    /// Uses a turn that was given for `paid_bytes`.
+    async fn answer(&self, waiting: &mut Waiting, mut paid_bytes: usize) {
+        let Waiting {
+            request,
+            place,
+            known,
+            transfer,
+        } = waiting;
+        let remembered = known.as_ref().map(|known| known.opened.clone());
+        let Some(opened) = remembered.or_else(|| self.open(&request.question)) else {
+            if place.parts() & 1 != 0 {
+                self.advise(
+                    request.peer,
+                    Unqueued::Refusal,
+                    &datagram::unreadable(&request.question),
+                );
+            }
+            return transfer.settle(paid_bytes, 0);
+        };
+        let mut sealing = std::pin::pin!(self.seal(request, &opened));
+        let mut reply = known
+            .take()
+            .and_then(|known| known.reply)
+            .or_else(|| sealing.as_mut().now_or_never());
+        if reply.is_none() {
+            // It gives its turn back, or all that wait for one build would leave in one burst.
+            transfer.settle(std::mem::take(&mut paid_bytes), 0);
+            (
+                transfer.ticket.opens_question,
+                transfer.ticket.expected_wait,
+            ) = (false, Duration::ZERO);
+            reply = timeout(MAX_SMALL_WAIT, &mut sealing).await.ok();
+        }
+        let reply = match reply {
+            Some(reply) => reply,
+            None => {
+                self.tell_of_hold(request, place);
+                tokio::select! {
+                    biased;
+                    reply = sealing => reply,
+                    () = self.tell_until_left(request, place, &transfer.ticket) => return,
+                }
+            }
+        };
+        if paid_bytes == 0 {
+            paid_bytes = transfer.turn(datagram_cost(reply.len())).await;
+        }
+        let parts = place.parts();
+        let wanted = (0..MAX_PARTS).filter(|part| parts & 1 << part != 0);
+        let datagrams = Vec::from_iter(
+            wanted.map(|part| datagram::reply_part(&request.question, &reply, part)),
+        )
+        .concat();
+        let bytes = datagram_cost(datagrams.len());
+        transfer.settle(paid_bytes, bytes);
+        self.port.send(request.peer, &datagrams);
+        (self.downloads.metrics.sent_bytes).inc_by(datagrams.len() as u64);
+        let mut state = self.state();
+        state
+            .memory
+            .note_sent(place.key, opened.clone(), reply, parts);
+        if transfer.ticket.class != Class::FirstFlight {
+            let usual = &mut state.usual_bytes[request.parts.count_ones() as usize];
+            *usual = (*usual * (AVERAGED_REPLIES - 1) + bytes).div_ceil(AVERAGED_REPLIES);
+        }
+    }
+
+    /// A client would take silence for a dead server.
+    fn tell_of_hold(&self, request: &Request, place: &Place) {
+        match request.kind {
+            Kind::Join => place.nudged.notify_one(),
+            // A build is usually over before a join could come.
+            Kind::Padded if !self.start_up_left().is_zero() => self.advise(
+                request.peer,
+                Unqueued::Refusal,
+                &self.offer(request.peer, request.id()),
+            ),
+            Kind::Padded | Kind::Impatient | Kind::Tokenless => {}
+        }
+    }
+
+    async fn seal(&self, request: &Request, opened: &Opened) -> Bytes {
+        // A cold client is better off with a refusal's hints, and a server's check of itself wants no list.
+        let wants_delta = !matches!(opened.ask.held, 0 | u64::MAX);
+        let is_patient = matches!(request.kind, Kind::Join | Kind::Padded) && wants_delta;
+        while is_patient && !self.start_up_left().is_zero() {
+            sleep(START_UP_POLL).await;
+        }
+        let token = || self.pulls.token(request.peer);
+        sealed::reply_for_datagrams(self.downloads, opened, request.peer.party(), token)
+            .await
+            .into()
+    }
+
+    /// How much longer questions may be held.
+    pub(super) fn start_up_left(&self) -> Duration {
+        let left = START_UP.checked_sub(self.started.elapsed());
+        left.filter(|_| !self.downloads.has_caught_up())
+            .unwrap_or_default()
+    }
+
+    fn open(&self, question: &Question) -> Option<Arc<Opened>> {
+        let (opened, metrics) = (self.key.open(question).ok(), &self.downloads.metrics);
+        match opened {
+            Some(_) => metrics.datagrams_opened.inc(),
+            None => metrics.datagrams_unreadable.inc(),
+        }
+        opened.map(Arc::new)
+    }
+}
