@@ -1,5 +1,6 @@
 //! Runs a [`Download`] over a [`Transport`], on tokio's clock and in the caller's task.
 
+mod asker;
 mod datagram;
 mod plain;
 mod portal;
@@ -56,7 +57,6 @@ pub async fn run_observed(
         wanted: job.wanted,
         news: Mutex::default(),
         puller: Mutex::default(),
-        was_refused: false.into(),
         answer_bytes: 0.into(),
     };
     let mut download = Download::new(Job { policy, ..job }, guards);
@@ -99,15 +99,16 @@ pub async fn run_observed(
 fn send_pulls(links: &[Link<'_>], mailbox: &Mailbox) -> Option<Duration> {
     let mut puller = mailbox.puller();
     for (id, pull) in puller.poll_transmit(mailbox.now()) {
-        if let Some(Input::Pulls(sender)) = links
-            .iter()
-            .find(|link| link.id == id)
-            .map(|link| &link.input)
-        {
-            let _ended_meanwhile = sender.send(pull);
-        }
+        order(links, id, Order::Pull(pull));
     }
     puller.poll_timeout()
+}
+
+fn order(links: &[Link<'_>], id: LinkId, order: Order) {
+    let link = links.iter().find(|link| link.id == id);
+    if let Some(Input::Orders(sender)) = link.map(|link| &link.input) {
+        let _ended_meanwhile = sender.send(order);
+    }
 }
 
 /// A connection or an exchange. Dropping it closes its socket.
@@ -122,8 +123,17 @@ struct Link<'a> {
 enum Input {
     Nothing,
     Request(oneshot::Sender<Request>),
-    Pulls(mpsc::UnboundedSender<Vec<u8>>),
+    Orders(mpsc::UnboundedSender<Order>),
 }
+
+/// What a link of datagrams is to send.
+enum Order {
+    Join,
+    Repeat,
+    Pull(Vec<u8>),
+}
+
+type Orders = mpsc::UnboundedReceiver<Order>;
 
 impl Link<'_> {
     fn poll(&mut self, context: &Context<'_>) -> Poll<()> {
@@ -169,12 +179,12 @@ fn perform<'a>(
     policy: &'a Policy,
     mailbox: &'a Mailbox,
 ) {
-    let ask_by_datagram = |id, server: Server, held, parts, range| {
-        let (outbox, (sender, pulls)) = (Outbox { id, mailbox }, mpsc::unbounded_channel());
-        let ask = (mailbox.ask(held, parts, range), parts);
+    let ask_by_datagram = |id, server: Server, held, parts, range, knocks| {
+        let (outbox, (sender, orders)) = (Outbox { id, mailbox }, mpsc::unbounded_channel());
+        let ask = mailbox.ask(held, parts, range);
         mailbox.puller().open_sealed(id, crate::random::random());
-        outbox.link(Input::Pulls(sender), async move {
-            datagram::exchange(transport, &server, ask, pulls, outbox).await
+        outbox.link(Input::Orders(sender), async move {
+            datagram::exchange(transport, &server, ask, knocks, orders, outbox).await
         })
     };
     match action {
@@ -183,10 +193,20 @@ fn perform<'a>(
             server,
             held,
             expected_bytes,
+            knocks,
         } => {
             let parts = parts_for(expected_bytes).min(MAX_PARTS);
-            links.push(ask_by_datagram(id, server, held, parts, Extent::ALL));
+            links.push(ask_by_datagram(
+                id,
+                server,
+                held,
+                parts,
+                Extent::ALL,
+                knocks,
+            ));
         }
+        Action::Join(id) => order(links, id, Order::Join),
+        Action::Repeat(id) => order(links, id, Order::Repeat),
         Action::Pull {
             id,
             server,
@@ -198,14 +218,14 @@ fn perform<'a>(
                 // A link that has ended isn't opened again: why it ended is in the mailbox.
                 _ if mailbox.puller().has_opened(id) => {}
                 Subject::Delta { held, .. } => {
-                    links.push(ask_by_datagram(id, server, held, 1, range.clone()));
+                    links.push(ask_by_datagram(id, server, held, 1, range.clone(), false));
                 }
                 Subject::Snapshot { period } => {
-                    let (outbox, (sender, pulls)) =
+                    let (outbox, (sender, orders)) =
                         (Outbox { id, mailbox }, mpsc::unbounded_channel());
                     mailbox.puller().open(id, crate::random::random(), period);
-                    links.push(outbox.link(Input::Pulls(sender), async move {
-                        pull::snapshot(transport, &server, pulls, outbox).await
+                    links.push(outbox.link(Input::Orders(sender), async move {
+                        pull::snapshot(transport, &server, orders, outbox).await
                     }));
                 }
             }
@@ -279,8 +299,6 @@ struct Mailbox {
     wanted: Period,
     news: Mutex<Vec<(LinkId, News)>>,
     puller: Mutex<Puller<LinkId>>,
-    /// Whether any server has turned a question away by datagram.
-    was_refused: AtomicBool,
     /// What came ahead of updates' bodies. The download paces itself by the bodies alone.
     answer_bytes: AtomicU64,
 }

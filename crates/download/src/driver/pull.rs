@@ -1,30 +1,25 @@
 //! Carries one link's share of the download's [`Puller`](lanternway_net::pull::Puller).
 
-use std::task::{Context, Waker};
 use std::time::Duration;
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::pull::{FirstFlight, News, Verdict};
 use lanternway_net::seal::{Blocks, Question};
 use lanternway_net::{Datagrams, Transport};
-use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::Outbox;
-use super::datagram::{open, send, unreachable};
+use super::datagram::{open, send, send_unless_full, unreachable};
+use super::{Order, Orders, Outbox};
 use crate::machine::{Answer, Event};
 use crate::{Offence, Server};
-
-/// What the puller wants sent on a link.
-pub(super) type Outgoing = UnboundedReceiver<Vec<u8>>;
 
 /// Pulls from a snapshot.
 pub(super) async fn snapshot(
     transport: &dyn Transport,
     server: &Server,
-    outgoing: Outgoing,
+    orders: Orders,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    run(&*open(transport, server).await?, outgoing, outbox).await
+    run(&*open(transport, server).await?, orders, outbox).await
 }
 
 /// Gives the puller what it needs to fetch more of the delta that `question` began.
@@ -40,7 +35,7 @@ pub(super) fn continue_delta(
 
 pub(super) async fn run(
     socket: &dyn Datagrams,
-    mut outgoing: Outgoing,
+    mut orders: Orders,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let _farewell = Farewell { socket, outbox };
@@ -48,7 +43,7 @@ pub(super) async fn run(
     loop {
         let length = tokio::select! {
             biased;
-            Some(pull) = outgoing.recv() => {
+            Some(Order::Pull(pull)) = orders.recv() => {
                 send(socket, &pull).await?;
                 continue;
             }
@@ -84,8 +79,7 @@ impl Drop for Farewell<'_> {
     fn drop(&mut self) {
         let cancel = self.outbox.mailbox.puller().close(self.outbox.id);
         if let Some(cancel) = cancel {
-            let context = &mut Context::from_waker(Waker::noop());
-            let _sent_unless_full = self.socket.send(&cancel).as_mut().poll(context);
+            send_unless_full(self.socket, &cancel);
         }
     }
 }

@@ -121,7 +121,10 @@ impl Links {
         let link = self.open.iter_mut().find(|link| link.id == id)?;
         self.has_heard = true;
         if !matches!(event, Event::Failed(_)) && !std::mem::replace(&mut link.heard, true) {
-            let took = now - link.opened;
+            let took = match event {
+                Event::Offered { round_trip, .. } => *round_trip,
+                _ => now - link.opened,
+            };
             self.measured_round_trip = Some(
                 self.measured_round_trip
                     .map_or(took, |least| least.min(took)),

@@ -26,7 +26,13 @@ pub enum Action {
         held: u64,
         /// How long a reply the datagrams' padding should earn.
         expected_bytes: usize,
+        /// Whether only to ask for an [offer](Event::Offered) at first, with no padding.
+        knocks: bool,
     },
+    /// Take the place that was [offered](Event::Offered) to this question.
+    Join(LinkId),
+    /// Ask again for the offer, or for the place if this question has joined.
+    Repeat(LinkId),
     /// Ask by datagram how long a large reply would wait.
     Probe {
         /// The new probe.
@@ -117,7 +123,14 @@ pub enum Request {
 pub enum Event {
     /// The connection is open.
     Connected,
-    /// How long the server expects to pass before it starts on a long body.
+    /// The server has no room for a question now, and offers it a place in its line.
+    Offered {
+        /// How long that line is.
+        wait: Duration,
+        /// How long the datagram that drew this took to be answered. It may not have been the first.
+        round_trip: Duration,
+    },
+    /// How long the server expects to pass before a question's turn, or before it starts on a long body.
     Queue(Duration),
     /// Bytes that were pulled, or that came with an answer of blocks by datagram. Any order is possible.
     Chunk {
@@ -142,7 +155,7 @@ pub enum Event {
     /// The server can't open the question, and sent this as its
     /// [`Introduction`](lanternway_format::Introduction). The link then fails.
     Introduced(Bytes),
-    /// The link is of no more use.
+    /// The link is of no more use, except that a question which couldn't be delivered may be repeated.
     Failed(Offence),
 }
 

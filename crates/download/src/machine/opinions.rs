@@ -63,6 +63,9 @@ pub(super) fn ask(
         let is_enough = is_believed
             && !is_guard
             && (is_served || session.roster.has_heard_enough(leader.vouchers()));
+        if is_beaten && questions.join_within(left.saturating_sub(elsewhere) / 2, session) {
+            continue;
+        }
         if !is_beaten || !is_turn || is_enough || !session.affords(1) {
             return;
         }

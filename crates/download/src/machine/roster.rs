@@ -191,6 +191,12 @@ impl<'a> Roster<'a> {
                 .any(|source| source.is_guard && source.state == SourceState::Unasked)
     }
 
+    /// Whether there is another source to ask of the same kind: a guard, or for a fallback a fallback.
+    pub fn has_unasked_peer(&self, id: SourceId) -> bool {
+        let fallbacks = self.count(|it| it.role == Role::Fallback && it.asked_at.is_some());
+        self.has_unasked_guard() || !self[id].is_guard && fallbacks < self.caches.fallbacks.len()
+    }
+
     /// Keeps the hints of a server that was busy or stale, to ask those caches in its place.
     pub fn keep_hints(&mut self, from: SourceId, hints: &[Hint]) {
         if self.follows_hints && self.guide(from).is_none() {

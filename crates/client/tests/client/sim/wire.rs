@@ -95,6 +95,7 @@ impl<'a> Wire<'a> {
     pub fn perform(&mut self, action: Action) {
         let reply_at = self.now + self.net.round_trip;
         match action {
+            Action::Join(_) | Action::Repeat(_) => {}
             Action::Close(id) => drop(self.links.remove(&id)),
             Action::Connect { id, server } => match self.open(id, &server) {
                 Some(Conduct::Silent) => {}

@@ -1,0 +1,220 @@
+//! One question by datagram, from its first packet until its reply is whole.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_net::Datagrams;
+use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, Progress};
+use lanternway_net::http::HttpError;
+use lanternway_net::pull::FirstFlight;
+use lanternway_net::seal::{self, Ask, Question, SealError};
+use tokio::time::{Instant, sleep_until};
+
+use super::datagram::{send, send_unless_full, unreachable};
+use super::{Order, Orders, Outbox};
+use crate::Offence;
+use crate::machine::{Answer, Event};
+
+/// A server's queue may put this long between two parts of a reply.
+const PAUSE_BETWEEN_PARTS: Duration = Duration::from_millis(40);
+/// How often the gaps in one reply are asked for again.
+const MAX_REPAIRS: usize = 2;
+/// A server that has restarted answers a join with a new token. One that keeps doing so is left.
+const MAX_REJOINS: usize = 2;
+
+type Reply = (seal::Answer, Bytes, FirstFlight);
+
+pub(super) struct Asker<'a> {
+    exchange: Exchange,
+    socket: &'a dyn Datagrams,
+    outbox: Outbox<'a>,
+    /// How many parts the reply is expected to have.
+    parts: u8,
+    /// When the first datagram left, and then each knock.
+    sent: Vec<Duration>,
+    /// The wait last offered, and how long the first offer took to come.
+    offered: Duration,
+    round_trip: Option<Duration>,
+    /// A question for a range joins by itself, since the machine has chosen its server already.
+    joins: bool,
+    rejoins: usize,
+    has_place: bool,
+    flight: Option<FirstFlight>,
+    arrived_bytes: usize,
+    repair_at: Option<Instant>,
+    repairs: usize,
+}
+
+impl<'a> Asker<'a> {
+    pub fn new(
+        question: Question,
+        ask: &Ask,
+        socket: &'a dyn Datagrams,
+        outbox: Outbox<'a>,
+    ) -> Self {
+        Self {
+            exchange: Exchange::new(question),
+            socket,
+            outbox,
+            parts: ask.extent.as_ref().map_or(1, |extent| extent.parts),
+            sent: Vec::new(),
+            offered: Duration::ZERO,
+            round_trip: None,
+            joins: !super::is_for_all(ask),
+            rejoins: 0,
+            has_place: false,
+            flight: None,
+            arrived_bytes: 0,
+            repair_at: None,
+            repairs: 0,
+        }
+    }
+
+    pub fn question(&self) -> &Question {
+        self.exchange.question()
+    }
+
+    /// If the socket fails, the machine is told, and may have the question repeated.
+    pub async fn run(&mut self, mut knocks: bool, orders: &mut Orders) -> Result<Reply, Offence> {
+        loop {
+            match self.ask(knocks, orders).await {
+                Err(offence @ Offence::Http(HttpError::Connect(_))) => {
+                    self.outbox.tell(Event::Failed(offence));
+                    if orders.recv().await.is_none() {
+                        return std::future::pending().await;
+                    }
+                    knocks = true;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn ask(&mut self, knocks: bool, orders: &mut Orders) -> Result<Reply, Offence> {
+        if knocks {
+            self.repeat().await?;
+        } else {
+            self.sent.push(self.outbox.mailbox.now());
+            self.ask_for(0..self.parts).await?;
+        }
+        let mut buffer = [0; DATAGRAM_BYTES];
+        loop {
+            let repair_at = self.repair_at.filter(|_| self.repairs < MAX_REPAIRS);
+            tokio::select! {
+                biased;
+                length = self.socket.recv(&mut buffer) => {
+                    if let Some(reply) = self.handle(&buffer[..length.map_err(unreachable)?]).await? {
+                        return Ok(reply);
+                    }
+                }
+                Some(order) = orders.recv() => {
+                    match order {
+                        Order::Join => self.join().await?,
+                        _ => self.repeat().await?,
+                    }
+                }
+                // A reply with a gap is from a server that is alive, so the machine needn't decide.
+                () = sleep_until(repair_at.unwrap_or(self.outbox.mailbox.start)), if repair_at.is_some() => {
+                    (self.repair_at, self.repairs) = (None, self.repairs + 1);
+                    self.repeat().await?;
+                }
+            }
+        }
+    }
+
+    /// Asks for what comes next: an offer, the reply, or the gaps in it.
+    async fn repeat(&mut self) -> Result<(), Offence> {
+        if let Some(flight) = &mut self.flight {
+            flight.has_gap = true;
+            return self.ask_for(self.exchange.missing_parts()).await;
+        }
+        if !self.joins {
+            let number = u8::try_from(self.sent.len()).unwrap_or(u8::MAX);
+            self.sent.push(self.outbox.mailbox.now());
+            return send(self.socket, &self.exchange.knock(number)).await;
+        }
+        // Release 0.4 would give the question a second place, and send the reply twice.
+        if self.exchange.confirms_places() {
+            self.ask_for(0..self.parts).await?;
+        }
+        Ok(())
+    }
+
+    async fn join(&mut self) -> Result<(), Offence> {
+        (self.joins, self.has_place) = (true, true);
+        if !self.exchange.confirms_places() && !self.offered.is_zero() {
+            self.outbox.tell(Event::Queue(self.offered));
+        }
+        self.ask_for(0..self.parts).await
+    }
+
+    async fn ask_for(&self, parts: impl IntoIterator<Item = u8>) -> Result<(), Offence> {
+        for datagram in self.exchange.join(parts) {
+            send(self.socket, &datagram).await?;
+        }
+        Ok(())
+    }
+
+    async fn handle(&mut self, datagram: &[u8]) -> Result<Option<Reply>, Offence> {
+        match self.exchange.handle(datagram) {
+            Progress::Partial => {
+                let round_trip = self.measure(datagram).round_trip();
+                let mut patience = PAUSE_BETWEEN_PARTS + round_trip / 2;
+                // An outline is sent whole, however few parts came.
+                let needed_parts = (self.exchange.missing_parts().max()).map_or(0, |last| last + 1);
+                if needed_parts > self.parts {
+                    self.outbox.tell(Event::Continued);
+                    self.ask_for(self.parts..needed_parts).await?;
+                    (self.parts, patience) = (needed_parts, patience + round_trip);
+                }
+                self.repair_at = self.repair_at.max(Some(Instant::now() + patience));
+            }
+            Progress::Offered { wait, knock } => self.handle_offer(wait, knock).await?,
+            Progress::Placed(wait) if self.has_place => self.outbox.tell(Event::Queue(wait)),
+            Progress::Busy => self.outbox.tell(Event::Answer(Answer::Busy(Vec::new()))),
+            Progress::Placed(_) | Progress::Ignored => {}
+            Progress::Unreadable => return Err(SealError::Unreadable.into()),
+            Progress::Done(answer, body) => {
+                let flight = self.measure(datagram);
+                self.has_place = false;
+                (self.outbox).count_answer(&answer, self.arrived_bytes.saturating_sub(body.len()));
+                return Ok(Some((answer, body, flight)));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn handle_offer(&mut self, wait: Duration, knock: u8) -> Result<(), Offence> {
+        let Some(sent) = self.sent.get(usize::from(knock)) else {
+            return Ok(());
+        };
+        let round_trip = *(self.round_trip).get_or_insert(self.outbox.mailbox.now() - *sent);
+        self.offered = wait;
+        if !self.joins {
+            self.outbox.tell(Event::Offered { wait, round_trip });
+        } else if self.rejoins < MAX_REJOINS {
+            self.rejoins += 1;
+            self.join().await?;
+        }
+        Ok(())
+    }
+
+    /// Counts a fragment. Time in a line, or before a repeat, is no part of the round trip.
+    fn measure(&mut self, fragment: &[u8]) -> FirstFlight {
+        let now = self.outbox.mailbox.now();
+        let sent = self.round_trip.map_or(self.sent[0], |it| now - it);
+        let flight = (self.flight).get_or_insert_with(|| FirstFlight::new(sent, now));
+        self.arrived_bytes += fragment.len();
+        flight.add(now, self.arrived_bytes);
+        *flight
+    }
+}
+
+/// Gives the place up, so that nobody waits behind a reply that wouldn't be read.
+impl Drop for Asker<'_> {
+    fn drop(&mut self) {
+        for farewell in self.exchange.join([]).iter().filter(|_| self.has_place) {
+            send_unless_full(self.socket, farewell);
+        }
+    }
+}

@@ -1,0 +1,368 @@
+//! Asking sources what update they have.
+//!
+//! A waiting client holds one place in one line, and a setback never makes it ask for more:
+//!
+//! - It asks another source only when it has no question on time, and no line to join.
+//! - Once an answer is unlikely, it only *knocks*, which costs a server next to nothing.
+//! - It knocks again where it has met silence, and looks for a shorter line, at ever longer intervals.
+
+mod answers;
+mod question;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub(super) use self::answers::Finding;
+use self::question::{Question, State};
+use super::message::{Action, LinkId, Request};
+use super::roster::{Source, SourceId, SourceState};
+use super::session::Session;
+use crate::{Guards, Offence, Way, Witnesses};
+
+#[derive(Default)]
+pub(super) struct Questions {
+    open: Vec<Question>,
+    /// When a source was last asked.
+    last_asked: Duration,
+    /// From when a source that has refused by datagram may be asked on a stream.
+    streams_from: Duration,
+    /// How many sources have refused since one was asked in their place. Silence costs its own time.
+    unpaid: u32,
+}
+
+impl Questions {
+    pub fn owns(&self, id: LinkId) -> bool {
+        self.open.iter().any(|question| question.id == id)
+    }
+
+    /// Notes which questions are late, repeats those, and closes those that are lost.
+    pub fn handle_time(&mut self, session: &mut Session) {
+        let is_believed = self.believes_lines(session);
+        for index in (0..self.open.len()).rev() {
+            let question = self.open[index];
+            // While nothing at all has been heard, the client's own path may be a long one. All but
+            // the first get long enough that no more servers see a client merely because it is far away.
+            let is_far = question.follows_silence && !session.links.has_heard;
+            let slack = session.inflow.queue_time() + session.patience() * 4 * u32::from(is_far);
+            let wait = question.wait(is_believed);
+            let start = question.promised.map_or(question.asked, |_| question.since);
+            if session.is_past(start + wait + session.job.policy.silence_limit) {
+                self.abandon(index, session);
+                continue;
+            }
+            let is_newly_late = matches!(question.state, State::OnTime | State::Placed)
+                && session.is_past(question.due(wait, session) + slack);
+            if is_newly_late {
+                self.open[index].state = State::Late;
+                session.roster[question.source].state = SourceState::Late;
+            }
+            self.repeat_if_due(index, session);
+            if is_newly_late && question.way == Way::Datagram && !self.are_swamped(session) {
+                self.repeat_on_stream(question.source, State::Late, session);
+            }
+        }
+    }
+
+    /// Asks as many sources as are due, while no update is on its way. Returns whether anything may
+    /// still come of it.
+    pub fn advance(&mut self, session: &mut Session) -> bool {
+        self.look_around(session);
+        // Each source that is silent or lacks the list makes it likelier that the next is no better.
+        let silent = session
+            .roster
+            .silent()
+            .min(if self.has_line() { 0 } else { 2 });
+        let at_once = session.roster.denials().max(silent);
+        while self.hopes() < at_once.max(1) {
+            if !self.compares(session) && self.join_within(Duration::MAX, session) {
+                continue;
+            }
+            if self.may_be_far(session) {
+                return true;
+            }
+            let cost = self.unpaid.min(1);
+            if !session.affords(cost) {
+                return true;
+            }
+            if let Some(source) = session.roster.next(session.now) {
+                session.budget.spend(cost);
+                self.unpaid -= cost;
+                self.ask(source, session);
+                continue;
+            }
+            // Once some source has said that it lacks the list, a long-silent one makes room for another.
+            // It is still listened to, unless enough have said so.
+            let (is_denied, patience) = (session.roster.denials() > 0, session.patience());
+            let is_hopeless = |it: &Question| match it.state {
+                State::Late => {
+                    is_denied && session.is_past(it.due(it.wait(false), session) + patience)
+                }
+                State::Overdue => session.may_give_up(it.asked),
+                _ => false,
+            };
+            match self.open.iter().position(is_hopeless) {
+                Some(index) if session.may_give_up(self.open[index].asked) => {
+                    self.abandon(index, session)
+                }
+                Some(index) => self.replace(index, session),
+                None => return self.open.iter().any(Question::is_awaited),
+            }
+        }
+        true
+    }
+
+    /// Asks `source` for the update, and returns whether that went by datagram alone.
+    pub fn ask(&mut self, source: SourceId, session: &mut Session) -> bool {
+        // Anyone on the path can forge a refusal by datagram, so now and then a retry is on a stream.
+        let tries_stream = session.now >= self.streams_from
+            && (self.open.iter()).any(|it| it.source == source && it.state == State::Refused);
+        if tries_stream {
+            self.streams_from = session.now + session.job.policy.silence_limit;
+        }
+        let knocks = self.expects_no_answer(session);
+        self.leave(source, session);
+        self.last_asked = session.now;
+        session.report.hedges += u32::from(self.open.iter().any(Question::is_awaited));
+        let is_first = session.report.requests == 0;
+        let by_datagram = matches!(session.update_request(source), Request::Sealed(..))
+            && session.job.policy.datagrams
+            && !tries_stream
+            && !session.links.are_datagrams_blocked();
+        if by_datagram {
+            self.send_datagram(source, knocks, session);
+            // Datagrams may be blocked, and it takes two servers to show that.
+            if self.count(State::Late) > 0 && !session.links.datagram_answered {
+                session.prepare(source);
+            }
+            return true;
+        }
+        self.open_stream(source, State::OnTime, true, session);
+        // A warm client's next request would go to its next guard, and a cold one's to this source.
+        if is_first && session.job.policy.spare_connections {
+            let cold = Some(source).filter(|_| session.job.base.is_none());
+            if let Some(next) = session.roster.next_guard().or(cold) {
+                session.prepare(next);
+            }
+        }
+        false
+    }
+
+    /// Joins the shortest line on offer, if its wait is under `most`.
+    pub fn join_within(&mut self, most: Duration, session: &mut Session) -> bool {
+        let Some((_, index)) = self.offers().min().filter(|(wait, _)| *wait < most) else {
+            return false;
+        };
+        let Question { id, source, .. } = self.open[index];
+        self.open[index] = Question {
+            has_joined: true,
+            ..Question::new(id, source, State::OnTime, session)
+        };
+        session.roster.mark_asked(source, session.now);
+        session.links.push(Action::Join(id));
+        true
+    }
+
+    /// Blames the sources that are late, as the download ends.
+    pub fn finish(&mut self, session: &mut Session) {
+        while let Some(late) = self.open.iter().find(|it| it.is_late()) {
+            let (source, waited) = (late.source, session.now - late.asked);
+            self.leave(source, session);
+            session.blame(source, Offence::Slow(waited));
+        }
+    }
+
+    /// A line may be the longest of all, or a lie. So a client with a place asks one more source whenever
+    /// its wait has doubled. It keeps the place, and takes a second only to halve what is left.
+    fn look_around(&mut self, session: &mut Session) {
+        let placed = self.open.iter().filter(|it| it.state == State::Placed);
+        let turn = placed.map(|it| it.since + it.wait(true)).min();
+        let gain = turn.and_then(|it| it.checked_sub(session.now + session.patience()));
+        let Some(gain) = gain.filter(|_| self.asked_in_time() == 0) else {
+            return;
+        };
+        if !self.join_within(gain / 2, session)
+            && gain > session.patience()
+            && session.is_past(2 * self.last_asked.max(2 * session.patience()))
+            && let Some(source) = session.roster.next_unasked(session.now)
+        {
+            self.ask(source, session);
+        }
+    }
+
+    /// Whether to hear one more source before joining the only line on offer. One busy server may merely
+    /// be popular, and the next idle. One with no wait is being flooded, and wants only the proof.
+    fn compares(&self, session: &Session) -> bool {
+        let mut lines = self.open.iter().filter(|it| it.has_line() || it.has_joined);
+        let (Some(only), None) = (lines.next(), lines.next()) else {
+            return false;
+        };
+        // After a setback the next is less likely to be idle.
+        let short = session.patience() * u32::from(session.report.requests > 1);
+        matches!(only.state, State::Offered(wait) if wait > short)
+            && only.asked == self.last_asked
+            && session.roster.has_unasked_peer(only.source)
+    }
+
+    /// The wait and the index of each line that may be joined.
+    fn offers(&self) -> impl Iterator<Item = (Duration, usize)> {
+        (self.open.iter().enumerate()).filter_map(|(index, it)| match it.state {
+            State::Offered(wait) => Some((wait, index)),
+            _ => None,
+        })
+    }
+
+    fn has_line(&self) -> bool {
+        self.open.iter().any(Question::has_line)
+    }
+
+    /// If as many sources lack the list as claim a crowd for it, the lines may be there only to keep the
+    /// client from its next poll.
+    fn believes_lines(&self, session: &Session) -> bool {
+        let claims = self
+            .open
+            .iter()
+            .filter(|it| it.has_line() || it.promised.is_some());
+        claims.count() > session.roster.denials()
+    }
+
+    /// Whether a stream, which costs a server far more than a datagram, would only add to a crowd.
+    fn are_swamped(&self, session: &Session) -> bool {
+        // In an outage, every client's polls come to the witnesses.
+        let is_outage = session.job.witnesses != Witnesses::ALL && session.roster.denials() > 0;
+        self.has_line() || session.links.datagram_answered && is_outage
+    }
+
+    /// Padding is then wasted, and a crowd's would fill the servers' inbound links.
+    fn expects_no_answer(&self, session: &Session) -> bool {
+        let setbacks = session.roster.silent() + session.roster.count(Source::is_busy);
+        setbacks >= Guards::ACTIVE
+            || self.count(State::Placed) > 0
+            || self.offers().any(|(wait, _)| wait > session.patience())
+    }
+
+    /// Each pause is half of the silence so far, so a server that comes back is found soon after.
+    fn repeat_if_due(&mut self, index: usize, session: &mut Session) {
+        let question = &mut self.open[index];
+        if question.way == Way::Datagram
+            && (question.is_late() || question.state == State::Down)
+            && session.is_past(question.repeats_at)
+        {
+            let silence = session
+                .now
+                .saturating_sub(question.since + question.wait(true));
+            question.repeats_at = session.now + session.patience().max(silence / 2);
+            session.is_past(question.repeats_at);
+            session.links.push(Action::Repeat(question.id));
+        }
+    }
+
+    fn send_datagram(&mut self, source: SourceId, knocks: bool, session: &mut Session) {
+        let held = session.period_to_name(source);
+        let expected_bytes = session.expected_bytes(held);
+        let server = session.roster[source].server.clone();
+        let action = |id| Action::Datagram {
+            id,
+            server,
+            held,
+            expected_bytes,
+            knocks,
+        };
+        let id = session.links.send(source, session.now, action);
+        session.report.requests += 1;
+        self.open
+            .push(Question::new(id, source, State::OnTime, session));
+    }
+
+    fn repeat_on_stream(&mut self, source: SourceId, state: State, session: &mut Session) {
+        if !(self.open.iter()).any(|it| it.source == source && it.way == Way::Stream) {
+            self.open_stream(source, state, false, session);
+        }
+    }
+
+    fn open_stream(
+        &mut self,
+        source: SourceId,
+        state: State,
+        may_outline: bool,
+        session: &mut Session,
+    ) {
+        let request = session.update_request(source);
+        let wants_outline =
+            may_outline && request == Request::Plain(0) && !session.job.caches.is_one_server();
+        let request = if wants_outline {
+            Request::Outline
+        } else {
+            request
+        };
+        let id = session.ask(source, request);
+        self.open.push(Question {
+            wants_outline,
+            ..Question::new(id, source, state, session)
+        });
+    }
+
+    /// How many sources still have time to answer.
+    pub fn asked_in_time(&self) -> usize {
+        let on_time = self.open.iter().filter(|it| it.state == State::OnTime);
+        BTreeSet::from_iter(on_time.map(|it| it.source)).len()
+    }
+
+    /// Those, and the places held.
+    fn hopes(&self) -> usize {
+        self.asked_in_time() + self.count(State::Placed)
+    }
+
+    /// Whether every guard has been asked, and a long path could still explain all that has happened. No
+    /// witness is to see a client for that, so the first guard gets all the time that any server does.
+    fn may_be_far(&self, session: &Session) -> bool {
+        let is_guard = |it: &Question| session.roster[it.source].is_guard;
+        session.links.may_be_long(session.job.policy)
+            && session.report.faults.is_empty()
+            && !session.roster.has_unasked_guard()
+            && self.open.iter().any(is_guard)
+    }
+
+    fn count(&self, state: State) -> usize {
+        self.open.iter().filter(|it| it.state == state).count()
+    }
+
+    /// Whether the only sources still listened to are those that have been replaced.
+    pub fn are_all_overdue(&self) -> bool {
+        let overdue = self.count(State::Overdue);
+        overdue > 0 && overdue == self.open.iter().filter(|it| it.is_awaited()).count()
+    }
+
+    /// Whether some source has let its time pass, by more than a long path could explain.
+    pub fn is_any_late(&self, session: &Session) -> bool {
+        let is_telling = |it: &Question| it.follows_silence || session.links.has_heard;
+        self.open.iter().any(|it| it.is_late() && is_telling(it))
+    }
+
+    fn replace(&mut self, index: usize, session: &mut Session) {
+        self.open[index].state = State::Overdue;
+        let source = self.open[index].source;
+        if (self.open.iter()).all(|it| it.source != source || it.state == State::Overdue) {
+            session.roster[source].state = SourceState::Failed;
+        }
+    }
+
+    fn abandon(&mut self, index: usize, session: &mut Session) {
+        let question = self.open.remove(index);
+        session.links.close(question.id);
+        let is_last = self.open.iter().all(|it| it.source != question.source);
+        if is_last && question.is_awaited() {
+            session.blame(question.source, Offence::Slow(session.now - question.asked));
+        }
+    }
+
+    /// Closes every question to `source`.
+    fn leave(&mut self, source: SourceId, session: &mut Session) {
+        self.close(session, |it| it.source == source);
+    }
+
+    fn close(&mut self, session: &mut Session, unwanted: impl Fn(&Question) -> bool) {
+        for question in self.open.extract_if(.., |it| unwanted(it)) {
+            session.links.close(question.id);
+        }
+    }
+}
