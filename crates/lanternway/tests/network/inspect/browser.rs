@@ -19,14 +19,18 @@ use crate::support::{run, succeed};
 const PHONE_WIDTH: u32 = 375;
 const HOSTILE: &str = r#""><script>document.title='run'</script><img src=x>"#;
 
-/// `chromedriver`, on a port of its choice.
-struct Driver(Child, String);
+/// `chromedriver`. Left to choose, it takes a port that is free for IPv6, and fails if IPv4 has it in use.
+struct Driver {
+    child: Child,
+    url: String,
+    _ports: Ports,
+}
 
 impl Driver {
     fn start() -> Self {
-        let mut command = Command::new("chromedriver");
+        let (mut command, mut ports) = (Command::new("chromedriver"), Ports::default());
         let mut child = command
-            .arg("--port=0")
+            .arg(format!("--port={}", ports.free().unwrap().port()))
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
@@ -35,7 +39,11 @@ impl Driver {
             let port = line.ok()?.split_once("successfully on port ")?.1.to_owned();
             port.trim_end_matches('.').parse::<u16>().ok()
         });
-        Self(child, format!("http://127.0.0.1:{}", port.unwrap()))
+        Self {
+            child,
+            url: format!("http://127.0.0.1:{}", port.unwrap()),
+            _ports: ports,
+        }
     }
 
     async fn browser(&self, is_root: bool) -> Client {
@@ -54,13 +62,13 @@ impl Driver {
                 .into_iter()
                 .collect(),
         );
-        builder.connect(&self.1).await.unwrap()
+        builder.connect(&self.url).await.unwrap()
     }
 }
 
 impl Drop for Driver {
     fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 
