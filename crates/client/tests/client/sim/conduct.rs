@@ -10,6 +10,12 @@ pub enum Conduct {
     Busy,
     /// Answers no packet.
     Silent,
+    /// Answers no datagram, and refuses connections.
+    Down,
+    /// Offers every question a line of this length, and keeps to it.
+    Lined(Duration),
+    /// The same, but never answers.
+    FalselyLined(Duration),
     /// Has nothing after this period.
     Frozen(u64),
     Corrupt,

@@ -80,7 +80,12 @@ pub struct Run {
     pub seen_by: HashSet<usize>,
     /// Every request: when, to whom, and what.
     pub requests: Vec<(Duration, usize, Request)>,
+    /// How many questions were padded.
     pub datagrams: usize,
+    /// When each knock was sent, and to whom.
+    pub knocks: Vec<(Duration, usize)>,
+    /// The caches whose lines were joined.
+    pub joined: Vec<usize>,
 }
 
 /// The number in the address of the first authority.
@@ -181,6 +186,8 @@ impl Net {
             seen_by,
             requests,
             datagrams,
+            knocks,
+            joins,
             ..
         } = wire;
         let prefix = download.prefix().cloned();
@@ -192,6 +199,8 @@ impl Net {
             seen_by,
             requests,
             datagrams,
+            knocks,
+            joined: joins.into_iter().map(|(_, cache)| cache).collect(),
         }
     }
 

@@ -41,6 +41,10 @@ pub(super) struct Wire<'a> {
     pub seen_by: HashSet<usize>,
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
+    /// The period that each question by datagram names.
+    named: HashMap<LinkId, u64>,
+    pub knocks: Vec<(Duration, usize)>,
+    pub joins: Vec<(LinkId, usize)>,
 }
 
 impl<'a> Wire<'a> {
@@ -57,6 +61,9 @@ impl<'a> Wire<'a> {
             seen_by: HashSet::new(),
             requests: Vec::new(),
             datagrams: 0,
+            named: HashMap::new(),
+            knocks: Vec::new(),
+            joins: Vec::new(),
         }
     }
 
@@ -95,16 +102,21 @@ impl<'a> Wire<'a> {
     pub fn perform(&mut self, action: Action) {
         let reply_at = self.now + self.net.round_trip;
         match action {
-            Action::Join(_) | Action::Repeat(_) => {}
+            Action::Join(id) => {
+                self.joins.push((id, self.links[&id].0));
+                self.join(id);
+            }
+            Action::Repeat(id) if self.joins.iter().any(|it| it.0 == id) => self.join(id),
+            Action::Repeat(id) => self.question(id, true),
             Action::Close(id) => drop(self.links.remove(&id)),
             Action::Connect { id, server } => match self.open(id, &server) {
                 Some(Conduct::Silent) => {}
-                Some(_) => self.tell(reply_at, id, Event::Connected),
-                None => self.tell(
+                None | Some(Conduct::Down) => self.tell(
                     reply_at,
                     id,
                     Event::Failed(HttpError::Connect(ErrorKind::ConnectionRefused.into()).into()),
                 ),
+                Some(_) => self.tell(reply_at, id, Event::Connected),
             },
             Action::Probe { id, server } => match self.open(id, &server) {
                 None | Some(Conduct::Silent | Conduct::StreamsOnly | Conduct::Mirror) => {}
@@ -114,22 +126,16 @@ impl<'a> Wire<'a> {
                 Some(_) => self.tell(reply_at, id, Event::Queue(Duration::ZERO)),
             },
             Action::Datagram {
-                id, server, held, ..
+                id,
+                server,
+                held,
+                knocks,
+                ..
             } => {
-                self.datagrams += 1;
-                match self.open(id, &server) {
-                    None
-                    | Some(
-                        Conduct::StreamsOnly | Conduct::Mirror | Conduct::Cut | Conduct::Choked,
-                    ) => {}
-                    Some(Conduct::Deferring) => {
-                        self.tell(reply_at, id, Event::Queue(Duration::from_secs(60)))
-                    }
-                    Some(Conduct::ForgedBusy) => {
-                        self.tell(reply_at, id, Event::Answer(Answer::Busy(Vec::new())))
-                    }
-                    Some(_) => self.answer(id, Request::Sealed(held, KEY), true, reply_at),
-                }
+                self.datagrams += usize::from(!knocks);
+                self.open(id, &server);
+                self.named.insert(id, held);
+                self.question(id, knocks);
             }
             Action::Pull {
                 id,
@@ -166,6 +172,48 @@ impl<'a> Wire<'a> {
                     opens.max(self.now) + self.net.round_trip,
                 );
             }
+        }
+    }
+
+    fn question(&mut self, id: LinkId, knocks: bool) {
+        let (number, round_trip) = (self.links[&id].0, self.net.round_trip);
+        let (at, request) = (self.now + round_trip, Request::Sealed(self.named[&id], KEY));
+        self.knocks.extend(knocks.then_some((self.now, number)));
+        let event = match self.conduct(number) {
+            None
+            | Some(
+                Conduct::Down
+                | Conduct::StreamsOnly
+                | Conduct::Mirror
+                | Conduct::Cut
+                | Conduct::Choked,
+            ) => return,
+            Some(Conduct::Silent) if knocks => return,
+            Some(Conduct::Deferring) => Event::Queue(Duration::from_secs(60)),
+            Some(Conduct::ForgedBusy) => Event::Answer(Answer::Busy(Vec::new())),
+            Some(Conduct::Lined(wait) | Conduct::FalselyLined(wait)) => {
+                Event::Offered { wait, round_trip }
+            }
+            Some(conduct) if knocks && conduct != Conduct::Busy => Event::Offered {
+                wait: Duration::ZERO,
+                round_trip,
+            },
+            Some(_) => return self.answer(id, request, true, at),
+        };
+        self.tell(at, id, event);
+    }
+
+    fn join(&mut self, id: LinkId) {
+        let (mut at, conduct) = (
+            self.now + self.net.round_trip,
+            self.conduct(self.links[&id].0),
+        );
+        if let Some(Conduct::Lined(wait) | Conduct::FalselyLined(wait)) = conduct {
+            self.tell(at, id, Event::Queue(wait));
+            at += wait;
+        }
+        if !matches!(conduct, Some(Conduct::FalselyLined(_))) {
+            self.answer(id, Request::Sealed(self.named[&id], KEY), true, at);
         }
     }
 

@@ -175,13 +175,17 @@ impl Questions {
     /// its wait has doubled. It keeps the place, and takes a second only to halve what is left.
     fn look_around(&mut self, session: &mut Session) {
         let placed = self.open.iter().filter(|it| it.state == State::Placed);
+        let is_joining = |it: &Question| it.state == State::OnTime && it.has_joined;
         let turn = placed.map(|it| it.since + it.wait(true)).min();
-        let gain = turn.and_then(|it| it.checked_sub(session.now + session.patience()));
-        let Some(gain) = gain.filter(|_| self.asked_in_time() == 0) else {
+        let Some(turn) = turn.filter(|_| !self.open.iter().any(is_joining)) else {
             return;
         };
+        let gain = turn.saturating_sub(session.now + session.patience());
+        // Each look costs a full link an offer. Shortly before the turn, a lie will soon show by itself.
+        let is_near =
+            gain <= session.now / 2 && !self.open.iter().any(|it| it.has_joined && it.is_late());
         if !self.join_within(gain / 2, session)
-            && gain > session.patience()
+            && !is_near
             && session.is_past(2 * self.last_asked.max(2 * session.patience()))
             && let Some(source) = session.roster.next_unasked(session.now)
         {
