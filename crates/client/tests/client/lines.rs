@@ -60,7 +60,7 @@ fn silence_beside_a_line_opens_no_stream_and_brings_no_further_question() {
 fn false_lines_at_the_guards_cost_seconds_whatever_they_promise() {
     // A line of release 0.4 had at most 2 s, which cost 3 s at each liar after the first. Four
     // guards can cost as much by silence.
-    for (liars, most) in [(1, 1), (2, 4), (3, 7), (4, 12)] {
+    for (liars, most) in [(1, 1), (2, 4), (3, 8), (4, 13)] {
         for wait_ms in (0..=30_000).step_by(250) {
             let mut conducts = [Honest; 5];
             conducts[..liars].fill(FalselyLined(SECOND * wait_ms / 1000));
@@ -108,7 +108,7 @@ fn a_guard_that_restarts_is_found_soon_after_though_the_client_has_queued_elsewh
         let run = net.warm(0);
         assert_eq!(run.report.source, Some(address(0).into()));
         assert!(
-            run.took <= down * 3 / 2 + 3 * ROUND_TRIP,
+            run.took <= down + 4 * ROUND_TRIP,
             "{down:?}: {:?}",
             run.took
         );

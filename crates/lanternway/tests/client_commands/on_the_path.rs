@@ -44,7 +44,8 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
             // Every client says in the same way that it would take a token, and has none.
             let (token, zeros) = padding.split_at(8);
             assert_eq!(token, [0xff; 8]);
-            assert!(zeros.iter().all(|byte| *byte == 0));
+            // Every client says that it reads lines.
+            assert!(zeros[0] == 1 && zeros[1..].iter().all(|byte| *byte == 0));
             question.to_vec()
         }
         Seen::Stream { request, reply } => {
@@ -68,8 +69,18 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
     };
     // A probe holds nothing but a random id.
     let is_probe = |seen: &Seen| matches!(seen, Seen::Datagram { bytes, .. } if matches!(Incoming::parse(bytes), Some(Incoming::Probe(_))));
-    let seen = exchanges(site).into_iter();
-    seen.filter(|seen| !is_probe(seen)).map(question).collect()
+    let mut questions: Vec<Vec<u8>> = Vec::new();
+    for seen in exchanges(site).into_iter().filter(|seen| !is_probe(seen)) {
+        match seen {
+            // A knock holds nothing but its number and the id of a question that went before it.
+            Seen::Datagram { bytes, .. } if bytes[0] == 2 => {
+                assert_eq!(bytes[9..], [2, 0, 0, 0, 0, 0, 0]);
+                assert!(questions.iter().any(|it| it[1..8] == bytes[2..9]));
+            }
+            seen => questions.push(question(seen)),
+        }
+    }
+    questions
 }
 
 #[test]

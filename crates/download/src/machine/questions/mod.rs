@@ -24,8 +24,8 @@ pub(super) struct Questions {
     open: Vec<Question>,
     /// When a source was last asked.
     last_asked: Duration,
-    /// From when a source that has refused by datagram may be asked on a stream.
-    streams_from: Duration,
+    /// Who has been asked again on a stream, after a refusal by datagram.
+    streamed: Vec<SourceId>,
     /// How many sources have refused since one was asked in their place. Silence costs its own time.
     unpaid: u32,
 }
@@ -113,12 +113,10 @@ impl Questions {
 
     /// Asks `source` for the update, and returns whether that went by datagram alone.
     pub fn ask(&mut self, source: SourceId, session: &mut Session) -> bool {
-        // Anyone on the path can forge a refusal by datagram, so now and then a retry is on a stream.
-        let tries_stream = session.now >= self.streams_from
+        // Anyone on the path can forge a refusal by datagram, so one retry at each source is on a stream.
+        let tries_stream = !self.streamed.contains(&source)
             && (self.open.iter()).any(|it| it.source == source && it.state == State::Refused);
-        if tries_stream {
-            self.streams_from = session.now + session.job.policy.silence_limit;
-        }
+        self.streamed.extend(tries_stream.then_some(source));
         let knocks = self.expects_no_answer(session);
         self.leave(source, session);
         self.last_asked = session.now;
@@ -244,7 +242,7 @@ impl Questions {
             || self.offers().any(|(wait, _)| wait > session.patience())
     }
 
-    /// Each pause is half of the silence so far, so a server that comes back is found soon after.
+    /// A silent server may be swamped, so the pauses grow. One that is down can't be, and may soon be back.
     fn repeat_if_due(&mut self, index: usize, session: &mut Session) {
         let question = &mut self.open[index];
         if question.way == Way::Datagram
@@ -254,7 +252,8 @@ impl Questions {
             let silence = session
                 .now
                 .saturating_sub(question.since + question.wait(true));
-            question.repeats_at = session.now + session.patience().max(silence / 2);
+            let pause = silence / 2 * u32::from(question.is_late());
+            question.repeats_at = session.now + session.patience().max(pause);
             session.is_past(question.repeats_at);
             session.links.push(Action::Repeat(question.id));
         }
