@@ -124,3 +124,12 @@ fn knocks_at_a_silent_server_grow_rarer() {
         "{pauses:?}"
     );
 }
+
+#[test]
+fn a_fallback_that_restarts_is_left_to_clients_without_guards() {
+    let mut net = Net::of(&[Down, Down, Down, Silent, Down]);
+    net.change = Some((3 * SECOND, 3, Honest));
+    let knocks = net.warm(0).knocks;
+    let count = |cache| knocks.iter().filter(|(_, to)| *to == cache).count();
+    assert!(count(4) <= 2 && count(0) > 6, "{knocks:?}");
+}

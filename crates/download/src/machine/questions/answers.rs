@@ -71,7 +71,7 @@ impl Questions {
 
     fn handle_offer(&mut self, index: usize, wait: Duration, session: &mut Session) {
         let question = &mut self.open[index];
-        if question.has_joined || question.has_line() {
+        if question.joined.is_some() || question.has_line() {
             return;
         }
         let source = question.source;

@@ -147,12 +147,12 @@ impl Questions {
 
     /// Joins the shortest line on offer, if its wait is under `most`.
     pub fn join_within(&mut self, most: Duration, session: &mut Session) -> bool {
-        let Some((_, index)) = self.offers().min().filter(|(wait, _)| *wait < most) else {
+        let Some((wait, index)) = self.offers().min().filter(|(wait, _)| *wait < most) else {
             return false;
         };
         let Question { id, source, .. } = self.open[index];
         self.open[index] = Question {
-            has_joined: true,
+            joined: Some(wait),
             ..Question::new(id, source, State::OnTime, session)
         };
         session.roster.mark_asked(source, session.now);
@@ -172,16 +172,16 @@ impl Questions {
     /// A line may be the longest of all, or a lie. So a client with a place asks one more source whenever
     /// its wait has doubled. It keeps the place, and takes a second only to halve what is left.
     fn look_around(&mut self, session: &mut Session) {
-        let placed = self.open.iter().filter(|it| it.state == State::Placed);
-        let is_joining = |it: &Question| it.state == State::OnTime && it.has_joined;
-        let turn = placed.map(|it| it.since + it.wait(true)).min();
-        let Some(turn) = turn.filter(|_| !self.open.iter().any(is_joining)) else {
+        let Some(turn) = self.open.iter().filter_map(Question::turn).min() else {
             return;
         };
         let gain = turn.saturating_sub(session.now + session.patience());
         // Each look costs a full link an offer. Shortly before the turn, a lie will soon show by itself.
-        let is_near =
-            gain <= session.now / 2 && !self.open.iter().any(|it| it.has_joined && it.is_late());
+        let is_near = gain <= session.now / 2
+            && !self
+                .open
+                .iter()
+                .any(|it| it.joined.is_some() && it.is_late());
         if !self.join_within(gain / 2, session)
             && !is_near
             && session.is_past(2 * self.last_asked.max(2 * session.patience()))
@@ -194,7 +194,10 @@ impl Questions {
     /// Whether to hear one more source before joining the only line on offer. One busy server may merely
     /// be popular, and the next idle. One with no wait is being flooded, and wants only the proof.
     fn compares(&self, session: &Session) -> bool {
-        let mut lines = self.open.iter().filter(|it| it.has_line() || it.has_joined);
+        let mut lines = self
+            .open
+            .iter()
+            .filter(|it| it.has_line() || it.joined.is_some());
         let (Some(only), None) = (lines.next(), lines.next()) else {
             return false;
         };
@@ -245,7 +248,12 @@ impl Questions {
     /// A silent server may be swamped, so the pauses grow. One that is down can't be, and may soon be back.
     fn repeat_if_due(&mut self, index: usize, session: &mut Session) {
         let question = &mut self.open[index];
+        // If all caches restart, the few witnesses must be left to clients that have no guards.
+        let is_spared = !session.roster[question.source].is_guard
+            && session.roster.independent().any(|it| it.is_guard)
+            && question.state == State::Down;
         if question.way == Way::Datagram
+            && !is_spared
             && (question.is_late() || question.state == State::Down)
             && session.is_past(question.repeats_at)
         {

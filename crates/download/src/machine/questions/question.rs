@@ -23,7 +23,8 @@ pub(super) struct Question {
     pub since: Duration,
     /// The wait that its server promised then. Only one promise counts, or they could go on for ever.
     pub promised: Option<Duration>,
-    pub has_joined: bool,
+    /// The wait that it was offered, once it has joined that line.
+    pub joined: Option<Duration>,
     /// When it is next repeated, if it is silent.
     pub repeats_at: Duration,
     pub state: State,
@@ -58,7 +59,7 @@ impl Question {
             asked: session.now,
             since: session.now,
             promised: None,
-            has_joined: false,
+            joined: None,
             repeats_at: session.now + session.patience(),
             state,
         }
@@ -79,6 +80,12 @@ impl Question {
         self.since + wait * 5 / 4 + session.patience()
     }
 
+    /// When its turn should come, if it has a place or has just asked for one.
+    pub fn turn(&self) -> Option<Duration> {
+        let wait = self.promised.or(self.joined).filter(|_| self.has_line());
+        wait.map(|wait| self.since + wait)
+    }
+
     pub fn is_late(&self) -> bool {
         matches!(self.state, State::Late | State::Overdue)
     }
@@ -91,6 +98,6 @@ impl Question {
     /// Whether it has a place, or could have one.
     pub fn has_line(&self) -> bool {
         matches!(self.state, State::Offered(_) | State::Placed)
-            || self.state == State::OnTime && self.has_joined
+            || self.state == State::OnTime && self.joined.is_some()
     }
 }
