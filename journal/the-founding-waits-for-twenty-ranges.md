@@ -1,5 +1,7 @@
 # The founding waits for relays in twenty ranges
 
+The wait also lifted the budgets, until [they were made to hold in it](budgets-hold-while-the-founding-waits.md).
+
 One relay that came four documents before all others was the only possible guard for 192. [The earlier entry](a-lone-founder-is-the-only-guard.md) shows that no rule can tell honest founders from a stranger's. That still holds.
 But one forgotten test relay was enough, and a rule can raise that price.
 

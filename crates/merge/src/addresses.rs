@@ -7,7 +7,10 @@ use lanternway_format::{
     admission::{Crowding, Prefix, Width, params::Rules},
 };
 
-use crate::budget::{Footprint, Limits, cost};
+use crate::{
+    Version,
+    budget::{Footprint, Limits, cost},
+};
 
 /// Second addresses that one document may add for the relays of a narrow prefix. Nothing is
 /// uploaded when one starts to answer, so no budget pays for it.
@@ -25,6 +28,7 @@ pub(crate) struct AddressClaim {
 }
 
 pub(crate) fn limit(
+    version: Version,
     rules: &Rules,
     mut crowding: Crowding,
     entries: &mut [Entry],
@@ -45,11 +49,21 @@ pub(crate) fn limit(
         }
     }
     if claims.iter().any(|claim| claim.second_answers) {
-        confirm(rules, crowding, entries, claims);
+        confirm(version, rules, crowding, entries, claims);
     }
 }
 
-fn confirm(rules: &Rules, mut crowding: Crowding, entries: &mut [Entry], claims: &[AddressClaim]) {
+fn confirm(
+    version: Version,
+    rules: &Rules,
+    mut crowding: Crowding,
+    entries: &mut [Entry],
+    claims: &[AddressClaim],
+) {
+    let is_unlimited = match version >= Version::V5 {
+        true => rules.lifts_rates(),
+        false => rules.is_founding(),
+    };
     let mut footprint = Footprint::at(entries, |ip| ip.is_ipv6());
     let mut confirmed = HashMap::<Prefix, u32>::new();
     for (entry, claim) in entries.iter_mut().zip(claims) {
@@ -62,7 +76,7 @@ fn confirm(rules: &Rules, mut crowding: Crowding, entries: &mut [Entry], claims:
                 Width::Wide => WIDE_CONFIRMATIONS,
                 _ => NARROW_CONFIRMATIONS,
             };
-            rules.is_founding() || confirmed.get(&prefix).is_none_or(|count| *count < most)
+            is_unlimited || confirmed.get(&prefix).is_none_or(|count| *count < most)
         };
         let has_room = |prefix: &Prefix| {
             footprint.bytes(*prefix) + cost::IPV6_BYTES <= rules.get(Limits::of(*prefix).snapshot)

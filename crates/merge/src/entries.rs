@@ -104,7 +104,7 @@ pub(crate) fn merge<'a>(
         entries.push(entry);
     }
     let crowding = Crowding::new(&Rules::after(network, Some(body)));
-    addresses::limit(&rules, crowding, &mut entries, &claims);
+    addresses::limit(version, &rules, crowding, &mut entries, &claims);
     let dropped = entries.extract_if(.., |entry| {
         if entry.is_usable() {
             entry.listed_since = rules.aging_since(entry);

@@ -106,6 +106,22 @@ fn three_hundred_newcomers_in_one_narrow_prefix_are_listed_within_21_documents()
 }
 
 #[test]
+fn budgets_hold_while_the_founding_waits_for_more_relays() {
+    // The first relay came at height 10, and the wait runs out at 202 or is ended at 50.
+    for (end, expected) in [(202, [203, 204, 205]), (50, [51, 52, 53])] {
+        let mut desk = Desk::new([]);
+        desk.body.height = Height(9);
+        let free = (11..300).filter(|&height| {
+            desk.body.founding_height = Some(Height(if height > end { end } else { 202 }));
+            desk.publish();
+            let charge = desk.upload(relay(height as u32, 5, 5)).unwrap();
+            charge.prefix_bytes == 0
+        });
+        assert_eq!(Vec::from_iter(free), [[11, 12, 13], expected].concat());
+    }
+}
+
+#[test]
 fn a_wide_prefix_has_a_budget_of_its_own_and_others_are_unaffected() {
     let mut desk = Desk::new([]);
     let (count, refusal) = desk.fill(&mut 0, |number| relay(number, 5, number as u8));

@@ -108,7 +108,8 @@ pub struct Rules {
     height: Height,
     /// The first height at which a newcomer is no founder.
     founded_by: Height,
-    has_had_a_relay: bool,
+    /// The parent's [`Body::founding`].
+    founding: Option<Height>,
 }
 
 impl Rules {
@@ -127,7 +128,7 @@ impl Rules {
         Self {
             values: std::array::from_fn(|index| value(KNOWN[index])),
             height,
-            has_had_a_relay: founding.is_some(),
+            founding,
             founded_by: founding
                 .unwrap_or(height)
                 .after(value(FOUNDING_DOCUMENTS).into()),
@@ -150,19 +151,29 @@ impl Rules {
         self.height
     }
 
-    /// Whether that document is one of the network's first, in which everyone comes at once.
+    /// Whether a relay that comes in that document is a founder.
     pub fn is_founding(&self) -> bool {
         self.height < self.founded_by
     }
 
+    /// Whether that document is one of the founding's first or last, in which everyone may come at once.
+    /// The wait between them can take days, which is too long to let anyone fill the deltas.
+    pub fn lifts_rates(&self) -> bool {
+        let is_waiting = self.founding.is_some_and(|end| {
+            let first_relay = end.before(FOUNDING_WAIT_DOCUMENTS);
+            (first_relay.after(FOUNDING_DOCUMENTS.default.into())..=end).contains(&self.height)
+        });
+        self.is_founding() && !is_waiting
+    }
+
     /// The most documents that the founding still has, with that one. `None` until a relay has been listed.
     pub fn founding_documents_left(&self) -> Option<u64> {
-        (self.has_had_a_relay).then(|| self.founded_by.since(self.height))
+        self.founding.map(|_| self.founded_by.since(self.height))
     }
 
     /// How many documents have followed the founding, with that one. `None` until a relay has been listed.
     pub fn documents_since_founding(&self) -> Option<u64> {
-        (self.has_had_a_relay).then(|| self.height.next().since(self.founded_by))
+        (self.founding).map(|_| self.height.next().since(self.founded_by))
     }
 
     /// The age in that document of an entry, or of a newcomer. Founders are as old as can be,

@@ -240,7 +240,7 @@ impl Budgets {
         let mut charge = Charge::default();
         if is_own {
             charge.allowance_bytes = bytes;
-        } else if !only_leaves && !self.rules.is_founding() {
+        } else if !only_leaves && !self.rules.lifts_rates() {
             charge.prefix_bytes = bytes;
         }
         Change {

@@ -29,7 +29,7 @@ pub(super) fn entries(cx: &Context) -> usize {
 /// How many unlisted keys an honest origin takes between two documents. Each makes every vote longer,
 /// and votes can't be sent before the cut. Nine origins together still let a list grow by half.
 pub(super) fn most_newcomers(cx: &Context, rules: &Rules) -> usize {
-    match rules.are_strict() && !rules.is_founding() {
+    match rules.are_strict() && !rules.lifts_rates() {
         true => entries(cx) / 16,
         false => usize::MAX,
     }
