@@ -20,6 +20,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Negotiating the merge's version](negotiating-the-merge.md). The version rises when all nine offer it, or on the operators' order.
 - [Telling a dead link from a slow one](telling-a-dead-link-from-a-slow-one.md). A new connection is dialled beside a stalled one, in place of a heartbeat.
 - [What the simulator found in the protocol](protocol-faults.md). The counter-examples, and the fix for each.
+- [Negotiating peer messages](negotiating-peer-messages.md).
 
 ## Keys and hand-overs
 
@@ -65,6 +66,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 - [A document and its annex](a-document-and-its-annex.md). What no path needs moves to a second text, which clients skip.
 - [Modelling the delta](modelling-the-delta.md). Each field has a statistical model of its own.
+- [Parameters that may be zero or negative](parameters-that-may-be-zero-or-negative.md).
+- [Each list commits to its ancestors](the-log-of-ancestors.md).
+- [One line lets a map client check the signatures](the-parts-line.md).
 
 ## Caches
 
@@ -75,6 +79,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Promising a minute](promising-a-minute.md). An overloaded cache states a long wait instead of refusing.
 - [Finding the real uplink](finding-the-real-uplink.md). How release 0.2's caches measured their own link. Release 0.3 [dropped that](sharing-the-public-port.md).
 - [A cache's core and memory](a-caches-core-and-memory.md). What limits replies a second, and why snapshots go by `sendfile`.
+- [A cache that does more with one core](a-cache-that-does-more-with-one-core.md).
 
 ## Downloading
 
@@ -90,6 +95,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Hedging without choking a slow link](hedging-on-a-slow-link.md). When to ask a second cache for the same bytes.
 - [Waiting in long queues](waiting-in-long-queues.md). Clients believe a cache's stated wait, and don't keep asking.
 - [Late lists](late-lists.md). A client polls one guard, and asks the network file's servers only rarely.
+- [A waiting client holds one place in one line](one-place-in-one-line.md).
 
 ## The client
 
@@ -123,6 +129,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The new download on real sockets](the-new-download-on-real-sockets.md). Cold starts gained a third, some loads got worse, and why it was kept.
 - [The stand-in on 730 machines](the-stand-in.md). The first runs at full size.
 - [Rehearsing the sealed herd](rehearsing-the-sealed-herd.md). Sealing and guards, tried on 76 machines.
+- [A generator that keeps time through failures](a-generator-that-keeps-time.md).
+- [A lab that tells the truth](a-lab-that-tells-the-truth.md).
 
 ## Bugs
 
@@ -208,6 +216,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A voiding made six forget a seventh that their archive showed](a-voiding-made-six-forget-the-seventh.md).
 - [`relay --once` hid the cause of slow refusals](a-slow-refusal-was-not-named.md).
 - [The manual's way back to 0.2 left a marker behind](a-marker-outlived-the-way-back.md).
+- [One test for restores](one-test-for-restores.md).
+- [Only a ready authority speaks for its seat](only-a-ready-authority-speaks.md).
+- [Upgrades go one way](upgrades-go-one-way.md).
 
 ### Uploads and relays
 
@@ -270,6 +281,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An origin that was cut off repeated a retired key's receipt](a-cut-off-origin-repeated-a-retired-keys-receipt.md).
 - [A relay that returned stood down for good](a-returned-relay-stood-down-for-good.md).
 - [A relay took a new identity without a word](a-lost-identity-key-went-unsaid.md).
+- [A forgotten upload is posted again](a-forgotten-upload-is-posted-again.md).
+- [Six authorities confirm the list that a receipt is judged by](six-authorities-confirm-the-list-for-a-receipt.md).
 
 ### Keys and committees
 
@@ -357,7 +370,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A newcomer's missing lists voted to lift every sanction](a-newcomer-lifted-every-sanction.md).
 - [When all relays stopped on silent hosts, they stayed `Running`](silent-relays-stayed-running.md).
 - [Unsetting a raised `founding-documents` demoted founders](a-shorter-founding-demoted-founders.md).
-- [A relay that comes long before all others is the only guard (no fix)](a-lone-founder-is-the-only-guard.md).
+- [A relay that comes long before all others was the only guard](a-lone-founder-is-the-only-guard.md).
 - [A cache that serves only the authorities passes its tests (no fix)](a-cache-that-serves-only-its-testers.md).
 - [A measurement that changed in an outage was never voted](a-measurement-in-an-outage-was-never-voted.md).
 - [A relay that moved and came back went unprobed at home](a-relay-that-moved-back-went-unprobed.md).
@@ -382,7 +395,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A second farewell took an idle spell off a relay's age twice](a-second-farewell-cost-age-twice.md).
 - [A late certificate sent probes to a port that the relay had left](a-late-certificate-misled-probes.md).
 - [A new relay that some votes missed passed for a rejected one](a-missed-upload-passed-for-a-rejection.md).
-- [Founders that come after most others aren't guards at once (open)](late-founders-are-no-guards.md).
+- [Founders that come after most others weren't guards at once](late-founders-are-no-guards.md).
+- [A rejected relay dropped its family key, and was a guard again](a-sanction-sticks-to-what-it-hit.md).
+- [Budgets hold while the founding waits](budgets-hold-while-the-founding-waits.md).
+- [The founding waits for relays in twenty ranges](the-founding-waits-for-twenty-ranges.md).
+- [Uptime counts from the founding's end](uptime-counts-from-the-foundings-end.md).
 
 ### Clients
 
@@ -445,6 +462,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [No annex was asked for after a missed period](no-annex-after-a-missed-period.md).
 - [On a very slow disk, clients that share a folder cancel each other's saves](shared-saves-cancel-each-other.md).
 - [A client kept a stand-in after its guard was valid again](a-stand-in-outlasted-its-guards-return.md).
+- [A client that was shown a second list never took a true one](a-split-list-locked-its-victim-out.md).
+- [Only the authorities settle the time](only-the-authorities-settle-the-time.md).
 
 ### Downloads
 
@@ -479,6 +498,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A slow first download began again at the top of each period](a-snapshot-began-again-at-the-top.md).
 - [Three limits of a client's privacy that remain](what-a-client-cannot-hide.md).
 - [A forged plain answer finds the period that a client holds](a-plain-answer-finds-the-period-held.md).
+- [An introduced server was a third liar](an-introduced-server-was-a-third-liar.md).
 
 ### Following and serving
 
@@ -528,6 +548,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Replies to absent neighbours blocked all datagrams](absent-neighbours-blocked-all-datagrams.md).
 - [One datagram from port 0 ended a socket's batching](one-datagram-ended-a-sockets-batching.md).
 - [Long replies gave a range three times its share](long-replies-outran-a-ranges-share.md).
+- [A proxy that ignored the query served one snapshot for a year](a-proxy-ignored-the-query.md).
 
 ### Commands and pages
 
@@ -605,6 +626,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - ["Safe to reboot" without a usable key or pledge](safe-to-reboot-without-a-key-or-pledge.md).
 - [`status` kept the merge versions of one that had gone back](status-kept-old-merge-versions.md).
 - [Junk in a pledge can pass for a record of 0.1](junk-passes-for-a-bare-pledge.md).
+- [Health kept a second list of reasons not to vote](health-kept-a-second-list.md).
+- [The pages gave old knowledge as present fact](old-knowledge-passed-for-the-present.md).
+- [One broken link went unsaid, and a safe reboot stopped the list](one-broken-link-went-unsaid.md).
 
 ### The checks
 
