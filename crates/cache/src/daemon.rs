@@ -18,7 +18,8 @@ use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
-    Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, text_reply,
+    Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, only_when_woken,
+    text_reply,
 };
 use tokio::task::JoinSet;
 
@@ -27,6 +28,8 @@ use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
 const DEFAULT_NICKNAME: &str = "cache";
+/// The one thread that reads the port can't keep more busy.
+const USEFUL_CORES: usize = 4;
 
 /// Why a cache can't start.
 #[derive(Debug, thiserror::Error)]
@@ -73,12 +76,14 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         endpoint: config.listen.clone(),
         cause,
     })?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let server = Server::bind(listen, archive.clone(), limits)
         .map_err(|cause| CacheError::Listen {
             address: listen,
             cause,
         })?
-        .with_key(sealing_key);
+        .with_key(sealing_key)
+        .with_cores(cores.min(USEFUL_CORES));
     tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
 
     let addresses = public_addresses(&network, &config).await?;
@@ -129,13 +134,18 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         probes,
         metrics: server.metrics(),
     };
+    let upkeep = async {
+        tokio::select! {
+            never = follower.run() => never,
+            never = announce => never,
+            never = check_up(&network, &status) => never,
+            never = status.parts.run(&archive) => never,
+            never = status.log_changes() => never,
+        }
+    };
     tokio::select! {
         never = server.serve(move |request| ready(routes.reply(&request))) => Ok(never),
-        never = follower.run() => Ok(never),
-        never = announce => Ok(never),
-        never = check_up(&network, &status) => Ok(never),
-        never = status.parts.run(&archive) => Ok(never),
-        never = status.log_changes() => Ok(never),
+        never = only_when_woken(upkeep) => Ok(never),
     }
 }
 

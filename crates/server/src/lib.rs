@@ -13,6 +13,7 @@ mod metrics;
 mod open_files;
 mod sealing_key;
 mod server;
+mod waking;
 
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker};
 pub use checkup::{Checkup, Finding};
@@ -25,3 +26,4 @@ pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
 pub use sealing_key::{read_sealing_key, temporary_sealing_key};
 pub use server::{Carrier, Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};
+pub use waking::only_when_woken;

@@ -159,28 +159,40 @@ impl Run {
     /// # Panics
     /// If the run doesn't [fit](Pull::fits) in `body`.
     pub fn datagrams(&self, id: Id, body: &[u8], key: Option<&PieceKey>) -> Vec<u8> {
-        self.datagrams_of(id, &body[self.bytes()], key)
+        let mut datagrams = Vec::new();
+        self.write_datagrams(id, &body[self.bytes()], key, &mut datagrams);
+        datagrams
     }
 
-    /// The same, given only the run's own bytes.
-    pub fn datagrams_of(&self, id: Id, bytes: &[u8], key: Option<&PieceKey>) -> Vec<u8> {
+    /// The same, onto `datagrams`, given only the run's own bytes.
+    pub fn write_datagrams(
+        &self,
+        id: Id,
+        bytes: &[u8],
+        key: Option<&PieceKey>,
+        datagrams: &mut Vec<u8>,
+    ) {
         let piece_bytes = piece_bytes(key.is_some());
-        let mut datagrams = Vec::with_capacity(self.pieces(piece_bytes) as usize * DATAGRAM_BYTES);
+        datagrams.reserve(self.pieces(piece_bytes) as usize * DATAGRAM_BYTES);
         for (piece, index) in bytes.chunks(piece_bytes as usize).zip(0..) {
             datagrams.push(PIECE);
             datagrams.extend(id);
             datagrams.extend((self.number + index).to_be_bytes());
             match key {
-                Some(key) => key.seal(self.start + index * piece_bytes, piece, &mut datagrams),
+                Some(key) => key.seal(self.start + index * piece_bytes, piece, datagrams),
                 None => datagrams.extend_from_slice(piece),
             }
         }
-        datagrams
     }
 
     /// The number that follows its last piece's, if it is a run of a snapshot.
     pub fn next_number(&self) -> u32 {
         self.number + self.pieces(PIECE_BYTES)
+    }
+
+    /// The length of its datagrams, if it is a run of a snapshot.
+    pub fn datagram_bytes(&self) -> usize {
+        self.length as usize + self.pieces(PIECE_BYTES) as usize * PIECE_HEAD_BYTES
     }
 
     fn pieces(&self, piece_bytes: u32) -> u32 {

@@ -54,11 +54,11 @@ impl Bound {
             Self::Kernel(listener, datagrams) => {
                 let listener =
                     TcpStream::from_std(listener.into()).expect("the runtime takes a socket");
-                (Listener::Kernel(listener), DatagramPort::new(datagrams))
+                (Listener::Kernel(listener), DatagramPort::Kernel(datagrams))
             }
             Self::Carried(carrier) => (
                 Listener::Carried(carrier.clone()),
-                DatagramPort::carried(carrier),
+                DatagramPort::Carried(carrier),
             ),
         }
     }

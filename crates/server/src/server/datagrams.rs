@@ -5,6 +5,7 @@
 //! Streams run after each step, so no flood of datagrams can shut them out.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
@@ -29,9 +30,9 @@ struct Datagrams<'a> {
 }
 
 pub(super) async fn serve(
-    port: &DatagramPort,
+    port: &Arc<DatagramPort>,
     downloads: &Downloads,
-    key: &SealingKey,
+    key: &Arc<SealingKey>,
 ) -> Infallible {
     let (pulls, seats, uplink) = (
         &Pulls::new(port, downloads),

@@ -26,6 +26,7 @@ use super::progress::Progress;
 use super::roll::Roll;
 use super::scheduler::{Class, Party};
 use super::uplink::Uplink;
+use super::workers::Workers;
 use super::{Gate, NO_STORE, PLAIN_TEXT, text_reply};
 use crate::archive::{Finished, Form, Item};
 use crate::{Archive, Metrics};
@@ -39,6 +40,7 @@ const UNTIL_EXPIRY: HeaderValue = HeaderValue::from_static("public,stale-while-r
 pub(super) struct Downloads {
     pub(super) archive: Archive,
     pub(super) uplink: Arc<Uplink>,
+    pub(super) workers: Workers,
     pub(super) gate: Gate,
     pub(super) metrics: Arc<Metrics>,
     pub(super) roll: Roll,
@@ -128,6 +130,7 @@ impl Downloads {
         Self {
             archive,
             uplink,
+            workers: Workers::new(0),
             gate: Gate::default(),
             metrics: Arc::new(Metrics::new()),
             roll: Roll::default(),

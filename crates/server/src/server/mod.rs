@@ -16,6 +16,7 @@ mod sealed;
 mod seats;
 mod socket;
 mod uplink;
+mod workers;
 
 use std::convert::Infallible;
 use std::error::Error as _;
@@ -42,7 +43,7 @@ use lanternway_net::wire;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
-use crate::{Archive, Metrics, raise_open_files_limit};
+use crate::{Archive, Metrics, only_when_woken, raise_open_files_limit};
 use body::Paced;
 pub use carrier::Carrier;
 use carrier::{Bound, Listener};
@@ -51,6 +52,7 @@ use progress::Progress;
 use scheduler::{Class, Unqueued};
 use socket::Socket;
 use uplink::Uplink;
+use workers::Workers;
 
 /// The longest request line and headers.
 pub const MAX_HEAD_BYTES: usize = 16 * 1024;
@@ -144,7 +146,7 @@ pub struct Server {
 }
 
 struct Service<R> {
-    key: SealingKey,
+    key: Arc<SealingKey>,
     introduce: Box<Introduce>,
     downloads: Downloads,
     routes: R,
@@ -202,6 +204,13 @@ impl Server {
         Self { key, ..self }
     }
 
+    /// Lets it use this many cores whenever one can't keep up. Until this is called, it uses one.
+    #[must_use]
+    pub fn with_cores(mut self, cores: usize) -> Self {
+        self.downloads.workers = Workers::new(cores.saturating_sub(1));
+        self
+    }
+
     /// Sends what `introduce` gives with each refusal of a question that was sealed to another key.
     #[must_use]
     pub fn introduced_by(
@@ -246,7 +255,7 @@ impl Server {
         let mut http = http1::Builder::new();
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
         let service = Arc::new(Service {
-            key: self.key,
+            key: self.key.into(),
             introduce: self.introduce,
             downloads: self.downloads,
             routes,
@@ -254,10 +263,11 @@ impl Server {
             http,
         });
         let (listener, port) = self.bound.start();
+        let port = Arc::new(port);
         tokio::select! {
             biased;
-            never = service.downloads.roll.keep(&service.downloads.archive) => never,
-            never = service.accept(&listener) => never,
+            never = only_when_woken(service.downloads.roll.keep(&service.downloads.archive)) => never,
+            never = only_when_woken(service.accept(&listener)) => never,
             never = datagrams::serve(&port, &service.downloads, &service.key) => never,
         }
     }

@@ -12,11 +12,11 @@ use lanternway_format::admission::{Prefix, Width};
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::sync::Mutex;
 
 use super::Carrier;
 use super::scheduler::Party;
+use crate::waking::Arrivals;
 
 /// The usual `net.core.rmem_max`, which only root can raise. It holds about 180 questions.
 const KERNEL_BUFFER_BYTES: usize = 212_992;
@@ -66,20 +66,23 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
         let state = UdpSocketState::new((&socket).into())?;
         Ok((socket, state))
     };
-    let sockets = (0..SOCKETS)
+    let each = (0..SOCKETS)
         .map(bind_datagrams)
-        .collect::<io::Result<_>>()?;
-    Ok((stream, DatagramSockets(sockets)))
+        .collect::<io::Result<Vec<_>>>()?;
+    let arrivals = Arrivals::new(each.iter().map(|(socket, _)| socket))?.into();
+    Ok((stream, DatagramSockets { each, arrivals }))
 }
 
-/// Bound UDP sockets that no runtime knows of yet.
-pub(super) struct DatagramSockets(Vec<(Socket, UdpSocketState)>);
+/// The UDP sockets of one port.
+pub(super) struct DatagramSockets {
+    each: Vec<(Socket, UdpSocketState)>,
+    arrivals: Mutex<Arrivals<SOCKETS>>,
+}
 
 /// A UDP port in use.
-pub(super) struct DatagramPort {
-    sockets: Vec<(UdpSocket, UdpSocketState)>,
-    /// Takes the place of the sockets in a simulation.
-    carrier: Option<Arc<dyn Carrier>>,
+pub(super) enum DatagramPort {
+    Kernel(DatagramSockets),
+    Carried(Arc<dyn Carrier>),
 }
 
 /// Where a datagram came from, and which of the host's addresses it was sent to.
@@ -128,81 +131,66 @@ pub(super) struct Batch {
 }
 
 impl DatagramPort {
-    pub(super) fn new(sockets: DatagramSockets) -> Self {
-        let register = |(socket, state): (Socket, _)| {
-            let socket = UdpSocket::from_std(socket.into()).expect("the runtime takes a socket");
-            (socket, state)
-        };
-        Self {
-            sockets: sockets.0.into_iter().map(register).collect(),
-            carrier: None,
-        }
-    }
-
-    pub(super) fn carried(carrier: Arc<dyn Carrier>) -> Self {
-        Self {
-            sockets: Vec::new(),
-            carrier: Some(carrier),
-        }
-    }
-
     /// Waits for datagrams. Cancelling it loses none.
     pub(super) async fn receive(&self, batch: &mut Batch) {
-        let read = poll_fn(|context| {
-            batch.count = 0;
-            if let Some(carrier) = &self.carrier {
-                batch.fill_from(&**carrier, context);
-            }
-            for _ in &self.sockets {
-                if batch.count < BATCH {
-                    self.read_next_socket(context, batch);
+        batch.count = 0;
+        let read = async {
+            match self {
+                Self::Kernel(sockets) => sockets.receive(batch).await,
+                Self::Carried(carrier) => {
+                    poll_fn(|context| batch.fill_from(&**carrier, context)).await
                 }
             }
-            match batch.count {
-                0 => Poll::Pending,
-                _ => Poll::Ready(()),
-            }
-        });
+        };
         // Tokio would otherwise pass a socket off as dry when the task has run for long.
         tokio::task::unconstrained(read).await;
     }
 
-    /// Reads until the batch is full, or the socket is dry and will wake the task.
-    fn read_next_socket(&self, context: &mut Context<'_>, batch: &mut Batch) {
-        let index = batch.next_socket;
-        batch.next_socket = (index + 1) % SOCKETS;
-        let (socket, state) = &self.sockets[index];
-        while batch.count < BATCH
-            && let Poll::Ready(Ok(())) = socket.poll_recv_ready(context)
-        {
-            let mut buffers = batch.buffer.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
-            let mut buffers: [_; BATCH] =
-                std::array::from_fn(|_| buffers.next().expect("a slot each"));
-            let free = batch.count..;
-            let read = || {
-                state.recv(
-                    socket.into(),
-                    &mut buffers[free.clone()],
-                    &mut batch.slots[free.clone()],
-                )
-            };
-            // An error is about one datagram, and the next read goes on.
-            batch.count += socket.try_io(Interest::READABLE, read).unwrap_or(0);
-        }
-    }
-
     /// Sends datagrams that lie end to end. One that the kernel won't take is lost, as any may be.
     pub(super) fn send(&self, peer: Peer, datagrams: &[u8]) {
-        if let Some(carrier) = &self.carrier {
-            let each = datagrams.chunks(DATAGRAM_BYTES);
-            return each.for_each(|datagram| carrier.send(peer.address, datagram));
+        match self {
+            Self::Kernel(sockets) => sockets.send(peer, datagrams),
+            Self::Carried(carrier) => {
+                let each = datagrams.chunks(DATAGRAM_BYTES);
+                each.for_each(|datagram| carrier.send(peer.address, datagram));
+            }
         }
+    }
+}
+
+impl DatagramSockets {
+    /// Fills an empty batch, as far as there are datagrams.
+    async fn receive(&self, batch: &mut Batch) {
+        let mut arrivals = self.arrivals.lock().await;
+        while batch.count == 0 {
+            let is_ready = arrivals.next().await;
+            for index in (batch.next_socket..SOCKETS).chain(0..batch.next_socket) {
+                if is_ready[index] && batch.count < BATCH {
+                    self.read(index, batch);
+                    batch.next_socket = index + 1;
+                }
+            }
+        }
+        arrivals.count(batch.count);
+    }
+
+    /// Reads until the batch is full, or the socket is dry.
+    fn read(&self, index: usize, batch: &mut Batch) {
+        let (socket, state) = &self.each[index];
+        let mut buffers = batch.buffer.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
+        let mut buffers: [_; BATCH] = std::array::from_fn(|_| buffers.next().expect("a slot each"));
+        let (buffers, slots) = (&mut buffers[batch.count..], &mut batch.slots[batch.count..]);
+        // An error is about one datagram, and the next read goes on.
+        batch.count += state.recv(socket.into(), buffers, slots).unwrap_or(0);
+    }
+
+    fn send(&self, peer: Peer, datagrams: &[u8]) {
         if !peer.can_be_answered() {
             return;
         }
         let (mut left, mut sockets) = (datagrams, peer.sockets().peekable());
         while let Some(&index) = sockets.peek().filter(|_| !left.is_empty()) {
-            let (socket, state) = &self.sockets[index];
+            let (socket, state) = &self.each[index];
             let length = left.len().min(state.max_gso_segments() * DATAGRAM_BYTES);
             let (contents, rest) = left.split_at(length);
             let transmit = Transmit {
@@ -231,13 +219,17 @@ impl Batch {
         }
     }
 
-    fn fill_from(&mut self, carrier: &dyn Carrier, context: &mut Context<'_>) {
+    fn fill_from(&mut self, carrier: &dyn Carrier, context: &mut Context<'_>) -> Poll<()> {
         for (slot, buffer) in (self.slots.iter_mut()).zip(self.buffer.chunks_mut(SLOT_BYTES)) {
             let Poll::Ready((length, from)) = carrier.poll_receive(context, buffer) else {
-                return;
+                break;
             };
             (slot.addr, slot.len, slot.stride) = (from, length, length);
             self.count += 1;
+        }
+        match self.count {
+            0 => Poll::Pending,
+            _ => Poll::Ready(()),
         }
     }
 
@@ -278,7 +270,7 @@ mod tests {
             let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
             sender.send_to(&[0; DATAGRAM_BYTES], address).unwrap();
         }
-        let (port, mut batch, mut count) = (DatagramPort::new(sockets), Batch::new(), 0);
+        let (port, mut batch, mut count) = (DatagramPort::Kernel(sockets), Batch::new(), 0);
         while count < BURST {
             let received = tokio::time::timeout(Duration::from_secs(30), port.receive(&mut batch));
             assert!(received.await.is_ok(), "only {count} came");
@@ -315,9 +307,18 @@ mod tests {
 
     #[tokio::test]
     async fn an_answer_that_the_kernel_would_refuse_does_not_end_the_batching_of_others() {
-        let port = DatagramPort::new(bind("127.0.0.1:0".parse().unwrap()).unwrap().1);
-        let batches = || Vec::from_iter(port.sockets.iter().map(|it| it.1.max_gso_segments()));
-        let (before, own) = (batches(), port.sockets[0].0.local_addr().unwrap().port());
+        let port = bind("127.0.0.1:0".parse().unwrap()).unwrap().1;
+        let batches = || Vec::from_iter(port.each.iter().map(|it| it.1.max_gso_segments()));
+        let (before, own) = (
+            batches(),
+            port.each[0]
+                .0
+                .local_addr()
+                .unwrap()
+                .as_socket()
+                .unwrap()
+                .port(),
+        );
         for (from, asked) in [
             (0, "127.0.0.1"),
             (own, "255.255.255.255"),

@@ -1,5 +1,6 @@
 //! Serves [pulls](lanternway_net::pull): a first flight to anyone, and the rest to proved addresses.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_net::accept::heaviest_first;
-use lanternway_net::pull::{LEASE, Pull, Run, Sender, Status, Token, Tokens, Verdict};
+use lanternway_net::pull::{Id, LEASE, Pull, Run, Sender, Status, Token, Tokens, Verdict};
 use lanternway_net::seal::{Opened, PieceKey};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -27,7 +28,7 @@ const BODIES_PER_PLACE: usize = 2;
 const MAX_AGE: Duration = Duration::from_secs(600);
 
 pub(super) struct Pulls<'a> {
-    port: &'a DatagramPort,
+    port: &'a Arc<DatagramPort>,
     downloads: &'a Downloads,
     tokens: Tokens,
     started: Instant,
@@ -43,13 +44,21 @@ struct Body {
 }
 
 impl Body {
-    fn datagrams(&self, pull: &Pull, run: Run) -> Vec<u8> {
-        run.datagrams_of(pull.id, &self.bytes.read(run.bytes()), self.key.as_ref())
+    /// Sends a run's pieces, and says how long they were.
+    fn send(&self, port: &DatagramPort, peer: Peer, id: Id, run: Run) -> usize {
+        // One buffer stays in the processor's cache. New ones would be given back to the system.
+        thread_local!(static PIECES: RefCell<Vec<u8>> = RefCell::default());
+        PIECES.with_borrow_mut(|pieces| {
+            pieces.clear();
+            run.write_datagrams(id, &self.bytes.read(run.bytes()), self.key.as_ref(), pieces);
+            port.send(peer, pieces);
+            pieces.len()
+        })
     }
 }
 
 impl<'a> Pulls<'a> {
-    pub(super) fn new(port: &'a DatagramPort, downloads: &'a Downloads) -> Self {
+    pub(super) fn new(port: &'a Arc<DatagramPort>, downloads: &'a Downloads) -> Self {
         Self {
             port,
             downloads,
@@ -79,14 +88,13 @@ impl<'a> Pulls<'a> {
         if verdict == Verdict::Busy {
             return self.advise(peer, &pull, verdict, kind);
         }
-        let pieces = body.datagrams(&pull, run);
         let status = self.status(peer, &pull, run.next_number(), verdict);
         let mut place = self
             .downloads
             .uplink
             .join(Party::Unproved, Class::FirstFlight);
-        (place.turn(datagram_cost(pieces.len()) + datagram_cost(status.len()))).await;
-        self.send(peer, &pieces);
+        (place.turn(datagram_cost(run.datagram_bytes()) + datagram_cost(status.len()))).await;
+        self.send(peer, &body, pull.id, run).await;
         self.port.send(peer, &status);
     }
 
@@ -216,7 +224,7 @@ impl<'a> Pulls<'a> {
                 biased;
                 Some(_) = turn => {
                     if let Some(run) = sender.take(self.started.elapsed()) {
-                        self.send(peer, &body.datagrams(&pull, run));
+                        self.send(peer, &body, pull.id, run).await;
                         spent_bytes += place.ticket.turn_bytes;
                         if spent_bytes > BODIES_PER_PLACE * datagram_cost(body.bytes.len()) {
                             (place, spent_bytes) = (uplink.join(peer.party(), body.class), 0);
@@ -239,7 +247,7 @@ impl<'a> Pulls<'a> {
         }
     }
 
-    async fn body(&self, pull: &Pull, opened: Option<&Opened>) -> Result<Body, Verdict> {
+    async fn body(&self, pull: &Pull, opened: Option<&Opened>) -> Result<Arc<Body>, Verdict> {
         let (downloads, archive) = (self.downloads, &self.downloads.archive);
         if !downloads.has_caught_up() || opened.is_none() != pull.question.is_empty() {
             return Err(Verdict::Busy);
@@ -271,7 +279,7 @@ impl<'a> Pulls<'a> {
             },
         };
         let fits = pull.fits(body.bytes.len());
-        fits.then_some(body).ok_or(Verdict::Lacks)
+        fits.then(|| body.into()).ok_or(Verdict::Lacks)
     }
 
     fn status(&self, peer: Peer, pull: &Pull, sent_below: u32, verdict: Verdict) -> Vec<u8> {
@@ -293,9 +301,12 @@ impl<'a> Pulls<'a> {
         }
     }
 
-    fn send(&self, peer: Peer, pieces: &[u8]) {
-        self.port.send(peer, pieces);
-        (self.downloads.metrics.sent_bytes).inc_by(pieces.len() as u64);
+    /// Ends once they have left, since a client takes pieces that are overtaken for lost.
+    async fn send(&self, peer: Peer, body: &Arc<Body>, id: Id, run: Run) {
+        let (port, body) = (self.port.clone(), body.clone());
+        let send = move || body.send(&port, peer, id, run);
+        let bytes = self.downloads.workers.run(send).await;
+        self.downloads.metrics.sent_bytes.inc_by(bytes as u64);
     }
 
     fn open(&self) -> MutexGuard<'_, BTreeMap<SocketAddr, watch::Sender<Pull>>> {

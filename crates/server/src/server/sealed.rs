@@ -1,6 +1,7 @@
 //! Answers sealed questions: what to say, whatever carries it, and how it goes on a stream.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,11 +45,11 @@ struct Delta {
 /// The reply to a `POST` of `question`.
 pub(super) async fn reply(
     downloads: &Downloads,
-    key: &SealingKey,
+    key: &Arc<SealingKey>,
     introduce: &Introduce,
     party: Party,
     method: &Method,
-    question: &[u8],
+    question: &Bytes,
 ) -> Response<Paced> {
     if method != Method::POST {
         return downloads.refuse_method("a sealed question is posted", "POST");
@@ -57,7 +58,8 @@ pub(super) async fn reply(
     if downloads.uplink.expected_wait(party, Class::Small).is_err() {
         return downloads.shed("busy", false);
     }
-    let opened = match key.open(question) {
+    let (key, question) = (key.clone(), question.clone());
+    let opened = match downloads.workers.run(move || key.open(&question)).await {
         Ok(opened) => opened,
         Err(error) => {
             return match introduce() {

@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 /// Opening a question, and sealing its reply.
-pub const AGREEMENT: Duration = Duration::from_micros(120);
+pub const AGREEMENT: Duration = Duration::from_micros(48);
 /// Reading a datagram, and deciding what to do with it.
 pub const DATAGRAM_IN: Duration = Duration::from_micros(8);
 /// Handing the kernel one datagram, or several that follow each other to one client.

@@ -32,10 +32,10 @@ type Question = [u8; QUESTION_BYTES];
 type Key = u64;
 
 pub(super) struct Questions<'a> {
-    port: &'a DatagramPort,
+    port: &'a Arc<DatagramPort>,
     pulls: &'a Pulls<'a>,
     downloads: &'a Downloads,
-    key: &'a SealingKey,
+    key: &'a Arc<SealingKey>,
     seats: &'a Seats,
     started: Instant,
     hasher: RandomState,
@@ -100,10 +100,10 @@ impl Request {
 
 impl<'a> Questions<'a> {
     pub(super) fn new(
-        port: &'a DatagramPort,
+        port: &'a Arc<DatagramPort>,
         pulls: &'a Pulls<'a>,
         downloads: &'a Downloads,
-        key: &'a SealingKey,
+        key: &'a Arc<SealingKey>,
         seats: &'a Seats,
     ) -> Self {
         Self {

@@ -68,7 +68,7 @@ impl Questions<'_> {
         // It weighs as much as a question, so shares hold before the processor has been measured.
         transfer.turn(PART_BYTES).await;
         transfer.settle(PART_BYTES, 0);
-        let opened = self.open(&question)?;
+        let opened = self.open(question).await?;
         self.state().memory.note_opened(key, opened.clone());
         Some(opened)
     }
@@ -102,8 +102,11 @@ impl Questions<'_> {
             known,
             transfer,
         } = waiting;
-        let remembered = known.as_ref().map(|known| known.opened.clone());
-        let Some(opened) = remembered.or_else(|| self.open(&request.question)) else {
+        let opened = match known {
+            Some(known) => Some(known.opened.clone()),
+            None => self.open(request.question).await,
+        };
+        let Some(opened) = opened else {
             if place.parts() & 1 != 0 {
                 self.advise(
                     request.peer,
@@ -149,8 +152,9 @@ impl Questions<'_> {
         .concat();
         let bytes = datagram_cost(datagrams.len());
         transfer.settle(paid_bytes, bytes);
-        self.port.send(request.peer, &datagrams);
         (self.downloads.metrics.sent_bytes).inc_by(datagrams.len() as u64);
+        let (port, peer) = (self.port.clone(), request.peer);
+        (self.downloads.workers).start(move || port.send(peer, &datagrams));
         let mut state = self.state();
         state
             .memory
@@ -195,8 +199,10 @@ impl Questions<'_> {
             .unwrap_or_default()
     }
 
-    fn open(&self, question: &Question) -> Option<Arc<Opened>> {
-        let (opened, metrics) = (self.key.open(question).ok(), &self.downloads.metrics);
+    async fn open(&self, question: Question) -> Option<Arc<Opened>> {
+        let (key, metrics) = (self.key.clone(), &self.downloads.metrics);
+        let open = move || key.open(&question).ok();
+        let opened = self.downloads.workers.run(open).await;
         match opened {
             Some(_) => metrics.datagrams_opened.inc(),
             None => metrics.datagrams_unreadable.inc(),
