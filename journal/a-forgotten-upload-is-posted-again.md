@@ -1,5 +1,7 @@
 # A forgotten upload is posted again
 
+The probe after 24 documents [could at first be put off for ever](renewals-were-never-probed-again.md).
+
 ## The problem
 
 A receipt has four honest holders. If one goes back to a snapshot of its whole disk, it makes a quorum with two liars and the three that never saw the upload. [No rule gets the upload into that document](a-restored-backup-passed-for-a-reboot.md#what-remains-and-why). But three holders are left, and release 0.4 let them give it up. A running agent uploads again, so this lost what `--once`, `--leave` and `--retire` had been promised.

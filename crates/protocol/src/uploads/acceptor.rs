@@ -7,6 +7,7 @@ use std::{
 
 use lanternway_format::{
     BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
+    admission::MAX_DATE_ERROR,
 };
 
 use super::{
@@ -17,7 +18,7 @@ use super::{
 };
 use crate::{
     CertificateError, Certified, Message,
-    certified::check_shape,
+    certified::{Date, check_shape},
     context::Context,
     effects::Effects,
     message::{Acceptance, Batch, Certificate},
@@ -139,18 +140,18 @@ impl Acceptor {
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
-            let (proven, probed) = match offer {
-                Offer::Signed(batch) => (well_signed(cx, &mut self.signed, batch), false),
+            let (proven, old_date) = match offer {
+                Offer::Signed(batch) => (well_signed(cx, &mut self.signed, batch), None),
                 Offer::Renewal { old, dropped, .. } => {
                     let old = Certified::unchecked(old, cx.committee.quorum())?;
-                    // Its first probe serves for as long as its entry would have lasted without another.
                     (
                         renewable(cx, effects, dropped, header, &old)?,
-                        cx.would_still_list(old.date),
+                        Some(old.date),
                     )
                 }
             };
             for (bit, descriptor) in proven {
+                let probed = old_date.is_some_and(|it| first_probe_serves(cx, &descriptor, it));
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, probed, open.source))
@@ -274,6 +275,14 @@ fn renewable(
         effects.send(cx.identity_of(header.origin), Message::Dropped(gone));
     }
     Ok(good)
+}
+
+/// Whether an old certificate of this date stands in for a probe. It does for as long as the entry would have
+/// lasted without another, if it can be the descriptor's first. A renewal's own certificate shows no probe.
+fn first_probe_serves(cx: &Context, descriptor: &SignedDescriptor, old: Date) -> bool {
+    let last_upload = descriptor.descriptor().published + MAX_DATE_ERROR;
+    let last_vote = cx.network().schedule().round_at(last_upload).next();
+    cx.would_still_list(old) && old.period.0 <= last_vote.0.saturating_add(MAX_DRIFT)
 }
 
 /// The descriptors that are what the header names and whose signatures are good, with their bits.

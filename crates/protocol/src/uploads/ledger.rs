@@ -79,6 +79,10 @@ pub(crate) enum Source {
 }
 
 impl Source {
+    fn is_renewal(self) -> bool {
+        matches!(self, Self::Peer { is_renewal, .. } if is_renewal)
+    }
+
     fn part(self) -> Part {
         match self {
             Self::Relay(_) => Part::Origin,
@@ -159,12 +163,10 @@ impl Ledger {
         if descriptor.is_version_1() {
             return Err(DescriptorError::Outdated.into());
         }
-        let posted = match source {
+        let posted = match source.is_renewal() {
             // Its date was judged when it was first accepted.
-            Source::Peer {
-                is_renewal: true, ..
-            } => descriptor.descriptor().published,
-            _ => cx.now.wall,
+            true => descriptor.descriptor().published,
+            false => cx.now.wall,
         };
         admission::check(descriptor.descriptor(), cx.network(), posted)?;
         let is_listed_retired = (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id));
@@ -190,6 +192,11 @@ impl Ledger {
         }
         let admitted = match self.waiting.get(profile) {
             Some(waiting) if waiting.digest == descriptor.digest() => {
+                // A repeat pays again on its first probe. Its date limits that, but doesn't limit a renewal.
+                let pays = waiting.charge.prefix_bytes > 0;
+                if source.is_renewal() && pays && !probed && needs_probe(cx, profile) {
+                    return self.probe(cx, effects, profile, source);
+                }
                 self.repeat(cx, effects, descriptor, waiting.clone(), source)?
             }
             _ => self.admit_new(cx, effects, descriptor, probed, source)?,
@@ -287,10 +294,7 @@ impl Ledger {
             verdict => verdict.map_err(|budget| over_budget(cx, id, budget))?,
         }
         if !probed && needs_probe(cx, profile) && farewell.is_none() {
-            let address = profile.address().ok_or(AdmissionError::NoAddress)?;
-            let target = (profile.identity, address);
-            (self.probes).ask(effects, target, profile.probe_port, source.origin(cx));
-            return Ok(Admitted::AfterProbe(target));
+            return self.probe(cx, effects, profile, source);
         }
         if !self.take_room(cx, descriptor.digest(), change, source) {
             return Ok(Admitted::AfterNeighbours);
@@ -302,6 +306,19 @@ impl Ledger {
         self.budgets.spend(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
+    }
+
+    fn probe(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        profile: &Profile,
+        source: Source,
+    ) -> Result<Admitted, UploadError> {
+        let address = profile.address().ok_or(AdmissionError::NoAddress)?;
+        let target = (profile.identity, address);
+        (self.probes).ask(effects, target, profile.probe_port, source.origin(cx));
+        Ok(Admitted::AfterProbe(target))
     }
 
     /// Accepts a descriptor that says what is listed already, or retires a key again.

@@ -105,6 +105,38 @@ fn a_renewal_needs_a_probe_once_its_entry_would_have_been_dropped_without_one() 
     assert!(renews(&mut rig, &second));
 }
 
+/// For how many documents a liar can have the upload of a relay that has left its address renewed, and charged to
+/// that range. It asks so often, and may take each renewal's certificate as the proof of the next.
+fn documents_without_a_probe(every: u64, takes_new_certificates: bool) -> u64 {
+    let mut rig = Rig::with(|body| list(body, [0]));
+    rig.pass(IDLE);
+    let mut old = certified(&rig, rig.relay(1));
+    rig.reachable = Some(false);
+    let mut documents = 0;
+    while renews(&mut rig, &old) {
+        if takes_new_certificates {
+            old = certified(&rig, old.descriptor);
+        }
+        rig.pass(every);
+        documents += every;
+        assert!(documents < 200, "it is never probed again");
+    }
+    rig.reachable = Some(true);
+    assert!(renews(&mut rig, &old));
+    documents
+}
+
+#[test]
+fn asking_in_every_period_puts_off_no_probe() {
+    assert_eq!(documents_without_a_probe(1, false), IDLE);
+}
+
+/// A date is good for 120 of these periods, so the certificate of the 120th could have been the first.
+#[test]
+fn renewing_a_renewal_puts_off_no_probe_once_the_descriptors_date_has_passed() {
+    assert_eq!(documents_without_a_probe(20, true), 160);
+}
+
 #[test]
 fn what_is_listed_replaced_or_rejected_is_not_renewed() {
     let mut rig = Rig::new();
