@@ -1,5 +1,7 @@
 # A rejected relay dropped its family key, and was a guard again
 
+A later entry closes [an escape before the first vote](a-relay-shed-its-family-before-the-vote.md).
+
 On real processes, all nine rejected a family key. A member restarted without `--family-key`, and four documents later had `Fast,Guard,Running,Stable,Valid`.
 The lists were held only against what a relay states now, so the same went for an address, a range, a second address, and `bad_exits`.
 

@@ -278,7 +278,10 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {
-        self.knowledge.naming(Flags::VALID, profile).is_some()
+        matches!(
+            self.knowledge.naming(Flags::VALID, profile),
+            Some(Naming::Now | Naming::Earlier(_))
+        )
     }
 
     fn certified(&mut self, descriptor: &Descriptor) {

@@ -22,6 +22,9 @@ pub(crate) struct Past {
 pub(crate) enum Naming {
     /// By its identity, or by a family or address that it states.
     Now,
+    /// By what it is listed with, and is about to change before any sanction. It can learn of a pattern before
+    /// the next vote, so that counts. Its upload is still taken, or four operators could tie it to an address.
+    AsListed,
     /// By this pattern, which it matched when it was sanctioned.
     Earlier(Pattern),
 }
@@ -56,11 +59,16 @@ impl Past {
         if list.name(profile) {
             return Some(Naming::Now);
         }
-        // A relay that was sanctioned as it arrived has no hit on record until the next document.
-        let unrecorded = self.listed.filter(|_| self.imposed.contains(sanction));
-        let earlier = self.hits.iter().copied().chain(unrecorded);
-        let pattern = earlier.flat_map(|it| list.matching(it)).next()?;
-        (!config.pardoned.have_id(profile.identity.id())).then_some(Naming::Earlier(pattern))
+        let by_hit = self.hits.iter().find_map(|it| list.matching(*it).next());
+        let as_listed = self.listed.and_then(|it| list.matching(it).next());
+        let naming = match by_hit.or(as_listed)? {
+            // A relay that was sanctioned as it arrived has no hit on record until the next document.
+            pattern if by_hit.is_some() || self.imposed.contains(sanction) => {
+                Naming::Earlier(pattern)
+            }
+            _ => Naming::AsListed,
+        };
+        (!config.pardoned.have_id(profile.identity.id())).then_some(naming)
     }
 
     /// Whether a pattern names it as it is listed, and names none of its recorded hits.

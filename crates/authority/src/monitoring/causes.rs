@@ -14,7 +14,7 @@ pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<S
     let naming = |sanction| state.knowledge.naming(sanction, profile);
     let named = |list| {
         Some(match naming(flag)? {
-            Naming::Now => format!("its `{list}` list names it"),
+            Naming::Now | Naming::AsListed => format!("its `{list}` list names it"),
             Naming::Earlier(pattern) => {
                 format!("its `{list}` list has {pattern}, which named it when it was sanctioned")
             }

@@ -97,6 +97,36 @@ async fn a_relay_that_sheds_what_named_it_stays_sanctioned_until_the_pattern_is_
     }
 }
 
+/// A refusal or `explain` shows it the pattern as soon as one operator has added that.
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_sheds_what_names_it_before_the_first_vote_on_that_is_hit_all_the_same() {
+    for sanction in SANCTIONS {
+        for (pattern, edit) in selectors() {
+            let mut chain = Chain::new([]);
+            chain.round(&[chain.arrival(RELAY, edit)]).await;
+            name(&chain, 4..9, sanction, &[&pattern]);
+            chain.change(shed_all).await;
+            for _ in 0..2 {
+                assert!(!is_good(chain.entry(RELAY)), "{sanction} by {pattern}");
+                chain.round(&[]).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_can_be_replaced_by_the_family_that_a_relay_had_when_it_was_hit() {
+    let edit: Edit = |it| {
+        into_range(it);
+        it.profile.family = Some(family());
+    };
+    let mut chain = Chain::after_a_hit(ALL, Flags::BAD_EXIT, RANGE, edit).await;
+    chain.change(shed_all).await;
+    name(&chain, ALL, Flags::BAD_EXIT, &[&family().to_string()]);
+    chain.rounds(2).await;
+    assert!(!is_good(chain.entry(RELAY)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_is_sanctioned_as_it_arrives_and_moves_at_once_stays_so() {
     for sanction in SANCTIONS {
@@ -181,9 +211,10 @@ async fn a_relay_that_left_a_range_before_a_majority_named_it_is_free() {
         chain.rounds(2).await;
         let moved = chain.revise(RELAY, 1, shed_all);
         assert!(!chain.judges[8].rejects(moved.profile()));
-        name(&chain, ALL, sanction, &[RANGE]);
         chain.round(&[(moved, ALL)]).await;
-        chain.round(&[]).await;
+        assert!(is_good(chain.entry(RELAY)), "{sanction}");
+        name(&chain, ALL, sanction, &[RANGE]);
+        chain.rounds(2).await;
         assert!(is_good(chain.entry(RELAY)), "{sanction}");
     }
 }
