@@ -118,13 +118,17 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     let refresh = refresh?;
     refresh.log();
     // Write the list first. Otherwise a server could keep an old list in the file by withholding the annex.
-    let Some(document) = deliver(&refresh.directory, out.as_ref()).await? else {
+    let delivered = deliver(&refresh.directory, out.as_ref()).await?;
+    let annex = match (&out, &delivered) {
+        (Some(out), Some(list)) if out.has_annex => deliver_annex(out, list, &mut None).await,
+        _ => false,
+    };
+    // The wait for the annex may have outlasted the list.
+    let schedule = client.network().schedule();
+    let is_usable = |list: &LeanDocument| client.now() <= schedule.usable_until(list.period());
+    let Some(document) = delivered.filter(is_usable) else {
         withdraw_if_expired()?;
         anyhow::bail!("the list expired before it could be delivered");
-    };
-    let annex = match &out {
-        Some(out) if out.has_annex => deliver_annex(out, &document, &mut None).await,
-        _ => false,
     };
     let summary = summarize(&client, &document);
     let report = &refresh.report;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lanternway_net::datagram::{DATAGRAM_BYTES, Incoming};
 use lanternway_net::seal::QUESTION_BYTES;
 
-use crate::support::{command, succeed};
+use crate::support::{command, fail, succeed};
 use crate::tap::{OnDatagrams, OnStreams, Seen, split};
 use crate::{FETCH, HOUR, Site};
 
@@ -160,6 +160,16 @@ fn a_withheld_annex_keeps_no_old_list_in_the_file() {
     let periods = follow_for_three_lists(&site, "--annex");
     // Each server is given 20 s for the annex.
     assert!(periods[2] - periods[0] < 20, "{periods:?}");
+}
+
+#[test]
+fn a_list_that_expires_while_its_annex_is_withheld_is_not_left_in_the_file() {
+    let site = Site::new(Duration::from_secs(2));
+    site.hold(&site.publish(10, 5));
+    site.meddle(OnDatagrams::Pass, OnStreams::Hold);
+    let dir = site.folder.path();
+    fail(dir, &format!("{FETCH} --annex"), 1, "expired");
+    assert!(!dir.join("list.txt").exists());
 }
 
 fn follow_for_three_lists(site: &Site, options: &str) -> Vec<u64> {
