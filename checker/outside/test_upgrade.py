@@ -186,7 +186,9 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
         assert len(lines(first, "signature")) == 9
         assert lines(first, "merge") == [["4"]]
         assert lines(first, "key") == lines(last, "key")
-        assert acknowledged <= ids(first)
+        assert acknowledged | ids(last) <= ids(first)
+        assert ids(last, "cache") <= ids(first, "cache")
+        assert net.verified(node.document(period)).period == period
         last = first
 
     period = period_of(last) + 2
@@ -200,9 +202,11 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
     cache = net.caches[0]
     assert os.path.samefile(cache.command[0], LAST_RELEASE)
     with release(LAST_RELEASE):
+        succeed("audit", "receipt", "--network", net.network_file, next(net.folder.glob("relay-*")))
         fetched = {"old-client": net.fetch("old-client")}
         fetched["old-cold"] = net.fetch("old-cold", "--from", net.authorities[0].url)
     fetched |= {client: net.fetch(client, "--from", cache.url) for client in ("upgraded-client", "new-cold")}
+    fetched["new-unguided"] = net.fetch("new-unguided")
     for client, answer in fetched.items():
         assert answer["period"] >= period, client
         assert answer["via"] == ("delta" if client.endswith("client") else "snapshot"), client
@@ -212,6 +216,36 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
     for each in filter(cache.document, range(1, period + 1)):
         assert net.run("audit merge", "--period", each)["repeated"], each
     succeed("audit", "chain", "--network", net.network_file)
+
+
+@needs_0_4
+@pytest.mark.parametrize("older", ["servers", "clients"])
+def test_clients_and_servers_of_0_4_and_this_release_work_together(bare: Testnet, older: str) -> None:
+    net, binaries = bare, (LAST_RELEASE, testnet.PRODUCT)
+    servers, clients = binaries if older == "servers" else binaries[::-1]
+    with release(servers):
+        net.up("--period", "6s", "--relays", "3000", "--caches", "4")
+
+    def fetch(via: str, *words: str) -> None:
+        with release(clients):
+            answer = net.fetch("client", *words)
+        assert (answer["via"], answer["faults"]) == (via, [])
+        # On a busy machine, two servers may have chosen different signatures.
+        assert answer["file"] in [node.document(answer["period"]) for node in net.nodes]
+
+    def let_pass(periods: int) -> None:
+        for _ in range(periods):
+            period = period_of(net.published(net.caches[0]))
+        sleep_until(net.network.valid_after_ms(period))
+
+    let_pass(1)
+    fetch("snapshot")
+    let_pass(1)
+    fetch("delta")
+    # From this far behind the delta is padded, and longer than one part of a question carries.
+    let_pass(7)
+    fetch("delta", "--annex")
+    assert (net.folder / "client.txt.annex").read_bytes().startswith(b"lanternway-annex 2\n")
 
 
 @needs_0_4

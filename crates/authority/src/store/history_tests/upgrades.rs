@@ -30,7 +30,9 @@ fn data_of_0_3_is_a_loss_once() {
     let lost: &[&[Step]] = &[
         &[Run0_3],
         &[Run0_3, Reboot],
+        &[Run0_3, FullDisk, Reboot],
         &[Run0_3, CutAfterData, Reboot],
+        &[Run0_3, CutBeforeProtocol, Reboot],
         &[Run0_4, Run0_3],
         &[Run0_4, Run0_3, RemoveTripwire, Reboot],
     ];
@@ -72,6 +74,8 @@ fn a_backup_from_before_going_back_to_0_3_is_a_loss() {
             &[Run0_4, BackUp, Run0_3, data],
             &[Run0_4, BackUp, Run0_3, data, Reboot],
             &[Run0_4, BackUp, Run0_3, both, Reboot],
+            &[Run0_4, BackUp, Run0_3, Reboot, records],
+            &[Run0_4, Run0_3, Run0_4, BackUp, Run0_3, records, Reboot],
             &[Run0_4, BackUp, Run0_3, records, FullDisk, Reboot],
             &[Run0_4, BackUp, Run0_3, FullDisk, records, Reboot],
             &[Run0_4, BackUp, Run0_3, RemoveTripwire, records, Reboot],
@@ -80,4 +84,31 @@ fn a_backup_from_before_going_back_to_0_3_is_a_loss() {
         ];
         assert_all(Lost, ALWAYS, histories);
     });
+}
+
+#[test]
+fn earlier_data_on_a_standby_of_this_release_is_a_loss() {
+    with_each_tool(|tool| {
+        for run in [Run0_3, Run0_4] {
+            let data = Restore(Data, tool);
+            let history = [Trial, OtherHost, run, BackUp, OtherHost, data, Reboot];
+            assert_all(Lost, ALWAYS, &[&history, &history[..6]]);
+        }
+    });
+}
+
+#[test]
+fn a_damaged_tripwire_stops_no_start_and_costs_no_record() {
+    for byte in 0.. {
+        let folders = Folders::in_memory();
+        folders.run_0_4(true);
+        let path = folders.config.keys.join("tripwire.pledge");
+        let mut file = fs::read(&path).unwrap();
+        let Some(byte) = file.get_mut(byte) else {
+            break;
+        };
+        *byte ^= 1;
+        fs::write(&path, file).unwrap();
+        assert_eq!(counts(&folders.open().unwrap().1), [Some(1); 3]);
+    }
 }
