@@ -26,11 +26,14 @@ An earlier trial had guards and witnesses take turns after a restart, and rounds
 | With the caches' line | 10.5; 3.6 | None | 3.8; 7.7 | 2.18 | 3.5; 9.5 |
 | No look around shortly before the turn | 9.2; 3.2 | | 3.8; 7.7 | | |
 | Steady knocks at guards that are down | 9.2; 3.2 | | 3.6; 8.8 | | 3.6; 9.3 |
+| Only an offer buys a rest, of 2 s at most | 9.1; 3.3 | None | 3.6; 8.7 | | 3.4; 9.5 |
 
 Warm waits in `default`, `silent`, `bad-busiest`, `lossy`, `streams` and `overload` moved by at most 3%, and cold ones by at most 8%. That includes 108 more bytes in each delta.
 
 ## What failed
 
+- **One look each time that the wait had doubled,** at a server not yet asked. I had tested only liars beside idle servers. A model that wrote none of this put one lying fallback beside two busy ones, on real processes, and a cold start took 38 s where 0.4 took 3.
+  Now a place only lets the client rest for a while after each offer, and then the usual order goes on, with its retries and the authorities. The same model found that offers and refusals in turn added faults without end, and that long true lines showed a cold client to 14 servers. `false_places.rs` has all three.
 - **Repeating a join at a cache of 0.4.** It answers each copy, so a slow line sent every reply several times. That is the second row. New clients on old caches at ten times the load weren't measured again after the fix.
 - **Looking around once the turn has passed,** to catch liars sooner. Honest promises slip, so most clients looked, and the offers took the link: 10.5 in place of 9.2.
 - **Knocking often at silent servers too.** With pauses of an eighth of the silence, ten times the clients on true paths took 18.4 in place of 15.
@@ -45,7 +48,7 @@ Four silent guards cost 10.5 s in either release.
 
 Repeated knocks aren't counted as requests, as a stream's repeated handshakes aren't. The first to each source is.
 
-The questions' code grew from 466 lines to about 730. It has one principle more, and no fewer rules.
+The questions' code grew from 466 lines to about 720. It has one principle more, and no fewer rules.
 
 ## Misses, and their limits
 

@@ -34,26 +34,23 @@ fn the_shorter_of_two_lines_is_joined() {
 }
 
 #[test]
-fn half_a_minute_in_line_costs_one_place_one_padded_question_and_no_authority() {
-    let mut net = Net::of(&[Lined(30 * SECOND); 12]);
+fn ten_seconds_in_line_cost_one_place_one_padded_question_and_no_authority() {
+    let mut net = Net::of(&[Lined(10 * SECOND); 12]);
     (net.fallbacks, net.authorities) = ((4..7).collect(), Some(Honest));
     let run = net.warm(0);
     assert_eq!(run.report.way, Some(Way::Datagram));
     assert_eq!(
         (run.joined.len(), run.datagrams, run.knocks.len()),
-        (1, 1, 5)
+        (1, 6, 5)
     );
     assert!(!run.seen_by.contains(&AUTHORITY));
 }
 
 #[test]
-fn silence_beside_a_line_opens_no_stream_and_brings_no_further_question() {
-    let requests = |other| {
-        let run = Net::of(&[Lined(9 * SECOND), other, other, other, other]).warm(0);
-        assert_eq!(run.report.source, Some(address(0).into()));
-        run.report.requests
-    };
-    assert_eq!(requests(Silent), requests(Lined(9 * SECOND)));
+fn silence_beside_a_line_opens_no_stream() {
+    let run = Net::of(&[Lined(2 * SECOND), Silent, Silent, Silent, Silent]).warm(0);
+    assert_eq!(run.report.source, Some(address(0).into()));
+    assert_eq!((run.report.requests, run.seen_by.len()), (3, 3));
 }
 
 #[test]

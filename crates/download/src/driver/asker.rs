@@ -39,6 +39,7 @@ pub(super) struct Asker<'a> {
     joins: bool,
     rejoins: usize,
     has_place: bool,
+    was_refused: bool,
     flight: Option<FirstFlight>,
     arrived_bytes: usize,
     repair_at: Option<Instant>,
@@ -63,6 +64,7 @@ impl<'a> Asker<'a> {
             joins: !super::is_for_all(ask),
             rejoins: 0,
             has_place: false,
+            was_refused: false,
             flight: None,
             arrived_bytes: 0,
             repair_at: None,
@@ -171,8 +173,10 @@ impl<'a> Asker<'a> {
             }
             Progress::Offered { wait, knock } => self.handle_offer(wait, knock).await?,
             Progress::Placed(wait) if self.has_place => self.outbox.tell(Event::Queue(wait)),
-            Progress::Busy => self.outbox.tell(Event::Answer(Answer::Busy(Vec::new()))),
-            Progress::Placed(_) | Progress::Ignored => {}
+            Progress::Busy if !std::mem::replace(&mut self.was_refused, true) => {
+                self.outbox.tell(Event::Answer(Answer::Busy(Vec::new())))
+            }
+            Progress::Busy | Progress::Placed(_) | Progress::Ignored => {}
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
             Progress::Done(answer, body) => {
                 let flight = self.measure(datagram);
@@ -192,7 +196,7 @@ impl<'a> Asker<'a> {
         self.offered = wait;
         if !self.joins {
             self.outbox.tell(Event::Offered { wait, round_trip });
-        } else if self.rejoins < MAX_REJOINS {
+        } else if knock == 0 && self.rejoins < MAX_REJOINS {
             self.rejoins += 1;
             self.join().await?;
         }

@@ -46,6 +46,8 @@ pub(super) struct Source {
     pub server: Server,
     pub state: SourceState,
     pub is_guard: bool,
+    /// Whether it has ever offered a place. That is no failure, so it counts towards [`MAX_SEEN_BY`].
+    pub had_line: bool,
     /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
     pub uses_other_key: bool,
     /// Whether it is a witness that was asked out of its turn, as no guard had answered.
@@ -73,6 +75,8 @@ pub(super) enum SourceState {
     /// It was asked, and its answer is overdue.
     Late,
     Busy,
+    /// It is busy, and has offered a place in its line.
+    Lined,
     /// It lacks the wanted period, and this is the newest that it has.
     Absent(Option<Period>),
     /// It described an update that is too long to come at once.
@@ -220,7 +224,8 @@ impl<'a> Roster<'a> {
         // Witnesses that failed don't use up the places of hinted caches, or the snapshot would have to
         // come from the authorities.
         let hinted = self.ids().filter_map(|it| self.guide(it)).count();
-        (hinted < HINTS_FOLLOWED || self.sources.len() < MAX_SEEN_BY)
+        let places = MAX_SEEN_BY.saturating_sub(self.count(|it| it.had_line));
+        (hinted < HINTS_FOLLOWED.min(places) || self.sources.len() < MAX_SEEN_BY)
             .then(|| self.add(server, role, false))
     }
 
@@ -376,7 +381,7 @@ impl<'a> Roster<'a> {
         if in_outage && heard.clone().count() >= witnesses.count {
             return None;
         }
-        let is_overloaded = self.retries < MAX_RETRIES && fallbacks.any(Source::is_busy);
+        let is_overloaded = self.retries < MAX_RETRIES && fallbacks.any(Source::has_refused);
         let authorities = heard.filter(|it| it.is_authority() && (in_outage || it.is_busy()));
         let authorities_enough = match in_outage {
             true => AUTHORITY_DENIALS,
@@ -446,7 +451,7 @@ impl<'a> Roster<'a> {
             false => MAX_RETRIES,
         };
         let id = self
-            .least_recent(Source::is_busy)
+            .least_recent(Source::has_refused)
             .filter(|_| self.retries < most)?;
         self.retries += 1;
         Some(id)
@@ -492,6 +497,7 @@ impl<'a> Roster<'a> {
             server,
             state,
             is_guard,
+            had_line: false,
             uses_other_key: false,
             stands_in: false,
             role,
@@ -527,6 +533,10 @@ impl Source {
     }
 
     pub fn is_busy(&self) -> bool {
+        self.has_refused() || self.state == SourceState::Lined
+    }
+
+    fn has_refused(&self) -> bool {
         self.state == SourceState::Busy
     }
 

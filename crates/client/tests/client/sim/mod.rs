@@ -80,7 +80,7 @@ pub struct Run {
     pub seen_by: HashSet<usize>,
     /// Every request: when, to whom, and what.
     pub requests: Vec<(Duration, usize, Request)>,
-    /// How many questions were padded.
+    /// How many questions went by datagram, padded or as a knock.
     pub datagrams: usize,
     /// When each knock was sent, and to whom.
     pub knocks: Vec<(Duration, usize)>,

@@ -132,7 +132,7 @@ impl<'a> Wire<'a> {
                 knocks,
                 ..
             } => {
-                self.datagrams += usize::from(!knocks);
+                self.datagrams += 1;
                 self.open(id, &server);
                 self.named.insert(id, held);
                 self.question(id, knocks);

@@ -48,6 +48,11 @@ impl Questions {
                 self.handle_offer(index, wait, session);
                 Ok(None)
             }
+            Event::Failed(Offence::Http(HttpError::Connect(_)))
+                if question.state == State::Down =>
+            {
+                Ok(None)
+            }
             Event::Answer(answer) => self.handle_answer(index, answer, session),
             Event::Failed(offence) => self.handle_failure(index, offence, session).map(|()| None),
             _ => Err(Offence::WrongRange),
@@ -71,12 +76,14 @@ impl Questions {
 
     fn handle_offer(&mut self, index: usize, wait: Duration, session: &mut Session) {
         let question = &mut self.open[index];
-        if question.joined.is_some() || question.has_line() {
+        if question.joined.is_some() || question.has_line() || question.state == State::Refused {
             return;
         }
         let source = question.source;
         question.state = State::Offered(wait);
-        session.blame(source, Offence::Busy);
+        (self.last_offered, session.roster[source].state) = (session.now, SourceState::Lined);
+        session.roster[source].had_line = true;
+        session.record(source, Offence::Busy);
         // Datagrams pass after all, and a stream would only add to the server's load.
         self.close(session, |it| {
             it.source == source && it.way != Way::Datagram && it.is_late()

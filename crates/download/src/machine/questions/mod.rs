@@ -4,7 +4,7 @@
 //!
 //! - It asks another source only when it has no question on time, and no line to join.
 //! - Once an answer is unlikely, it only *knocks*, which costs a server next to nothing.
-//! - It knocks again where it has met silence, and looks for a shorter line, at ever longer intervals.
+//! - It knocks again where it has met silence, and now and then looks for a shorter line.
 
 mod answers;
 mod question;
@@ -19,11 +19,16 @@ use super::roster::{Source, SourceId, SourceState};
 use super::session::Session;
 use crate::{Guards, Offence, Way, Witnesses};
 
+/// The most that one offer keeps a client from asking on. Each liar costs it this long.
+const MAX_REST: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Questions {
     open: Vec<Question>,
     /// When a source was last asked.
     last_asked: Duration,
+    /// When a line was last offered.
+    last_offered: Duration,
     /// Who has been asked again on a stream, after a refusal by datagram.
     streamed: Vec<SourceId>,
     /// How many sources have refused since one was asked in their place. Silence costs its own time.
@@ -66,15 +71,16 @@ impl Questions {
     /// Asks as many sources as are due, while no update is on its way. Returns whether anything may
     /// still come of it.
     pub fn advance(&mut self, session: &mut Session) -> bool {
-        self.look_around(session);
+        let is_resting = self.rests_in_line(session);
         // Each source that is silent or lacks the list makes it likelier that the next is no better.
         let silent = session
             .roster
             .silent()
             .min(if self.has_line() { 0 } else { 2 });
-        let at_once = session.roster.denials().max(silent);
-        while self.hopes() < at_once.max(1) {
-            if !self.compares(session) && self.join_within(Duration::MAX, session) {
+        let at_once = session.roster.denials().max(silent).max(1);
+        while self.asked_in_time() + self.count(State::Placed) * usize::from(is_resting) < at_once {
+            let needs_place = self.open.iter().filter_map(Question::turn).count() < at_once;
+            if needs_place && !self.compares(session) && self.join_within(Duration::MAX, session) {
                 continue;
             }
             if self.may_be_far(session) {
@@ -169,26 +175,23 @@ impl Questions {
         }
     }
 
-    /// A line may be the longest of all, or a lie. So a client with a place asks one more source whenever
-    /// its wait has doubled. It keeps the place, and takes a second only to halve what is left.
-    fn look_around(&mut self, session: &mut Session) {
+    /// Whether the client has a place, and needn't ask anyone else for now. It keeps that place whatever
+    /// it hears, and takes a second only to halve what is left.
+    ///
+    /// A line may be the longest of all, or a lie. So each offer buys only as long again as the client
+    /// has waited, up to a limit.
+    fn rests_in_line(&mut self, session: &mut Session) -> bool {
         let Some(turn) = self.open.iter().filter_map(Question::turn).min() else {
-            return;
+            return false;
         };
         let gain = turn.saturating_sub(session.now + session.patience());
+        self.join_within(gain / 2, session);
         // Each look costs a full link an offer. Shortly before the turn, a lie will soon show by itself.
-        let is_near = gain <= session.now / 2
-            && !self
-                .open
-                .iter()
-                .any(|it| it.joined.is_some() && it.is_late());
-        if !self.join_within(gain / 2, session)
-            && !is_near
-            && session.is_past(2 * self.last_asked.max(2 * session.patience()))
-            && let Some(source) = session.roster.next_unasked(session.now)
-        {
-            self.ask(source, session);
-        }
+        let is_near = gain <= (session.now / 2).min(MAX_REST)
+            && !(self.open.iter()).any(|it| it.joined.is_some() && it.is_late());
+        let rest = self.last_offered.max(3 * session.patience()).min(MAX_REST);
+        let witnesses = session.roster.count(|it| it.is_witness() && it.had_line);
+        is_near || witnesses >= Witnesses::ALL.count || !session.is_past(self.last_offered + rest)
     }
 
     /// Whether to hear one more source before joining the only line on offer. One busy server may merely
@@ -318,11 +321,6 @@ impl Questions {
         BTreeSet::from_iter(on_time.map(|it| it.source)).len()
     }
 
-    /// Those, and the places held.
-    fn hopes(&self) -> usize {
-        self.asked_in_time() + self.count(State::Placed)
-    }
-
     /// Whether every guard has been asked, and a long path could still explain all that has happened. No
     /// witness is to see a client for that, so the first guard gets all the time that any server does.
     fn may_be_far(&self, session: &Session) -> bool {
@@ -361,7 +359,9 @@ impl Questions {
         let question = self.open.remove(index);
         session.links.close(question.id);
         let is_last = self.open.iter().all(|it| it.source != question.source);
-        if is_last && question.is_awaited() {
+        if let State::Offered(_) = question.state {
+            session.roster[question.source].state = SourceState::Busy;
+        } else if is_last && question.is_awaited() {
             session.blame(question.source, Offence::Slow(session.now - question.asked));
         }
     }
