@@ -1,5 +1,7 @@
 # Sealing in one round trip
 
+Servers no longer use `hpke`: see [a cache that does more with one core](a-cache-that-does-more-with-one-core.md).
+
 ## The problem
 
 A plain request shows the path which list a client holds, and lets it forge "nothing newer". TCP also costs two round trips,

@@ -28,7 +28,7 @@ use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
 const DEFAULT_NICKNAME: &str = "cache";
-/// The one thread that reads the port can't keep more busy.
+/// So many fill a gigabit link with deltas, and each thread costs memory.
 const USEFUL_CORES: usize = 4;
 
 /// Why a cache can't start.

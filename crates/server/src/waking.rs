@@ -1,4 +1,4 @@
-//! Wakes a server less often, and for less. Waking costs it about as much as a sealed reply does.
+//! Wakes a server less often, and for less. Below its peak, waking is much of what it spends.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};

@@ -13,13 +13,13 @@
 use std::time::Duration;
 
 /// Opening a question, and sealing its reply.
-pub const AGREEMENT: Duration = Duration::from_micros(48);
+pub const AGREEMENT: Duration = Duration::from_micros(55);
 /// Reading a datagram, and deciding what to do with it.
-pub const DATAGRAM_IN: Duration = Duration::from_micros(8);
+pub const DATAGRAM_IN: Duration = Duration::from_micros(7);
 /// Handing the kernel one datagram, or several that follow each other to one client.
-pub const BURST_OUT: Duration = Duration::from_micros(20);
+pub const BURST_OUT: Duration = Duration::from_micros(16);
 /// Each 1,000 bytes that leave in datagrams.
-pub const KB_BY_DATAGRAM: Duration = Duration::from_nanos(3500);
+pub const KB_BY_DATAGRAM: Duration = Duration::from_nanos(2700);
 /// Accepting a connection, answering its request and closing it.
 pub const CONNECTION: Duration = Duration::from_micros(80);
 /// Each 1,000 bytes that leave on a connection.
