@@ -58,6 +58,7 @@ pub const PERIOD: HeaderName = HeaderName::from_static("lanternway-period");
 /// Other caches to try, as socket addresses with commas between them.
 pub const CACHES: HeaderName = HeaderName::from_static("lanternway-caches");
 /// How many milliseconds the server expects to pass before it starts on this reply's body.
+/// On a sealed request, how many the client will wait.
 pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");

@@ -361,7 +361,7 @@ where
             let (downloads, party) = (&self.downloads, progress.party);
             downloads.metrics.sealed_streams.inc();
             let (key, introduce) = (&self.key, &*self.introduce);
-            return sealed::reply(downloads, key, introduce, party, &head.method, &body).await;
+            return sealed::reply(downloads, key, introduce, party, &head, &body).await;
         }
         progress.begin_work();
         if progress.is_first_try() {

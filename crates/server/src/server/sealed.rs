@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
+use http::request::Parts;
 use http::{HeaderValue, Method, Response, StatusCode};
 use lanternway_format::{Introduction, Period};
 use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
@@ -19,6 +20,7 @@ use super::Introduce;
 use super::body::Paced;
 use super::downloads::Downloads;
 use super::scheduler::{Class, Party};
+use super::uplink::Transfer;
 use crate::archive::{Content, Form, HISTORY_DOCUMENTS, Item, Padded};
 
 /// If the rest of a delta must wait longer, its start isn't sent with the answer. The client will
@@ -48,16 +50,16 @@ pub(super) async fn reply(
     key: &Arc<SealingKey>,
     introduce: &Introduce,
     party: Party,
-    method: &Method,
+    head: &Parts,
     question: &Bytes,
 ) -> Response<Paced> {
-    if method != Method::POST {
+    if head.method != Method::POST {
         return downloads.refuse_method("a sealed question is posted", "POST");
     }
     // Before the key agreement, which costs far more than all else in a refusal.
-    if downloads.uplink.expected_wait(party, Class::Small).is_err() {
-        return downloads.shed("busy", false);
-    }
+    let Some(mut place) = admit(downloads, party, head).await else {
+        return downloads.shed(wire::BUSY, false);
+    };
     let (key, question) = (key.clone(), question.clone());
     let opened = match downloads.workers.run(move || key.open(&question)).await {
         Ok(opened) => opened,
@@ -71,6 +73,11 @@ pub(super) async fn reply(
     let sent_bytes = downloads.metrics.sent_bytes.clone();
     let is_short = |length| Class::of_delta(length) == Class::Small;
     let (kind, body) = match offer(downloads, &opened.ask, is_short).await {
+        Offer::Delta(delta)
+            if delta.class() == Class::Small && place.ticket.class == Class::Datagram =>
+        {
+            return promise(downloads, &opened, delta, place);
+        }
         Offer::Delta(delta) if delta.class() == Class::Small => {
             downloads.metrics.deltas.inc();
             (
@@ -79,21 +86,54 @@ pub(super) async fn reply(
             )
         }
         Offer::Delta(delta) => match downloads.uplink.admit(party, delta.class()) {
-            Ok(transfer) => {
-                downloads.metrics.deltas.inc();
-                let kind = delta.announce(transfer.ticket.expected_wait, Token::default());
-                let start = opened.begin_reply(&answer(downloads, kind));
-                let body = Paced::new(Content::Memory(delta.bytes), Some(transfer), sent_bytes);
-                return Response::new(body.sealed(start));
-            }
+            Ok(transfer) => return promise(downloads, &opened, delta, transfer),
             Err(_) => (busy(downloads), Bytes::new()),
         },
         Offer::Word(kind) => (kind, Bytes::new()),
     };
     let reply = opened.reply(&answer(downloads, kind), &body);
-    let mut transfer = downloads.uplink.join(party, Class::Small);
-    transfer.turn(reply.len()).await;
+    if place.ticket.class != Class::Small {
+        // An answer without a body can't tell of a wait.
+        place = downloads.uplink.join(party, Class::Small);
+    }
+    place.turn(reply.len()).await;
     Response::new(Paced::new(reply, None, sent_bytes))
+}
+
+/// Waits until a stream's question may be opened, and gives the place of a short reply. If there is no
+/// room for that at once, a client that has said how long it will wait joins the datagrams' line.
+async fn admit(downloads: &Downloads, party: Party, head: &Parts) -> Option<Transfer> {
+    let uplink = &downloads.uplink;
+    if let Ok(mut place) = uplink.admit(party, Class::Small) {
+        place.turn_to_open().await;
+        return Some(place);
+    }
+    let longest = Duration::from_millis(wire::number(&head.headers, &wire::WAIT)?);
+    let place = uplink.admit(party, Class::Datagram).ok();
+    let place = place.filter(|place| place.ticket.expected_wait <= longest)?;
+    // The wait is told under seal, so the question is opened ahead of its turn.
+    uplink
+        .admit(party, Class::FirstFlight)
+        .ok()?
+        .turn_to_open()
+        .await;
+    Some(place)
+}
+
+/// A reply that tells the wait at once, and has the delta follow at its turns.
+fn promise(
+    downloads: &Downloads,
+    opened: &Opened,
+    delta: Delta,
+    transfer: Transfer,
+) -> Response<Paced> {
+    downloads.metrics.deltas.inc();
+    let kind = delta.announce(transfer.ticket.expected_wait, Token::default());
+    let start = opened.begin_reply(&answer(downloads, kind));
+    let sent_bytes = downloads.metrics.sent_bytes.clone();
+    Response::new(
+        Paced::new(Content::Memory(delta.bytes), Some(transfer), sent_bytes).sealed(start),
+    )
 }
 
 /// Anyone can ask for this refusal, and it grows with each hand-over, so it is paced as a delta is.

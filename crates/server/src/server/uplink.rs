@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use lanternway_net::datagram::PART_BYTES;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -135,6 +136,15 @@ impl Transfer {
     /// Waits until some of `left_bytes` may be sent, and says how many.
     pub(super) async fn turn(&mut self, left_bytes: usize) -> usize {
         poll_fn(|context| self.poll_turn(context, left_bytes)).await
+    }
+
+    /// Waits for a turn in which to open a question, and send nothing.
+    pub(super) async fn turn_to_open(&mut self) {
+        self.ticket.opens_question = true;
+        // It waits as a question by datagram would, so shares hold before the processor has been measured.
+        self.turn(PART_BYTES).await;
+        self.settle(PART_BYTES, 0);
+        self.ticket.opens_question = false;
     }
 
     pub(super) fn poll_turn(&mut self, context: &Context<'_>, left_bytes: usize) -> Poll<usize> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt as _;
-use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
+use lanternway_net::datagram::{self, MAX_PARTS};
 use lanternway_net::seal::Opened;
 use tokio::time::{sleep, timeout};
 
@@ -64,10 +64,7 @@ impl Questions<'_> {
         let mut transfer = (self.downloads.uplink)
             .admit(peer.party(), Class::FirstFlight)
             .ok()?;
-        transfer.ticket.opens_question = true;
-        // It weighs as much as a question, so shares hold before the processor has been measured.
-        transfer.turn(PART_BYTES).await;
-        transfer.settle(PART_BYTES, 0);
+        transfer.turn_to_open().await;
         let opened = self.open(question).await?;
         self.state().memory.note_opened(key, opened.clone());
         Some(opened)
