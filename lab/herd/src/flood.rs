@@ -11,16 +11,16 @@ use lanternway_download::{self as download, Caches, Guards, Job, Receiver, Rejec
 use lanternway_format::{
     MAX_BATCH_DESCRIPTORS, Network, Period, PublicKey, SecretKey, Standing, Timestamp, testing,
 };
-use lanternway_net::datagram::Exchange;
+use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange};
 use lanternway_net::http::{self, HeaderValue, header};
-use lanternway_net::seal::Ask;
+use lanternway_net::seal::{Ask, QUESTION_BYTES};
 use lanternway_net::{Clock, Stream, Transport, wire};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt as _;
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, interval_at, sleep};
 
 use crate::Medium;
 use crate::draw::Draw;
@@ -35,6 +35,8 @@ const RETIREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_READ: Duration = Duration::from_secs(2);
 /// Datagrams come from this many addresses in turn. In bursts they would leave gaps for the honest.
 const DATAGRAM_SOURCES: u32 = 100;
+/// Where a padded datagram and a join both have their question.
+const QUESTION: std::ops::Range<usize> = 2..2 + QUESTION_BYTES;
 
 /// The keys of a scenario's flood.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ pub struct Load {
     pub requests_a_second: Option<u32>,
     /// Junk that has the form of a question, so that only a key agreement shows it up.
     pub datagrams_a_second: u32,
+    /// Knocks, and as many joins with the tokens that those draw, each for a new place and with junk for a question.
+    pub joins_a_second: u32,
     /// It also holds connections idle, polls, and asks as honest clients do, in datagrams too.
     pub varied: bool,
     /// Each source of datagrams is in a range of its own, as forged ones can be.
@@ -134,12 +138,10 @@ impl Flood {
             tasks.spawn(flooder.clone().keep_retiring(retirement, together));
         }
         for number in (0..DATAGRAM_SOURCES).filter(|_| load.datagrams_a_second > 0) {
-            let flooder = flooder.clone();
-            tasks.spawn(async move {
-                if let Err(error) = flooder.send_datagrams(number).await {
-                    tracing::warn!("a flood of datagrams stopped: {error}");
-                }
-            });
+            tasks.spawn(warn_if_stopped(flooder.clone().send_datagrams(number)));
+        }
+        for number in (0..DATAGRAM_SOURCES).filter(|_| load.joins_a_second > 0) {
+            tasks.spawn(warn_if_stopped(flooder.clone().send_joins(number)));
         }
         Self {
             flooder,
@@ -275,7 +277,7 @@ impl Flooder {
         self.bytes.fetch_add(report.wire_bytes, Relaxed);
     }
 
-    async fn send_datagrams(&self, number: u32) -> anyhow::Result<()> {
+    async fn send_datagrams(self: Arc<Self>, number: u32) -> anyhow::Result<()> {
         let from = match self.load.forged {
             true => Ipv4Addr::new(127, 1 + number as u8, 1, 1),
             false => source(number),
@@ -297,11 +299,35 @@ impl Flooder {
             }
             due += gap * DATAGRAM_SOURCES;
             if is_junk {
-                rng.fill(&mut datagram[2..2 + lanternway_net::seal::QUESTION_BYTES]);
+                rng.fill(&mut datagram[QUESTION]);
             }
             // An error tells of an earlier datagram, sent while the server was down.
             let _ = socket.send(&datagram).await;
             self.datagrams.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// A token can't be had from a forged address, so these always come from the one range.
+    async fn send_joins(self: Arc<Self>, number: u32) -> anyhow::Result<()> {
+        let path = self.target.medium.from(Some(source(number)));
+        let socket = path.datagrams(&self.target.address.into()).await?;
+        let mut exchange = Exchange::new(path.agree(&self.target.key)?.seal(&Ask::update(0)));
+        let gap = Duration::from_secs(1) / self.load.joins_a_second;
+        let mut ticks = interval_at(Instant::now() + gap * number, gap * DATAGRAM_SOURCES);
+        let (mut reply, mut rng) = ([0; DATAGRAM_BYTES], Draw::Flood.rng(1, number.into()));
+        loop {
+            tokio::select! {
+                biased;
+                Ok(length) = socket.recv(&mut reply) => drop(exchange.handle(&reply[..length])),
+                _ = ticks.tick() => {
+                    let mut join = exchange.join([0]).concat();
+                    rng.fill(&mut join[QUESTION]);
+                    for datagram in [&exchange.knock(1)[..], &join] {
+                        let _ = socket.send(datagram).await;
+                        self.datagrams.fetch_add(1, Relaxed);
+                    }
+                }
+            }
         }
     }
 
@@ -347,6 +373,12 @@ struct Careless(Period);
 impl Receiver for Careless {
     fn check(&mut self, _: &[Bytes], _: usize) -> Result<Period, Rejection> {
         Ok(self.0)
+    }
+}
+
+async fn warn_if_stopped(flood: impl Future<Output = anyhow::Result<()>>) {
+    if let Err(error) = flood.await {
+        tracing::warn!("a flood of datagrams stopped: {error}");
     }
 }
 

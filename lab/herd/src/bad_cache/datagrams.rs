@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_net::Transport as _;
-use lanternway_net::datagram::{self, DATAGRAM_BYTES, Incoming, MAX_PARTS, PART_BYTES};
+use lanternway_net::datagram::{
+    self, DATAGRAM_BYTES, Incoming, MAX_PARTS, PART_BYTES, question_id,
+};
 use lanternway_net::pull::{LEASE, Pull};
 use lanternway_net::seal::{AnswerKind, QUESTION_BYTES, ReplyWriter};
 use lanternway_server::Carrier;
@@ -25,6 +27,8 @@ use super::{Conduct, sealed};
 const IDLE: Duration = LEASE.saturating_mul(2);
 /// Which of the full datagrams to a client that pulls a snapshot is false. It is past the first flight.
 const FALSE_PIECE: usize = 8;
+/// Short enough that no other line seems worth joining.
+const FALSE_PROMISE: Duration = Duration::from_millis(200);
 
 /// All that passes between the cache and one port of one client.
 pub(super) struct Session {
@@ -127,23 +131,42 @@ impl Session {
                 }
             };
             heard = Instant::now();
+            let promises = conduct.how == BadCache::FalsePromises;
+            // An empty queue draws clients.
+            let offer = |id| self.send(&datagram::offer(id, Duration::ZERO, pulls::TOKEN));
+            let mut asked = None;
             match (Incoming::parse(&request), Pull::parse(&request)) {
-                // An empty queue draws clients.
-                (Some(Incoming::Probe(id) | Incoming::Knock(id)), _) => {
-                    self.send(&datagram::wait(id, Duration::ZERO))
+                (Some(Incoming::Probe(id)), _) => self.send(&datagram::wait(id, Duration::ZERO)),
+                (Some(Incoming::Knock(id)), _) => offer(id),
+                (Some(Incoming::Question { question, .. }), _) if promises => {
+                    offer(question_id(question))
                 }
                 (Some(Incoming::Question { question, part, .. }), _) => {
-                    let reply = match last.take() {
-                        Some((known, reply)) if known == *question => reply,
-                        _ => self.seal(conduct, question).await?,
-                    };
-                    self.send(&datagram::reply_part(question, &reply, part));
-                    last = Some((*question, reply));
+                    asked = Some((question, 1 << part))
                 }
+                (None, None) | (Some(Incoming::Join { parts: 0, .. }), _) => {}
+                (Some(Incoming::Join { question, .. }), _) if promises => {
+                    self.send(&datagram::placed(question_id(question), FALSE_PROMISE))
+                }
+                (
+                    Some(Incoming::Join {
+                        question, parts, ..
+                    }),
+                    _,
+                ) => asked = Some((question, parts)),
                 (None, Some(pull)) => {
                     pulls::handle(self, conduct, &mut transfer, pull, request.len()).await?
                 }
-                (None, None) | (Some(Incoming::Join { .. }), _) => {}
+            }
+            if let Some((question, parts)) = asked {
+                let reply = match last.take() {
+                    Some((known, reply)) if known == *question => reply,
+                    _ => self.seal(conduct, question).await?,
+                };
+                for part in (0..MAX_PARTS).filter(|part| parts & 1 << part != 0) {
+                    self.send(&datagram::reply_part(question, &reply, part));
+                }
+                last = Some((*question, reply));
             }
         }
     }

@@ -33,6 +33,8 @@ pub enum BadCache {
     Accomplices,
     /// Says only that it is busy.
     AlwaysBusy,
+    /// Offers an empty line, confirms each place in it, and never sends a reply.
+    FalsePromises,
     /// Serves well, but for one false bit in one range of each client's snapshot.
     FalseRange,
 }

@@ -31,7 +31,10 @@ pub(super) async fn reply(
     if let Some(held) = held {
         let hints = upstream.hints(conduct).into_iter().map(|hint| hint.address);
         let head = Response::builder().header(wire::CACHES, wire::format_hints(hints));
-        if matches!(how, BadCache::FalseHints | BadCache::AlwaysBusy) {
+        if matches!(
+            how,
+            BadCache::FalseHints | BadCache::AlwaysBusy | BadCache::FalsePromises
+        ) {
             return Ok(head
                 .status(StatusCode::SERVICE_UNAVAILABLE)
                 .body(body::whole(Bytes::new()))?);

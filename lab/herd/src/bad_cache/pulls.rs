@@ -45,7 +45,7 @@ pub(super) async fn handle(
     }
     let Some(transfer) = transfer.as_mut().filter(|it| pull.fits(it.bytes.len())) else {
         let verdict = match conduct.how {
-            BadCache::FalseHints | BadCache::AlwaysBusy => Verdict::Busy,
+            BadCache::FalseHints | BadCache::AlwaysBusy | BadCache::FalsePromises => Verdict::Busy,
             _ => Verdict::Lacks,
         };
         session.send(&status(&pull, 0, verdict));

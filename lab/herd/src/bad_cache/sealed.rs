@@ -28,7 +28,7 @@ pub(super) async fn answer(
 ) -> anyhow::Result<(Answer, Bytes)> {
     let hints = upstream.hints(conduct);
     let (mut kind, mut bytes) = match (conduct.how, upstream.forged(conduct, ask.held).await?) {
-        (BadCache::FalseHints | BadCache::AlwaysBusy, _) => {
+        (BadCache::FalseHints | BadCache::AlwaysBusy | BadCache::FalsePromises, _) => {
             (AnswerKind::Busy { hints }, Bytes::new())
         }
         (_, Some(forged)) if forged.outline.period <= ask.held => (

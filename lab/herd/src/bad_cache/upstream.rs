@@ -103,7 +103,10 @@ impl Upstream {
         period: u64,
     ) -> anyhow::Result<Option<Bytes>> {
         let how = conduct.how;
-        if matches!(how, BadCache::FalseHints | BadCache::AlwaysBusy) {
+        if matches!(
+            how,
+            BadCache::FalseHints | BadCache::AlwaysBusy | BadCache::FalsePromises
+        ) {
             return Ok(None);
         }
         if let Some(forged) = self.forged(conduct, 0).await? {
