@@ -6,6 +6,7 @@ sealed   CPU and goodput for sealed deltas on 100 Mbit/s: at full load, at four 
          under a flood of junk datagrams
 cpu      CPU for each delta and each snapshot, by datagram and by stream, on a third of 100 Mbit/s
 cores    the most sealed deltas a second, on one core and on four, with a link that is no limit
+overload sealed deltas a second on one core, when up to ten times its peak are asked for
 memory   resident memory and disk over many periods, with full history and under load
 """
 
@@ -223,6 +224,23 @@ def cores(stack: ExitStack, options: argparse.Namespace) -> None:
         print(f"on {count}: {served / options.seconds:.0f} deltas/s, {each * 1e6:.0f} us each", flush=True)
 
 
+def overload(stack: ExitStack, options: argparse.Namespace) -> None:
+    def ask(example: str, *rate: int) -> dict[str, int]:
+        # A new cache each time, as the last one still has a line.
+        with ExitStack() as own:
+            rig = Rig(own, options.first_cpu, 3, UNPACED_KB_S)
+            rig.publish()
+            rig.publish()
+            return rig.ask(example, 2, *rate, options.seconds)
+
+    peak = ask("crowd")["served"] // options.seconds
+    print(f"peak: {peak} deltas/s", flush=True)
+    for times in (1, 2, 5, 10):
+        counts = ask("throng", times * peak)
+        offered, served = (2 * counts[name] // options.seconds for name in ("offered", "served"))
+        print(f"offered {offered}/s: served {served}/s, {served / peak:.0%} of the peak", flush=True)
+
+
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
     # different period's snapshot in memory, where in real time they all share one.
@@ -248,7 +266,7 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("what", choices=["rate", "sealed", "cpu", "cores", "memory"])
+    parser.add_argument("what", choices=["rate", "sealed", "cpu", "cores", "overload", "memory"])
     parser.add_argument(
         "--first-cpu", type=int, default=0, help="first of the six CPUs to use, or nine for `cores`"
     )
@@ -264,7 +282,7 @@ def main() -> None:
     ):
         subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
     with ExitStack() as stack:
-        measures = {"rate": rate, "sealed": sealed, "cpu": cpu, "cores": cores, "memory": memory}
+        measures = {"rate": rate, "sealed": sealed, "cpu": cpu, "cores": cores, "overload": overload, "memory": memory}
         measures[options.what](stack, options)
 
 
