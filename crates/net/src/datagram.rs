@@ -58,6 +58,8 @@ pub(crate) const STATUS: u8 = 0x86;
 const PROVE: u8 = 0x87;
 const OFFER: u8 = 0x88;
 const PLACED: u8 = 0x89;
+/// The first bytes of the requests that follow an answer, and don't begin a visit.
+pub const CONTINUING_KINDS: [u8; 2] = [JOIN, PULL];
 
 /// Follows the token in the question of a client that reads an [`offer`].
 const READS_LINES: u8 = 1;

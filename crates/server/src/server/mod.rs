@@ -15,6 +15,7 @@ mod scheduler;
 mod sealed;
 mod seats;
 mod socket;
+mod steering;
 mod uplink;
 mod workers;
 

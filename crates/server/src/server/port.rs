@@ -69,6 +69,10 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
     let each = (0..SOCKETS)
         .map(bind_datagrams)
         .collect::<io::Result<Vec<_>>>()?;
+    // Some sandboxes lack this, and it matters only under overload.
+    if let Err(error) = super::steering::attach(&each[0].0, SOCKETS) {
+        tracing::debug!("the kernel won't sort datagrams by kind: {error}");
+    }
     let arrivals = Arrivals::new(each.iter().map(|(socket, _)| socket))?.into();
     Ok((stream, DatagramSockets { each, arrivals }))
 }
@@ -259,6 +263,8 @@ mod tests {
     use std::collections::HashSet;
     use std::time::Duration;
 
+    use lanternway_net::datagram::CONTINUING_KINDS;
+
     use super::*;
 
     #[tokio::test]
@@ -275,6 +281,25 @@ mod tests {
             let received = tokio::time::timeout(Duration::from_secs(30), port.receive(&mut batch));
             assert!(received.await.is_ok(), "only {count} came");
             count += batch.datagrams().count();
+        }
+    }
+
+    #[tokio::test]
+    async fn questions_that_overflow_the_buffers_cost_no_join_and_no_pull() {
+        for own in ["127.0.0.1:0", "[::1]:0"] {
+            let (stream, sockets) = bind(own.parse().unwrap()).unwrap();
+            let address = stream.local_addr().unwrap().as_socket().unwrap();
+            let continuing = CONTINUING_KINDS.repeat(300);
+            for kind in [1; 5000].iter().chain(&continuing) {
+                let sender = std::net::UdpSocket::bind(own).unwrap();
+                sender.send_to(&[*kind; DATAGRAM_BYTES], address).unwrap();
+            }
+            let (port, mut batch, mut count) = (DatagramPort::Kernel(sockets), Batch::new(), 0);
+            while count < continuing.len() {
+                let read = tokio::time::timeout(Duration::from_secs(10), port.receive(&mut batch));
+                assert!(read.await.is_ok(), "only {count} came to {own}");
+                count += batch.datagrams().filter(|(_, bytes)| bytes[0] != 1).count();
+            }
         }
     }
 

@@ -2,11 +2,12 @@
 
 use std::future::poll_fn;
 use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::datagram::{CONTINUING_KINDS, DATAGRAM_BYTES};
 use lanternway_net::{Datagrams, Moving, Stream};
 use lanternway_server::Carrier;
 use tokio_util::io::InspectWriter;
@@ -22,7 +23,9 @@ const MAX_UNACCEPTED: usize = 4096;
 pub struct Port {
     network: Arc<Network>,
     address: SocketAddrV4,
-    datagrams: Inbox<(SocketAddrV4, Box<[u8]>)>,
+    /// A real server's sockets are in two halves too, which it reads in turn.
+    datagrams: [Inbox<(SocketAddrV4, Box<[u8]>)>; 2],
+    next_half: AtomicBool,
     connections: Inbox<(SocketAddrV4, tcp::Stream)>,
     processor: Processor,
     /// To whom the last datagram went and when, if it was full, so that another could join it.
@@ -37,7 +40,8 @@ impl Port {
         Self {
             network,
             address,
-            datagrams: Inbox::new(costs::RECEIVE_BUFFER_BYTES),
+            datagrams: [(); 2].map(|()| Inbox::new(costs::RECEIVE_BUFFER_BYTES / 2)),
+            next_half: false.into(),
             connections: Inbox::new(MAX_UNACCEPTED),
             processor,
             burst: Mutex::default(),
@@ -55,7 +59,10 @@ impl Port {
 
     pub(super) fn handle_datagram(&self, from: SocketAddrV4, bytes: Box<[u8]>) {
         let size = bytes.len() + costs::DATAGRAM_OVERHEAD_BYTES;
-        if !self.datagrams.push((from, bytes), size) {
+        let half = bytes
+            .first()
+            .is_some_and(|kind| CONTINUING_KINDS.contains(kind));
+        if !self.datagrams[usize::from(half)].push((from, bytes), size) {
             self.processor.overflow();
         }
     }
@@ -94,7 +101,12 @@ impl Carrier for Port {
         context: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<(usize, SocketAddr)> {
-        self.datagrams.poll(context).map(|(from, bytes)| {
+        let half = usize::from(self.next_half.fetch_not(Relaxed));
+        let next = match self.datagrams[half].poll(context) {
+            Poll::Pending => self.datagrams[1 - half].poll(context),
+            next => next,
+        };
+        next.map(|(from, bytes)| {
             self.processor.read_datagram();
             let length = bytes.len().min(buffer.len());
             buffer[..length].copy_from_slice(&bytes[..length]);
