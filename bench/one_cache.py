@@ -282,7 +282,14 @@ def main() -> None:
     ):
         subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
     with ExitStack() as stack:
-        measures = {"rate": rate, "sealed": sealed, "cpu": cpu, "cores": cores, "overload": overload, "memory": memory}
+        measures = {
+            "rate": rate,
+            "sealed": sealed,
+            "cpu": cpu,
+            "cores": cores,
+            "overload": overload,
+            "memory": memory,
+        }
         measures[options.what](stack, options)
 
 

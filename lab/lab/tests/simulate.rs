@@ -191,6 +191,7 @@ fn a_herd_gets_past_every_kind_of_bad_cache() {
         (bad("dawdling"), 0.55, 1.9),
         (bad("accomplices"), 0.55, 1.2),
         (bad("always-busy"), 0.55, 1.2),
+        (bad("false-promises"), 1.6, 2.3),
         (bad("false-range"), 0.3, 1.2),
     ]);
 }
@@ -205,6 +206,7 @@ fn a_herd_is_served_through_floods() {
     let one_range = "connections = 1000, requests_a_second = 300, datagrams_a_second = 100";
     assert_within(&[
         (flood(one_range), 0.3, 1.0),
+        (flood("joins_a_second = 2000"), 0.44, 1.0),
         (flood("datagrams_a_second = 2000, forged = true"), 0.75, 2.4),
     ]);
 }

@@ -58,6 +58,7 @@ pub async fn run_observed(
         news: Mutex::default(),
         puller: Mutex::default(),
         answer_bytes: 0.into(),
+        stream_was_refused: false.into(),
     };
     let mut download = Download::new(Job { policy, ..job }, guards);
     let mut links = Vec::new();
@@ -301,6 +302,7 @@ struct Mailbox {
     puller: Mutex<Puller<LinkId>>,
     /// What came ahead of updates' bodies. The download paces itself by the bodies alone.
     answer_bytes: AtomicU64,
+    stream_was_refused: AtomicBool,
 }
 
 impl Mailbox {

@@ -1,12 +1,14 @@
 //! One connection, and its one request.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use lanternway_format::{Introduction, Period};
+use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::{self as client, HttpError};
 use lanternway_net::seal::{self, AnswerKind, Extent, Question, RECORD_BYTES, SealError};
 use lanternway_net::{Endpoint, Stream, Transport, race, wire};
@@ -75,13 +77,20 @@ async fn sealed(
     range_of: Option<u64>,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
+    let mut request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
+    // One busy server may merely be popular. After that, a place in a line beats another handshake.
+    let was_refused = &outbox.mailbox.stream_was_refused;
+    if was_refused.load(Relaxed) {
+        let longest_ms = MAX_LINE_WAIT.as_millis() as u64;
+        request.headers_mut().insert(wire::WAIT, longest_ms.into());
+    }
     let reply = client::send_on(stream, server, request).await?;
     portal::check_head(reply.status(), reply.headers())?;
     // Anyone on the path can write a status, so none is taken for "nothing newer".
     match reply.status() {
         StatusCode::OK => {}
         StatusCode::SERVICE_UNAVAILABLE => {
+            was_refused.store(true, Relaxed);
             outbox.tell(Event::Answer(Answer::Busy(Vec::new())));
             return Ok(());
         }

@@ -109,15 +109,14 @@ async fn admit(downloads: &Downloads, party: Party, head: &Parts) -> Option<Tran
         return Some(place);
     }
     let longest = Duration::from_millis(wire::number(&head.headers, &wire::WAIT)?);
-    let place = uplink.admit(party, Class::Datagram).ok();
-    let place = place.filter(|place| place.ticket.expected_wait <= longest)?;
+    let place = || {
+        let place = uplink.admit(party, Class::Datagram).ok();
+        place.filter(|place| place.ticket.expected_wait <= longest)
+    };
+    place()?;
     // The wait is told under seal, so the question is opened ahead of its turn.
-    uplink
-        .admit(party, Class::FirstFlight)
-        .ok()?
-        .turn_to_open()
-        .await;
-    Some(place)
+    uplink.join(party, Class::FirstFlight).turn_to_open().await;
+    place()
 }
 
 /// A reply that tells the wait at once, and has the delta follow at its turns.

@@ -275,13 +275,14 @@ async fn one_range_has_half_of_the_seats_at_most() {
 async fn a_server_that_has_just_started_holds_questions_for_two_seconds() {
     for catches_up in [true, false] {
         let (wire, gate) = Wire::with_closed_server(Limits::default());
-        let (mut crowd, clients) = (Crowd::at(wire), strangers(0..2));
-        crowd.send(&clients[..1], padded).await;
-        crowd.send(&clients[1..], as_release_0_4).await;
+        let (mut crowd, clients) = (Crowd::at(wire), strangers(0..3));
+        crowd.send(&[clients[0], clients[2]], padded).await;
+        crowd.send(&clients[1..2], as_release_0_4).await;
         crowd.listen(1.0).await;
         let is_busy = |it: &Progress| matches!(it, Progress::Done(answer, _) if matches!(answer.kind, AnswerKind::Busy { .. }));
         assert!(matches!(crowd.last(clients[0]), Progress::Offered { .. }));
         assert!(is_busy(crowd.last(clients[1])));
+        crowd.send(&clients[..1], join).await;
         if catches_up {
             gate.open();
         } else {

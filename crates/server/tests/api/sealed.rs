@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use http::StatusCode;
 use lanternway_format::{Document, Period, Role};
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
@@ -234,6 +235,35 @@ async fn a_full_link_turns_questions_away_before_any_key_agreement() {
     })
     .await;
     assert!(count("opened") <= 10, "{} were opened", count("opened"));
+}
+
+#[tokio::test]
+async fn a_stream_joins_the_line_only_if_its_client_will_wait_that_long() {
+    let (host, _) = host(Limits {
+        capacity_kb_s: 20,
+        ..Limits::default()
+    });
+    let plain = fetch(host.address, "/v1/update/2").await.into_body();
+    let join = async |number: u32, longest_ms: u64| {
+        tokio::time::sleep(Duration::from_millis(100) * number).await;
+        let question = question(2);
+        let mut request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
+        request.headers_mut().insert(wire::WAIT, longest_ms.into());
+        let (reply, mut reader) = (ask(host.address, request).await, question.reader());
+        (reply.status() != StatusCode::SERVICE_UNAVAILABLE).then(|| {
+            reader.push(reply.body()).unwrap();
+            assert_eq!(reader.take_body(), plain);
+            reader.answer().unwrap().kind.clone()
+        })
+    };
+    let patient = join_all((0..15).map(|number| join(number, 30_000))).await;
+    let was_told = |it: &_| matches!(it, Some(AnswerKind::Body { wait_ms: 100.., .. }));
+    assert!(
+        !patient.contains(&None) && patient.iter().any(was_told),
+        "{patient:?}"
+    );
+    let impatient = join_all((0..15).map(|number| join(number, 0))).await;
+    assert!(impatient.contains(&None));
 }
 
 #[tokio::test]

@@ -104,12 +104,14 @@ impl Questions<'_> {
             None => self.open(request.question).await,
         };
         let Some(opened) = opened else {
+            let refusal = datagram::unreadable(&request.question);
+            if request.kind == Kind::Join {
+                // It goes on its own turn, so that junk in joins can't use up the share of offers.
+                self.port.send(request.peer, &refusal);
+                return transfer.settle(paid_bytes, datagram_cost(refusal.len()));
+            }
             if place.parts() & 1 != 0 {
-                self.advise(
-                    request.peer,
-                    Unqueued::Refusal,
-                    &datagram::unreadable(&request.question),
-                );
+                self.advise(request.peer, Unqueued::Refusal, &refusal);
             }
             return transfer.settle(paid_bytes, 0);
         };
@@ -129,8 +131,17 @@ impl Questions<'_> {
         }
         let reply = match reply {
             Some(reply) => reply,
+            // Its padding doesn't pay for both an offer and a reply, so it must join.
+            None if request.kind == Kind::Padded && !self.start_up_left().is_zero() => {
+                self.state().memory.note_opened(place.key, opened.clone());
+                let offer = self.offer(request.peer, request.id());
+                return self.advise(request.peer, Unqueued::Refusal, &offer);
+            }
             None => {
-                self.tell_of_hold(request, place);
+                // Its client expects either the reply or a confirmation.
+                if request.kind == Kind::Join {
+                    place.nudged.notify_one();
+                }
                 tokio::select! {
                     biased;
                     reply = sealing => reply,
@@ -159,20 +170,6 @@ impl Questions<'_> {
         if transfer.ticket.class != Class::FirstFlight {
             let usual = &mut state.usual_bytes[request.parts.count_ones() as usize];
             *usual = (*usual * (AVERAGED_REPLIES - 1) + bytes).div_ceil(AVERAGED_REPLIES);
-        }
-    }
-
-    /// A client would take silence for a dead server.
-    fn tell_of_hold(&self, request: &Request, place: &Place) {
-        match request.kind {
-            Kind::Join => place.nudged.notify_one(),
-            // A build is usually over before a join could come.
-            Kind::Padded if !self.start_up_left().is_zero() => self.advise(
-                request.peer,
-                Unqueued::Refusal,
-                &self.offer(request.peer, request.id()),
-            ),
-            Kind::Padded | Kind::Impatient | Kind::Tokenless => {}
         }
     }
 

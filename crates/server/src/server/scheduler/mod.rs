@@ -241,10 +241,12 @@ impl<T> Scheduler<T> {
         let longest = match (class, party) {
             (Class::Notice, ..) => Duration::MAX,
             (Class::Follow, ..) => MAX_FOLLOW_WAIT,
-            (Class::Datagram, Party::Client(_)) => MAX_LINE_WAIT,
+            (Class::FirstFlight | Class::Datagram, Party::Unproved) | (Class::Small, _) => {
+                MAX_SMALL_WAIT
+            }
+            (Class::Datagram, _) => MAX_LINE_WAIT,
             // Many clients may share an address, and a refused repair wastes a whole wait.
-            (Class::FirstFlight, Party::Client(_)) => MAX_PROVED_WAIT,
-            (Class::FirstFlight | Class::Datagram | Class::Small, ..) => MAX_SMALL_WAIT,
+            (Class::FirstFlight, _) => MAX_PROVED_WAIT,
             (Class::Medium | Class::Large, ..) => MAX_PROMISE,
         };
         let is_short = |line: &Line<T>, bytes_per_s| {
@@ -494,6 +496,10 @@ impl<T> Scheduler<T> {
     }
 
     fn charge_ranges(&mut self, place: Place, party: Party, weight: f64) {
+        // Most clients are in the pool. A debt for an idle link would put them all behind snapshots.
+        if place == Some(Range::Unproved) {
+            return;
+        }
         let others_wait = place.is_none() && self.common.len() > 0;
         for range in party.ranges() {
             self.shares.charge(self.now_s, range, weight, others_wait);

@@ -1,6 +1,7 @@
 //! The rig of the scheduler's tests.
 
 mod floods;
+mod processor;
 mod queues;
 
 use std::net::Ipv4Addr;

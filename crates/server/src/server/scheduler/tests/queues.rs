@@ -137,6 +137,20 @@ fn a_proved_question_may_wait_half_a_minute_where_an_unproved_one_is_refused() {
 }
 
 #[test]
+fn unproved_questions_that_have_had_an_idle_link_keep_their_share_beside_snapshots() {
+    let mut link = Link::new();
+    let ask = |link: &mut Link| link.ask(Party::Unproved, Class::Datagram, DELTA_BYTES);
+    link.run(10_000, |link, _| {
+        (0..2).for_each(|_| _ = ask(link).unwrap())
+    });
+    link.fill_with_snapshots();
+    let mut asked = Vec::new();
+    link.run(2000, |link, _| asked.push(ask(link).unwrap()));
+    link.idle(10);
+    assert!(asked.into_iter().all(|index| link.took_s(index) < 0.01));
+}
+
+#[test]
 fn a_near_client_lets_a_far_one_pass_only_by_what_its_round_trips_cost() {
     let mut link = Link::new();
     link.ask_as_stranger(Class::Large, 40 * SNAPSHOT_BYTES)

@@ -1,0 +1,60 @@
+//! How a short processor is divided.
+
+use super::*;
+
+/// The part of the time that turns get while the socket never runs dry.
+fn share_of_turns(line_s: f64) -> f64 {
+    let mut link = Link::new();
+    while (link.scheduler.backlog_bytes() as f64) < line_s * link.scheduler.bytes_per_s {
+        link.ask_as_stranger(Class::Datagram, DELTA_BYTES).unwrap();
+    }
+    let scheduler = &mut link.scheduler;
+    let slices = (1000..2000).filter(|&step| {
+        let is_owed = scheduler.owes_slice(TICK * step);
+        if is_owed {
+            scheduler.begin_slice();
+            scheduler.end_slice(TICK);
+        } else {
+            scheduler.note_reading(TICK * step, TICK);
+        }
+        is_owed
+    });
+    slices.count() as f64 / 1000.0
+}
+
+#[test]
+fn reading_goes_first_until_the_line_is_long() {
+    for (line_s, share) in [(0.1, 0.25), (2.0, 0.5), (20.0, 0.875)] {
+        assert!((share_of_turns(line_s) - share).abs() < 0.01, "{line_s}");
+    }
+}
+
+#[test]
+fn questions_pass_snapshots_which_keep_an_eighth_of_the_processor() {
+    let mut link = Link::new();
+    link.scheduler = Scheduler::new(u32::MAX);
+    // Says how many turns each class had. Every slice takes 10 ms.
+    let mut run = |slices| {
+        let mut turns = [0_u32; Class::COUNT];
+        for _ in 0..slices {
+            link.scheduler.begin_slice();
+            while let Some((class, _)) = link.scheduler.poll(link.now) {
+                turns[class] += 1;
+            }
+            // The two are equal work.
+            for (class, bytes) in [(Class::Large, 26_000), (Class::Datagram, 2000)].repeat(7) {
+                let party = link.stranger();
+                let mut ticket = link.scheduler.join(link.now, party, class);
+                ticket.opens_question = class == Class::Datagram;
+                (link.scheduler).request(link.now, &mut ticket, bytes, class as usize);
+            }
+            link.now += 10 * TICK;
+            link.scheduler.end_slice(10 * TICK);
+        }
+        turns
+    };
+    run(500);
+    let turns = run(500);
+    let share = f64::from(turns[Class::Large as usize]) / f64::from(turns.iter().sum::<u32>());
+    assert!((0.11..0.14).contains(&share), "{share}");
+}
