@@ -32,7 +32,7 @@ X25519 was over half of a delta, and `hpke` worked out the server's public key a
 | `graviola` | As fast in an earlier trial, but it panics on older processors |
 | `ring`, which is linked already | Its secret keys can be used only once |
 
-`aws-lc-rs` has no HPKE, so the key schedule is ours. It is tested against appendix A.2.1 of RFC 9180 and against `orion`, and both tests pass under `qemu-x86_64 -cpu qemu64`, which has no AVX.
+`aws-lc-rs` has no HPKE, so the key schedule is ours. It is tested against appendix A.2.1 of RFC 9180 and against `orion`, and both tests pass under `qemu-x86_64 -cpu qemu64`, which has no AVX, and under `qemu-aarch64`.
 
 **The roofline.** At the peak, X25519 is now 47% of the profile and `sendmsg` 22%. Hashing, encrypting and receiving are 7%. So about 48 of the 63 µs are the library's and the kernel's.
 The 33 µs more at 2,000 a second are presumably those of waking with cold caches. Plain replies or tickets would spare the agreement, but would show more of a client.
@@ -71,3 +71,8 @@ With one core there are none. An authority has none either, since its cores are 
 
 A reader for each group of sockets was not built. The readers would share one scheduler, and idle ones would give a flooded one more turns than it can do.
 More than four cores were not tried.
+
+## The herd
+
+Simulated at 1b7eb1bc, on simple paths and seed 1, with the line at both ends. `default` at half a core gives 0.504 s warm and 1.26 s cold, against targets of 0.52 and 1.4.
+`small-caches` at a quarter gives **0.98 s** warm, against 0.55. Its caches work for 20 of the 25 s that they have in the wave. Of those, 4 s go on 50,000 connections, though no client ends on a stream.
