@@ -17,6 +17,10 @@ So a former tenant of an address could spend that range's budget for as long as 
 
 The cost is that an upload which is forgotten twice may need its probe before the 24th document.
 
+## Traffic
+
+Liars could not make the posts grow. In the simulator, `piled-stamps` read 18.7, 18.4 and 18.5 MB when they kept it up for 5, 9 and 18 rounds.
+
 ## The ways in which an upload is still given up
 
 All of this is reasoned, but for the first row's last sentence.

@@ -298,7 +298,7 @@ fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
 }
 
 /// The cause in an operator's words, where TLS has its own.
-fn explain(error: &io::Error) -> String {
+pub(super) fn explain(error: &io::Error) -> String {
     match tls_cause(error) {
         Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => {
             "it speaks another version of the peer protocol; this release links only to releases 0.4 and 0.5".into()

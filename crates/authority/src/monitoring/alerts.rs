@@ -1,6 +1,7 @@
 //! Decides what needs an operator's attention.
 
 use lanternway_format::{KeyRecord, Seat, admission::params::FOUNDING_RANGES};
+use lanternway_merge::Version;
 use lanternway_protocol::Waiting;
 
 use super::{
@@ -213,9 +214,13 @@ impl Alerts {
         let Some(list) = state.list.borrow().clone() else {
             return;
         };
+        let waits = list.founding() > Some(list.height);
         let end = match rules.founding_documents_left() {
             None => "no relay has been listed yet".into(),
-            Some(left) if list.founding() > Some(list.height) => format!(
+            Some(left) if waits && Version::of(&list) < Version::V5 => format!(
+                "it lasts for at most {left} more documents, and only merge version 5 can close it sooner"
+            ),
+            Some(left) if waits => format!(
                 "it begins to close once relays run in {FOUNDING_RANGES} wide ranges, or five operators set `founding-documents`, and lasts for at most {left} more documents"
             ),
             Some(1) => "it ends with the next document".into(),

@@ -62,3 +62,14 @@ async fn a_dialler_of_release_0_4_is_let_in() {
     let connection = connecting.await.unwrap();
     assert_eq!(connection.get_ref().1.alpn_protocol(), Some(OLD_ALPN));
 }
+
+#[tokio::test]
+async fn ends_with_no_version_in_common_refuse_each_other_by_name() {
+    let (a, b) = pair(&network());
+    let mut config = (**a.links.shared.connector.config()).clone();
+    config.alpn_protocols = vec![b"lanternway-peer/3".into()];
+    let socket = TcpStream::connect(b.address).await.unwrap();
+    let connecting = TlsConnector::from(Arc::new(config)).connect(b.address.ip().into(), socket);
+    let cause = crate::link::dial::explain(&connecting.await.unwrap_err());
+    assert!(cause.contains("another version of the peer"), "{cause}");
+}

@@ -33,6 +33,13 @@ fn a_real_network_is_told_of_its_founding_window_while_that_is_open() {
     );
     assert!(said(Some(8)).unwrap().ends_with("with the next document"));
     assert_eq!(said(Some(7)), None);
+    for (version, can_close) in [(5, true), (4, false)] {
+        (scene.state.list)
+            .send_modify(|list| Arc::make_mut(list.as_mut().unwrap()).merge_version = version);
+        let text = said(Some(193)).unwrap();
+        assert_eq!(text.contains("`founding-documents`"), can_close, "{text}");
+        assert_eq!(text.contains("merge version 5"), !can_close, "{text}");
+    }
 }
 
 #[test]
