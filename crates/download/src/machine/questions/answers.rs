@@ -80,6 +80,7 @@ impl Questions {
             return;
         }
         let source = question.source;
+        question.ignored_since = (question.is_late() && wait.is_zero()).then_some(question.asked);
         question.state = State::Offered(wait);
         (self.last_offered, session.roster[source].state) = (session.now, SourceState::Lined);
         session.roster[source].had_line = true;

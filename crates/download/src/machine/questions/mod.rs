@@ -159,6 +159,7 @@ impl Questions {
         let Question { id, source, .. } = self.open[index];
         self.open[index] = Question {
             joined: Some(wait),
+            ignored_since: self.open[index].ignored_since,
             ..Question::new(id, source, State::OnTime, session)
         };
         session.roster.mark_asked(source, session.now);
@@ -172,6 +173,12 @@ impl Questions {
             let (source, waited) = (late.source, session.now - late.asked);
             self.leave(source, session);
             session.blame(source, Offence::Slow(waited));
+        }
+        // These are only reported. They have shown that they are up, and one lost datagram looks the same.
+        for question in &mut self.open {
+            if let Some(asked) = question.ignored_since.take() {
+                session.record(question.source, Offence::Slow(session.now - asked));
+            }
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Question {
     pub promised: Option<Duration>,
     /// The wait that it was offered, once it has joined that line.
     pub joined: Option<Duration>,
+    /// When it was first asked, if its server let that pass and then had no line to excuse it.
+    pub ignored_since: Option<Duration>,
     /// When it is next repeated, if it is silent.
     pub repeats_at: Duration,
     pub state: State,
@@ -60,6 +62,7 @@ impl Question {
             since: session.now,
             promised: None,
             joined: None,
+            ignored_since: None,
             repeats_at: session.now + session.patience(),
             state,
         }
