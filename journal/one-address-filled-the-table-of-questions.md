@@ -1,5 +1,7 @@
 # One address filled the table of waiting questions
 
+Overtaken by [a line as fast as the scarcer resource](a-line-as-fast-as-the-scarcer-resource.md).
+
 Found by a model that reviewed the public port.
 
 ## How it showed
