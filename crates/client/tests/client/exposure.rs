@@ -162,7 +162,8 @@ async fn a_client_that_is_steered_to_a_server_without_a_key_names_no_period_of_i
             .filter_map(|(_, head)| head.split(' ').nth(1));
         // A range names the list in use, as it does for every client.
         let paths = paths.map(|path| path.replace("snapshot/100", "update/0"));
-        let paths = Vec::from_iter(paths.filter(|path| path.contains("update/")));
+        let names_a_period = |path: &String| path.contains("update/") || path.contains("snapshot/");
+        let paths = Vec::from_iter(paths.filter(names_a_period));
         assert!(
             paths.len() > 1 && paths.iter().all(|path| path.ends_with(named)),
             "{paths:?}"

@@ -1,11 +1,12 @@
 //! Only a ready authority gives an answer that peers count.
 
+use lanternway_format::{KeyCertificate, Period, Timestamp, testing};
 use lanternway_protocol::{
     Action, Event, Input, Message, StoragePlace, Waiting,
     message::{Question, Recall, Report},
 };
 
-use crate::{hosts::displace, relays::in_production, rig::*};
+use crate::{hosts::displace, relays::in_production, rig::*, rounds::ROUND};
 
 /// The answer of this seat to its last ping, while it isn't ready.
 pub fn unready_pong(rig: &Rig, seat: u8, recall: Recall) -> Message {
@@ -169,6 +170,21 @@ fn a_round_that_it_sits_out_is_an_obstacle_until_that_is_published() {
     rig.give(Input::Document((*document).clone())).unwrap();
     assert_eq!(obstacle(&rig), None);
     rig.publish_revocation(0);
+    assert_eq!(obstacle(&rig), Some(Waiting::Key));
+}
+
+#[test]
+fn a_key_that_expires_becomes_an_obstacle() {
+    let mut rig = Rig::new();
+    rig.publish_revocation(0);
+    let (identity, last) = (&rig.net.identities[0], Period(ROUND + 1));
+    let mut key = testing::signer(identity, 9, 0);
+    let span = Timestamp(0)..rig.schedule().valid_until(last);
+    key.certificate = KeyCertificate::issue(identity, key.key.public(), 9, 0, span);
+    rig.give(Input::NewKey(key)).unwrap();
+    rig.wait_until(rig.schedule().cut(last));
+    assert_eq!(obstacle(&rig), None);
+    rig.wait_until(rig.schedule().cut(last.next()));
     assert_eq!(obstacle(&rig), Some(Waiting::Key));
 }
 
