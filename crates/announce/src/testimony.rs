@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lanternway_format::{Member, Period, PublicKey, Sealing, Timestamp, Trust};
-use lanternway_net::http::{self, header};
+use lanternway_net::http::{self, Request, Response, StatusCode, header};
 use lanternway_net::seal::{Answer, AnswerKind, Ask, MAX_ANSWER_BYTES, Question};
-use lanternway_net::{Endpoint, Transport, wire};
+use lanternway_net::{Backoff, Endpoint, Transport, wire};
 use tokio::time::{sleep, timeout};
 
 use crate::published::TIMEOUT;
@@ -18,6 +19,9 @@ const TAIL_BYTES: [usize; 2] = [128, 12 << 10];
 
 /// Long enough for a new document to reach every authority, and for a burst of clients to pass.
 const SECOND_TRY: Duration = Duration::from_millis(500);
+
+/// A little longer than a server's queue of short replies.
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Testimony {
@@ -38,7 +42,7 @@ pub(crate) struct Witness<'a> {
 }
 
 impl Witness<'_> {
-    /// Asks it, and once more if it was busy or behind.
+    /// Asks it, and once more if it failed or was behind.
     pub async fn hear(&self) -> Option<Testimony> {
         let server = self.member.url.parse().ok()?;
         let first = timeout(TIMEOUT, self.ask(&server)).await.ok()?;
@@ -47,7 +51,8 @@ impl Witness<'_> {
             Some(Testimony::Names(period)) if period >= self.trust.newest_period() => first,
             _ => {
                 sleep(SECOND_TRY).await;
-                self.ask(&server).await.or(first)
+                let second = timeout(TIMEOUT, self.ask(&server)).await;
+                second.ok().flatten().or(first)
             }
         }
     }
@@ -86,8 +91,8 @@ impl Witness<'_> {
             },
             Sealing::Plain => {
                 let path = format!("{}?{}", wire::next_path(LAST_PERIOD), wire::NOW_QUERY);
-                let reply = http::exchange(self.transport, server, http::get(&path), 0, TIMEOUT);
-                let named = wire::number(reply.await.ok()?.headers(), &wire::PERIOD).map(Period);
+                let reply = self.exchange(server, http::get(&path), 0).await?;
+                let named = wire::number(reply.headers(), &wire::PERIOD).map(Period);
                 // Or the path could take away the list that shows a revocation.
                 Some((named.filter(|it| *it >= self.trust.newest_period())?, None))
             }
@@ -110,9 +115,9 @@ impl Witness<'_> {
     async fn sealed(&self, server: &Endpoint, key: &PublicKey, held: u64) -> Option<Answer> {
         let question = Question::new(key, &Ask::update(held)).ok()?;
         let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
-        let reply = http::exchange(self.transport, server, request, MAX_ANSWER_BYTES, TIMEOUT);
+        let reply = self.exchange(server, request, MAX_ANSWER_BYTES).await?;
         let mut reader = question.reader();
-        reader.push(reply.await.ok()?.body()).ok()?;
+        reader.push(reply.body()).ok()?;
         reader.answer().cloned()
     }
 
@@ -125,8 +130,8 @@ impl Witness<'_> {
             let mut request = http::get(&wire::document_path(self.trust.newest_period().0));
             let range = format!("bytes=-{bytes}").try_into().expect("it is ASCII");
             request.headers_mut().insert(header::RANGE, range);
-            let reply = http::exchange(self.transport, server, request, wire::SMALL_BYTES, TIMEOUT);
-            let reply = reply.await.ok().filter(|it| it.status().is_success())?;
+            let reply = self.exchange(server, request, wire::SMALL_BYTES).await;
+            let reply = reply.filter(|it| it.status().is_success())?;
             let tail = String::from_utf8_lossy(reply.body());
             let mut ours = self.trust.newest_signatures().iter();
             if ours.any(|it| tail.contains(&it.signature.to_string())) {
@@ -134,5 +139,32 @@ impl Witness<'_> {
             }
         }
         Some(false)
+    }
+
+    /// Repeats a request for as long as the server is busy, so the caller must set a time limit.
+    ///
+    /// These queue with clients' downloads, as an upload doesn't. If a refusal ended the poll, a receipt
+    /// would need a dozen requests in a row to get through.
+    async fn exchange(
+        &self,
+        server: &Endpoint,
+        request: Request<Bytes>,
+        limit_bytes: usize,
+    ) -> Option<Response<Bytes>> {
+        let mut backoff = Backoff::new(FIRST_BUSY_PAUSE, SECOND_TRY);
+        loop {
+            let reply = http::exchange(
+                self.transport,
+                server,
+                request.clone(),
+                limit_bytes,
+                TIMEOUT,
+            );
+            let reply = reply.await.ok()?;
+            if reply.status() != StatusCode::SERVICE_UNAVAILABLE {
+                return Some(reply);
+            }
+            sleep(backoff.pause(rand::random())).await;
+        }
     }
 }

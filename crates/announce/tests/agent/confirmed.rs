@@ -263,3 +263,41 @@ async fn once_a_later_list_could_be_final_only_the_stampers_confirm_one() {
         assert_eq!(world.outcome(held.clone()).await.is_ok(), is_timely);
     }
 }
+
+/// Three are down. The others take each upload, and of an agent's other requests only every `nth`.
+async fn outcome_among_busy_authorities(nth: usize) -> (Result<Origin, String>, usize) {
+    let mut world = World::new(0..0);
+    world.reached = 1..7;
+    let (net, held) = (world.net.clone(), world.chain.last().cloned());
+    let requests = Arc::new(Mutex::new([0; 9]));
+    let (counts, descriptor) = (requests.clone(), testing::descriptor(0, system_time()));
+    let agent = mock::bare_agent(&net, descriptor.into(), move |seat, path, body| {
+        let reply = world.reply(seat, path, body.clone())?;
+        if SignedDescriptor::parse(body).is_err() {
+            let count = &mut counts.lock().unwrap()[usize::from(seat)];
+            *count += 1;
+            if *count % nth != 0 {
+                return Response::builder().status(503).body(wire::BUSY.into()).ok();
+            }
+        }
+        Some(reply)
+    });
+    let outcome = outcome(agent, || held.clone()).await;
+    (outcome, *requests.lock().unwrap().iter().max().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn six_that_turn_away_nine_requests_in_ten_confirm_a_list() {
+    assert_eq!(
+        outcome_among_busy_authorities(10).await,
+        (Ok(Origin::Honest), 20)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_that_stay_busy_are_asked_at_most_four_times_a_second_and_not_for_ever() {
+    let start = tokio::time::Instant::now();
+    let (outcome, requests) = outcome_among_busy_authorities(usize::MAX).await;
+    assert_unchecked(outcome);
+    assert!(requests as u64 <= 4 * start.elapsed().as_secs());
+}
