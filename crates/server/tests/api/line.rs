@@ -293,3 +293,25 @@ async fn a_server_that_has_just_started_holds_questions_for_two_seconds() {
         assert_eq!(is_busy(crowd.last(clients[0])), !catches_up);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_release_0_4_gets_a_place_only_within_two_seconds() {
+    for (ahead, served) in [(800, 1), (3000, 0)] {
+        let (mut crowd, old) = (Crowd::new(Short::Link).await, strangers(9000..9001));
+        crowd.queue(&strangers(0..300)).await;
+        crowd.send(&old, as_release_0_4).await;
+        assert!(matches!(crowd.last(old[0]), Progress::Offered { .. }));
+        assert!(!crowd.clients[&old[0]].0.confirms_places());
+        crowd.queue(&strangers(300..300 + ahead)).await;
+        crowd.listen(0.5).await;
+        let new = strangers(9001..9002);
+        crowd.send(&new, knock).await;
+        let Progress::Offered { wait, .. } = *crowd.last(new[0]) else {
+            panic!("no offer");
+        };
+        assert_eq!((0.5..2.0).contains(&wait.as_secs_f64()), served == 1);
+        crowd.send(&old, as_release_0_4).await;
+        crowd.listen(10.0).await;
+        assert_eq!(crowd.served(&old), served);
+    }
+}
