@@ -26,6 +26,8 @@ struct Line {
     lost_one_in: u64,
     /// The same for what server 0 sends.
     first_server_loses_one_in: u64,
+    /// All that the servers send between these two times is lost.
+    outage_ms: (u128, u128),
 }
 
 const FAST: Line = Line {
@@ -35,6 +37,7 @@ const FAST: Line = Line {
     is_policed: false,
     lost_one_in: u64::MAX,
     first_server_loses_one_in: u64::MAX,
+    outage_ms: (0, 0),
 };
 
 struct Run {
@@ -165,7 +168,8 @@ impl Run {
             self.sent_bytes += datagram.len();
             let takes_s = (datagram.len() + FRAMING_BYTES) as f64 / line.bytes_per_s;
             let leaves_s = self.busy_until_s.max(now_s) + takes_s;
-            let is_lost = server == 0 && self.draws(line.first_server_loses_one_in);
+            let is_lost = server == 0 && self.draws(line.first_server_loses_one_in)
+                || (line.outage_ms.0..line.outage_ms.1).contains(&self.now.as_millis());
             if !is_lost && (leaves_s - now_s) * line.bytes_per_s <= line.room_bytes {
                 self.busy_until_s = leaves_s;
                 let queued_s = if line.is_policed {
@@ -356,6 +360,59 @@ fn a_client_with_a_place_waits_in_silence_and_cancels_when_it_leaves() {
     // A pull that the cancellation overtook doesn't start it again.
     sender.handle(at(8200), &pull);
     assert_eq!(sender.due(), None);
+}
+
+#[test]
+fn a_cut_in_the_rate_stops_the_server_for_a_second_at_most() {
+    let (pull, now) = (proved(0).1, Duration::from_millis(150));
+    let mut sender = Sender::new(now, &pull);
+    assert!(sender.take(now).unwrap().length > 14_000);
+    let slower = Pull {
+        bytes_per_s: 2_500,
+        ..pull
+    };
+    sender.handle(now, &slower);
+    // At that rate the burst would take nearly six seconds.
+    assert_eq!(sender.due(), Some(now + Duration::from_secs(1)));
+}
+
+/// The rate asked of a server whose first flight came whole, when so many of seven others lost a piece.
+fn rate_beside_gaps(gaps: u8) -> u32 {
+    let (mut puller, now) = (Puller::default(), Duration::from_millis(250));
+    for server in 0..8 {
+        puller.open(server, [1; 4], 1);
+        puller.want(server, 0..BODY_BYTES);
+    }
+    for (server, pull) in puller.poll_transmit(Duration::ZERO) {
+        let run = Pull::parse(&pull).unwrap().runs[0];
+        let pieces = run.datagrams([1; 4], &[0; FIRST_BYTES as usize], None);
+        let arrived = if server < gaps { 2 } else { 3 };
+        for piece in pieces.chunks(DATAGRAM_BYTES).take(arrived) {
+            puller.handle_datagram(now, server, piece);
+        }
+        let status = Status {
+            sent_below: 3,
+            ..Status::parse(&status(1, 0)).unwrap()
+        };
+        puller.handle_datagram(now, server, &status.to_bytes());
+    }
+    let (_, last) = puller.poll_transmit(now).pop().unwrap();
+    Pull::parse(&last).unwrap().bytes_per_s
+}
+
+#[test]
+fn gaps_in_first_flights_slow_the_other_servers_only_if_most_have_one() {
+    let rates = [4, 5].map(rate_beside_gaps);
+    assert!(rates[0] > 1_000_000 && rates[1] < 10_000, "{rates:?}");
+}
+
+#[test]
+fn a_fast_line_that_loses_one_burst_regains_its_speed_by_doubling() {
+    let line = Line {
+        outage_ms: (376, 400),
+        ..FAST
+    };
+    Run::new(line).assert_within(3.0, 1.8);
 }
 
 #[test]

@@ -81,8 +81,9 @@ impl Pace {
                 self.begin(now, line, round_trip);
             }
         } else if sample.arrived_bytes >= least_bytes && elapsed_s >= round_trip_s / 2.0 {
-            // Doubling a measured speed would only overflow the line's queue.
-            let gain = if line.measured.is_some() { 1.25 } else { 2.0 };
+            // Doubling past the measured speed would only overflow the line's queue.
+            let has_room = line.measured.is_none_or(|it| 2.0 * speed < it);
+            let gain = if has_room { 2.0 } else { 1.25 };
             let quick = (gain * speed).min(self.threshold.unwrap_or(f64::INFINITY));
             let careful = (speed + growth(line, round_trip_s) * elapsed_s).min(speed * MAX_GROWTH);
             // A rate that doesn't arrive in full has only been filling a queue, and isn't raised.

@@ -240,8 +240,14 @@ impl<K: Copy + Ord> Puller<K> {
         let flights = flights.chain(self.closed.values().flatten().copied());
         let fastest = flights.clone().filter_map(|it| it.speed()).reduce(f64::max);
         self.modest_speed = fastest.map_or(MODEST_SPEED, |it| MODEST_SPEED.min(it * MODEST_SHARE));
-        // A flight with a gap counts against the others, since a policer may have cut it short.
-        let speed = |it: FirstFlight| if it.has_gap { Some(0.0) } else { it.speed() };
+        // Gaps in most flights count against the rest, since a policer may have cut them short. Gaps in
+        // a few are likelier to come from those servers' own links.
+        let gaps = flights.clone().filter(|it| it.has_gap).count();
+        let is_policed = 2 * gaps > flights.clone().count();
+        let speed = |it: FirstFlight| match it.has_gap {
+            true => is_policed.then_some(0.0),
+            false => it.speed(),
+        };
         let mut speeds: Vec<f64> = flights.clone().filter_map(speed).collect();
         speeds.sort_by(f64::total_cmp);
         // A low reading is taken, so that a few lucky ones don't decide. But it is never the lowest

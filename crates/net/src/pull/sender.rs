@@ -12,6 +12,8 @@ use crate::wire::MAX_PROMISE;
 const BURST: Duration = Duration::from_millis(10);
 /// No burst is longer than what TCP sends before it first waits.
 const MAX_BURST_PIECES: u32 = 12;
+/// The time of one piece at the lowest rate. After a deep cut, the last burst would take many seconds.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// What one proved client has asked for. Times are since any fixed moment.
 ///
@@ -73,7 +75,7 @@ impl Sender {
     pub fn due(&self) -> Option<Duration> {
         let (sent, bytes) = self.last_burst;
         let pause = Duration::from_secs(bytes.into()) / self.bytes_per_s;
-        (!self.runs.is_empty()).then_some(sent + pause)
+        (!self.runs.is_empty()).then_some(sent + pause.min(MAX_PAUSE))
     }
 
     /// How much is asked for and not yet sent.
