@@ -416,6 +416,18 @@ fn a_fast_line_that_loses_one_burst_regains_its_speed_by_doubling() {
 }
 
 #[test]
+fn a_first_pull_is_repeated_each_second_at_first_and_then_ever_more_seldom() {
+    let mut puller = Puller::default();
+    puller.open(0, [1; 4], 1);
+    puller.want(0, 0..BODY_BYTES);
+    for second in [0, 1, 2, 3, 5, 9, 17] {
+        let now = Duration::from_secs(second);
+        assert_eq!(puller.poll_timeout().unwrap_or_default(), now);
+        assert_eq!(puller.poll_transmit(now).len(), 1);
+    }
+}
+
+#[test]
 fn tokens_that_are_never_taken_draw_no_stream_of_pulls() {
     let ((mut puller, _), now) = (proved(0), Duration::from_millis(101));
     let pulls = (2..100).map(|token| {

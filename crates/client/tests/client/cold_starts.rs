@@ -136,6 +136,48 @@ fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
 }
 
 #[test]
+fn a_hinted_cache_that_restarts_is_pulled_from_when_it_is_back() {
+    let mut net = net(Down, &[Full]);
+    net.change = Some((3 * SECOND, 0, Honest));
+    let run = net.cold(0);
+    assert_eq!(
+        (run.report.outcome, run.report.wire_bytes),
+        (Outcome::Current, BYTES)
+    );
+    assert!(run.took < 7 * SECOND, "{:?}", run.took);
+    // On streams there would be a request for each range.
+    let is_later = |it: &&(Duration, usize, Request)| it.0 >= 3 * SECOND && it.1 == 0;
+    assert!(run.requests.iter().filter(is_later).count() <= 2);
+}
+
+#[test]
+fn a_hinted_cache_that_answers_the_survey_late_is_given_more_before_its_turn() {
+    let mut net = net(Queued(30 * SECOND), &[Queued(30 * SECOND)]);
+    net.conducts[0] = Silent;
+    net.change = Some((2 * SECOND, 0, Queued(3 * SECOND)));
+    let run = net.cold(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert!(run.took < 6 * SECOND, "{:?}", run.took);
+}
+
+#[test]
+fn a_lone_server_that_stays_down_is_given_up_like_a_silent_one() {
+    let mut net = Net::without_guards(&[Honest]);
+    net.change = Some((ROUND_TRIP / 2, 0, Down));
+    let run = net.cold(0);
+    assert_eq!(run.report.outcome, Outcome::Exhausted);
+    assert!((10..20).contains(&run.took.as_secs()), "{:?}", run.took);
+    assert!(run.report.requests < 20, "{}", run.report.requests);
+}
+
+#[test]
+fn a_hinted_cache_that_drops_datagrams_is_still_asked_on_a_stream() {
+    let run = net(StreamsOnly, &[Full]).cold(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert!(run.took < 4 * SECOND, "{:?}", run.took);
+}
+
+#[test]
 fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
     by_both_carriers(|| {
         let mut net = net(Queued(30 * SECOND), &[Queued(30 * SECOND)]);

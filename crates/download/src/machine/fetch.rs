@@ -185,6 +185,11 @@ impl Fetch {
         Outlook { finish, stage }
     }
 
+    /// Whether it is the first on its link, and the server has yet to answer.
+    pub fn is_unheard(&self) -> bool {
+        self.is_new_link && !self.is_answered
+    }
+
     pub fn left_bytes(&self) -> u64 {
         self.length.saturating_sub(self.received_bytes)
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::Period;
+use lanternway_net::http::HttpError;
 use lanternway_net::seal::Hint;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
@@ -71,14 +72,16 @@ pub(super) struct Holder {
     /// Until then a pull that has had its turn stays at the front of the cache's line.
     pub turn_ends: Duration,
     pub was_asked: bool,
-    /// Whether it was surveyed, and hasn't answered.
+    /// Whether it hasn't answered since it was surveyed, or found to be down.
     pub is_silent: bool,
     /// How many of its requests have been late.
     pub lates: u32,
     /// The rate at which it brought a block in time, unless it has been late since.
     pub proved_bytes_per_s: f64,
-    /// If it refused its last request, when it may be asked again.
+    /// If it refused its last request or connection, when it may be asked again.
     pub refused_until: Option<Duration>,
+    /// When it first couldn't be reached.
+    down_since: Option<Duration>,
 }
 
 impl Holder {
@@ -96,6 +99,12 @@ impl Holder {
         self.has_turn(session)
             .then_some(Duration::ZERO)
             .or(self.wait)
+    }
+
+    /// Leaves it alone for this many pauses, each of which grows with the time waited.
+    pub fn pause(&mut self, pauses: u32, session: &mut Session) {
+        let pause = session.patience() + session.now / 3;
+        self.refused_until = Some(session.now + session.jitter(pause * pauses));
     }
 
     pub fn has_turn(&self, session: &Session) -> bool {
@@ -214,7 +223,8 @@ impl Offer {
         })
     }
 
-    /// A holder is given up for a failure, unless it had made progress or another way remains.
+    /// A holder is given up for a failure, unless it had made progress, another way remains, or it may
+    /// be restarting.
     pub fn handle_failure(
         &mut self,
         id: LinkId,
@@ -232,11 +242,30 @@ impl Offer {
         if let Some(holder) = self.holder(source).filter(tries_stream) {
             (holder.carrier, holder.link) = (Carrier::Stream, None);
             session.links.close(id);
-        } else if has_delivered {
+        } else if has_delivered || self.await_restart(source, &offence, session) {
             session.record(source, offence);
         } else {
             self.blame(source, offence, session);
         }
+    }
+
+    /// Pauses a holder that can't be reached, and returns whether it did. It gets as long as a silent one
+    /// does, since the client may show itself to few others. It is tried by pull, which costs it least.
+    fn await_restart(
+        &mut self,
+        source: SourceId,
+        offence: &Offence,
+        session: &mut Session,
+    ) -> bool {
+        let is_down = matches!(offence, Offence::Http(HttpError::Connect(_)));
+        let can_pull = session.links.datagram_answered && self.blocks.is_some();
+        let Some(holder) = self.holder(source).filter(|_| is_down && can_pull) else {
+            return false;
+        };
+        (holder.carrier, holder.is_silent) = (Carrier::Pull, true);
+        holder.pause(1, session);
+        let since = *holder.down_since.get_or_insert(session.now);
+        session.now < since + session.job.policy.silence_limit
     }
 
     /// Dismisses `source` for a fault.

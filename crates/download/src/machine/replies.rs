@@ -88,9 +88,8 @@ impl Offer {
         // pace refusals alone would fill their links.
         let is_guard = |source: SourceId| session.roster[source].is_guard;
         let is_spared = !is_guard(source) && self.vouchers().any(is_guard);
-        let pause = (session.patience() + session.now / 3) * if is_spared { 8 } else { 1 };
         if let Some(holder) = self.holder(source) {
-            holder.refused_until = Some(session.now + session.jitter(pause));
+            holder.pause(if is_spared { 8 } else { 1 }, session);
         }
     }
 
@@ -112,8 +111,14 @@ impl Offer {
         match event {
             Event::Queue(wait) => {
                 self.handle_pull_answer(source);
-                let fetches = self.fetches.iter_mut().filter(|fetch| fetch.link == id);
-                fetches.for_each(|fetch| fetch.handle_promise(wait, session));
+                let is_hinted = !self.is_voucher(source);
+                if let Some(fetch) = self.fetches.iter_mut().find(|it| it.link == id) {
+                    // A cache that was away during the survey has broken no promise, and starts afresh.
+                    let is_back =
+                        is_hinted && fetch.is_unheard() && std::mem::take(&mut fetch.was_late);
+                    fetch.handle_promise(wait, session);
+                    self.add_holder(source).lates -= u32::from(is_back);
+                }
             }
             Event::Answer(Answer::Busy(_)) => {
                 self.add_holder(source).carrier = Carrier::Pull;

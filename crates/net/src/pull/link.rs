@@ -12,8 +12,10 @@ use super::{FIRST_BYTES, Id, LEASE, MAX_RUNS, Pull, Run, Status, Token, Verdict,
 use crate::datagram::DATAGRAM_BYTES;
 use crate::seal::{Blocks, PieceKey, Question};
 
-/// How long a server that has never answered is waited for, as in TCP. The wait doubles each time.
+/// How long a server that has never answered is waited for, as in TCP.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// That wait is repeated this often before it starts to double, so that a restart is soon noticed.
+const EVEN_REPEATS: u32 = 2;
 /// Shorter round trips count as this, since timers and bursts are no finer.
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// How many round trips of its rate a server may be asked for ahead. This is what bounds a
@@ -386,7 +388,8 @@ impl Link {
             }
             None => FIRST_PATIENCE,
         };
-        self.expected_from + patience * (1 << self.repeats.min(6))
+        let even = EVEN_REPEATS * u32::from(self.first_flight.is_none());
+        self.expected_from + patience * (1 << self.repeats.saturating_sub(even).min(6))
     }
 
     /// Starts the wait for the first flight anew, unless that has come.

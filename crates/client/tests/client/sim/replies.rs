@@ -124,9 +124,19 @@ impl Wire<'_> {
                     | Conduct::Choked
             )
         };
-        let Some(conduct) = self.conduct(number).filter(|it| !is_deaf(it)) else {
+        // The driver repeats a pull, so a cache that wakes answers it then.
+        let is_asleep = self.conduct(number) == Some(Conduct::Silent);
+        let (at, conduct) = match self.net.change.filter(|it| it.1 == number && is_asleep) {
+            Some((wakes, _, conduct)) => (at.max(wakes), Some(conduct)),
+            None => (at, self.conduct(number)),
+        };
+        let Some(conduct) = conduct.filter(|it| !is_deaf(it)) else {
             return;
         };
+        if conduct == Conduct::Down {
+            let refused = HttpError::Connect(ErrorKind::ConnectionRefused.into());
+            return self.tell(at, id, Event::Failed(refused.into()));
+        }
         let (period, mut body) = self.content(conduct, held);
         let wait = conduct.wait(body.len(), is_first);
         if !self.net.pulls {
