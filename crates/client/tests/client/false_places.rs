@@ -76,3 +76,9 @@ fn offers_and_refusals_in_turn_add_two_faults_in_all() {
     }
     assert_eq!(download.finish().faults.len(), 2);
 }
+
+#[test]
+fn a_first_guard_that_lures_the_client_into_a_long_line_is_left_at_once() {
+    let mut net = Net::of(&[Deferring, Honest]);
+    assert_eq!(net.warm(0).took, 2 * net.round_trip);
+}

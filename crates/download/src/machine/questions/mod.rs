@@ -193,6 +193,10 @@ impl Questions {
         };
         let gain = turn.saturating_sub(session.now + session.patience());
         self.join_within(gain / 2, session);
+        // A first offer is taken unseen only if it has no wait, so this server has broken its word.
+        if session.report.requests == 1 && !gain.is_zero() {
+            return false;
+        }
         // Each look costs a full link an offer. Shortly before the turn, a lie will soon show by itself.
         let is_near = gain <= (session.now / 2).min(MAX_REST)
             && !(self.open.iter()).any(|it| it.joined.is_some() && it.is_late());
