@@ -96,6 +96,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Waiting in long queues](waiting-in-long-queues.md). Clients believe a cache's stated wait, and don't keep asking.
 - [Late lists](late-lists.md). A client polls one guard, and asks the network file's servers only rarely.
 - [A waiting client holds one place in one line](one-place-in-one-line.md).
+- [A line as fast as the scarcer resource](a-line-as-fast-as-the-scarcer-resource.md).
+- [An empty line excuses no silence](an-empty-line-excuses-no-silence.md).
+- [Busy authorities confirmed no list](busy-authorities-confirmed-no-list.md).
 
 ## The client
 
@@ -283,6 +286,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A relay took a new identity without a word](a-lost-identity-key-went-unsaid.md).
 - [A forgotten upload is posted again](a-forgotten-upload-is-posted-again.md).
 - [Six authorities confirm the list that a receipt is judged by](six-authorities-confirm-the-list-for-a-receipt.md).
+- [Renewals were never probed again](renewals-were-never-probed-again.md).
 
 ### Keys and committees
 
@@ -400,6 +404,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Budgets hold while the founding waits](budgets-hold-while-the-founding-waits.md).
 - [The founding waits for relays in twenty ranges](the-founding-waits-for-twenty-ranges.md).
 - [Uptime counts from the founding's end](uptime-counts-from-the-foundings-end.md).
+- [A relay shed its family before the first vote on it](a-relay-shed-its-family-before-the-vote.md).
+- [An order back holds the founding open (open)](an-order-back-holds-the-founding-open.md).
 
 ### Clients
 
@@ -464,6 +470,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client kept a stand-in after its guard was valid again](a-stand-in-outlasted-its-guards-return.md).
 - [A client that was shown a second list never took a true one](a-split-list-locked-its-victim-out.md).
 - [Only the authorities settle the time](only-the-authorities-settle-the-time.md).
+- [A list expired while `fetch` waited for its annex](a-list-expired-while-its-annex-was-awaited.md).
 
 ### Downloads
 

@@ -57,6 +57,11 @@ We timed `relay --once` against nine processes of release 0.4 on loopback, with 
 
 With three authorities paused, four runs took 46 to 93 ms.
 
+## What remains
+
+Under 0.4 an agent needed only one authority and a cache. It now gets no receipt there, which an outside check found, as it pins its uploads to one origin in that way.
+The questions are sealed, so the origin could pass them on to the authorities that the agent can't reach, and learn or forge nothing. Sent with the upload, they would also need no limit of their own, and wouldn't be refused along with downloads. This hasn't been tried.
+
 ## What no rule can cure
 
 Let two liars and the thieves of four key folders answer on the relay's path, and block the other three authorities. They can run six honest authorities from the state before the revocations.
