@@ -255,7 +255,7 @@ impl Questions {
     fn expects_no_answer(&self, session: &Session) -> bool {
         let setbacks = session.roster.silent() + session.roster.count(Source::is_busy);
         setbacks >= Guards::ACTIVE
-            || self.count(State::Placed) > 0
+            || self.count(State::Placed) > 0 && session.report.requests > 1
             || self.offers().any(|(wait, _)| wait > session.patience())
     }
 
