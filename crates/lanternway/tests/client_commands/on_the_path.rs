@@ -12,6 +12,9 @@ use crate::support::{command, fail, succeed};
 use crate::tap::{OnDatagrams, OnStreams, Seen, split};
 use crate::{FETCH, HOUR, Site};
 
+/// Every client that has been refused on a stream says this alike.
+const WILL_WAIT: &str = "lanternway-wait: 30000";
+
 /// The client holds period 9, and the caches have 10.
 fn one_period_behind() -> Site {
     let site = Site::new(HOUR);
@@ -50,7 +53,10 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
         }
         Seen::Stream { request, reply } => {
             let (head, question) = split(&request).unwrap();
-            let lines: Vec<_> = head.lines().filter(|it| !it.starts_with("host:")).collect();
+            let lines: Vec<_> = head
+                .lines()
+                .filter(|it| !it.starts_with("host:") && *it != WILL_WAIT)
+                .collect();
             let expected = [
                 "POST /v1/sealed HTTP/1.1",
                 "connection: close",
