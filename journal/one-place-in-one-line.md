@@ -72,3 +72,15 @@ None was kept. The knock adds a round trip behind each silent guard, and one par
 The cure is to take the expected length from the signed list, which is the same for every client that is one list behind.
 
 **Late lists** still wait for the next poll. The plan is that a cache remembers whom it told "nothing newer" under seal, and sends them an offer when the list comes. Holding that at three guards would let no two liars hide it. It isn't built.
+
+## Two limits of the simulated tests
+
+Two loads of `lab/lab/tests/simulate.rs` ended just over their limits. Neither limit was changed. Each figure is the mean p99 of seeds 1 to 8, with that of the test's seed in brackets.
+
+| Load | Before this work | With it | Tried | Kept |
+|---|---|---|---|---|
+| A varied flood, warm | 0.28 (0.25) | 0.30 (0.28 to 0.31 from run to run) | | The unproved pool's share is 9/16, not a half: 0.27 (0.26) |
+| An `expanding` cache, cold | 1.47 (1.17) | 1.45 (1.41) | Looking twice as often: 1.53 (1.31). Joining a fallback's short line unseen: no change | A late single block moves though it has begun: 1.34 (1.31) |
+
+By count, longer deltas had put the busiest cache's honest questions just over half of its link. The price is that a forged flood can have the larger share too.
+The slowest cold clients all waited for one block from the bad cache. Looking twice as often would have passed the test and made the product worse, which only the other seeds showed.

@@ -175,11 +175,12 @@ impl Offer {
                 continue;
             };
             // A cache whose queue we have come through is worth more than one that is past its promise.
-            // The blocks then move at once, since both could start at any moment.
+            // The blocks then move at once, since both could start at any moment. So does a single block
+            // that has begun and is late.
             let holder = &self.holders[best];
             let moves = holder.has_turn(session)
                 && fetch.carrier == Carrier::Pull
-                && fetch.received_bytes == 0;
+                && (fetch.received_bytes == 0 || outlook.is_late() && set.is_power_of_two());
             let overdue = match (moves, set.is_power_of_two()) {
                 (false, _) => Duration::ZERO,
                 // A single block risks little waste, and is often all that the download waits for.
