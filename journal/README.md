@@ -99,6 +99,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A line as fast as the scarcer resource](a-line-as-fast-as-the-scarcer-resource.md).
 - [An empty line excuses no silence](an-empty-line-excuses-no-silence.md).
 - [Busy authorities confirmed no list](busy-authorities-confirmed-no-list.md).
+- [A holder that restarts](a-holder-that-restarts.md).
+- [A pull that lost a burst crawled](a-pull-that-lost-a-burst-crawled.md).
 
 ## The client
 

@@ -14,8 +14,9 @@ const SHARES: [(Width, f64); 3] = [
     (Width::Narrow, 7.0 / 128.0),
     (Width::Wide, 8.0 / 128.0),
 ];
-/// Most honest clients ask by datagram, so the pool's share is large.
-const UNPROVED_SHARE: f64 = 0.5;
+/// Most honest clients ask by datagram, so the pool's share is large. With less, a popular cache turns
+/// honest questions away while a flood has the rest of its link. With more, forged ones slow cold clients.
+const UNPROVED_SHARE: f64 = 17.0 / 32.0;
 /// A range may take this many seconds of its share at once. With less, popular caches turn more of
 /// a wave away. With more, forged datagrams that are timed to a wave hold up its cold clients longer.
 const BURST_S: f64 = 1.5;
