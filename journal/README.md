@@ -136,6 +136,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Rehearsing the sealed herd](rehearsing-the-sealed-herd.md). Sealing and guards, tried on 76 machines.
 - [A generator that keeps time through failures](a-generator-that-keeps-time.md).
 - [A lab that tells the truth](a-lab-that-tells-the-truth.md).
+- [The line on real sockets](the-line-on-real-sockets.md).
 
 ## Bugs
 

@@ -79,7 +79,7 @@ Two loads of `lab/lab/tests/simulate.rs` ended just over their limits. Neither l
 
 | Load | Before this work | With it | Tried | Kept |
 |---|---|---|---|---|
-| A varied flood, warm | 0.28 (0.25) | 0.30 (0.28 to 0.31 from run to run) A longer burst for the unproved pool, or a kinder estimate of its speed: no change. A share of 9/16: 0.27 (0.26), but two tests of forged floods failed | A share of 17/32, not a half: (0.26), and 0.30 against 0.34 over five of the seeds |
+| A varied flood, warm | 0.28 (0.25) | 0.30 (0.28 to 0.31 from run to run) | A longer burst for the unproved pool, or a kinder estimate of its speed: no change. A share of 9/16: 0.27 (0.26), but two tests of forged floods failed | A share of 17/32, not a half: (0.26), and 0.30 against 0.34 over five of the seeds |
 | An `expanding` cache, cold | 1.47 (1.17) | 1.45 (1.41) | Looking twice as often: 1.53 (1.31). Joining a fallback's short line unseen: no change | A late single block moves though it has begun: 1.34 (1.31) |
 
 By count, longer deltas had put the busiest cache's honest questions just over half of its link. The price is that a forged flood can have the larger share too: its cold wait goes from 1.54 to 1.98 on the test's seed, where it was 1.95 before this work. That share was chosen on these two loads, so it is a fit.

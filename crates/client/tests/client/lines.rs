@@ -54,6 +54,17 @@ fn silence_beside_a_line_opens_no_stream() {
 }
 
 #[test]
+fn the_longest_line_costs_one_place_one_padded_question_and_no_stream() {
+    for other in [Lined(30 * SECOND), Silent] {
+        let run = Net::of(&[Lined(30 * SECOND), other, other, other, other]).warm(0);
+        assert_eq!(run.report.way, Some(Way::Datagram));
+        assert_eq!(run.joined, [0]);
+        assert!((1..5).all(|cache| run.knocks.iter().any(|(_, to)| *to == cache)));
+        assert!(!run.requests.iter().any(|(_, to, _)| (1..5).contains(to)));
+    }
+}
+
+#[test]
 fn false_lines_at_the_guards_cost_seconds_whatever_they_promise() {
     // A line of release 0.4 had at most 2 s, which cost 3 s at each liar after the first. Four
     // guards can cost as much by silence.
