@@ -63,6 +63,14 @@ impl<E> Body<E> {
         }
     }
 
+    /// Whether the authorities have ended their support of all releases before this one.
+    pub(crate) fn requires(&self, release: &str) -> bool {
+        self.required_version.as_ref().is_some_and(|required| {
+            required.from <= self.valid_after
+                && numbers(release) <= numbers(required.version.as_str())
+        })
+    }
+
     /// The advice for the software of a relay that announces `version`. An agent that was given no
     /// version announces its own, which says nothing of the relay's.
     pub fn relay_advice(&self, version: &Word) -> Advice {

@@ -66,6 +66,7 @@ pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use log::{Log, LogError};
 pub use merge_order::{MergeOrder, MergePlan, OrderError};
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
+pub use parts::Form;
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};

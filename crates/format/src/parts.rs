@@ -5,15 +5,17 @@
 //! entry's extension, or with no entries among the header's unknown lines. Both releases so have the same base
 //! for a delta.
 
+mod held;
 mod key_tree;
 mod map;
 mod midstate;
 
-use std::borrow::Borrow;
+use std::borrow::Cow;
 
 pub use self::{
+    held::{Form, HeldMap, KEY_PROOFS, KEY_PROOFS_RELEASE},
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
-    map::{Map, MapEntry},
+    map::{Map, MapError},
     midstate::Midstate,
 };
 use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};
@@ -34,9 +36,9 @@ pub struct Parts {
 impl Parts {
     /// From what a map client holds. Only the header's text is hashed, so a reader must use the header that this
     /// text parses to.
-    pub fn new(header: &LeanBody, map: &Map, keys: Hash256) -> Self {
+    pub fn new(map: &Map, keys: Hash256) -> Self {
         Self {
-            header: Hash256::of_pieces([header_text(header).as_bytes()]),
+            header: header_hash(map.body()),
             map: map.hash(),
             keys,
         }
@@ -49,15 +51,14 @@ impl Parts {
         format!("{KEYWORD} {hash}")
     }
 
-    /// It builds no [`KeyTree`], since a merge needs only the root.
-    fn of<E: Listed>(
-        body: &Body<E>,
-        lines: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>,
-    ) -> Self {
-        let (map, leaves) = split(lines, |keys| merkle::leaf(keys.leaf()));
+    fn of(list: &LeanBody) -> Self {
         let mut tree = merkle::Frontier::default();
-        leaves.for_each(|leaf| tree.push(leaf));
-        Self::new(&body.map_header(), &map, tree.root())
+        let entries = in_map_order(&list.entries).inspect(|entry| tree.push(leaf(entry)));
+        Self {
+            header: header_hash(&list.map_header()),
+            map: map::hash(entries),
+            keys: tree.root(),
+        }
     }
 }
 
@@ -90,20 +91,27 @@ impl Body {
     }
 
     fn parts(&self) -> Parts {
-        Parts::of(self, self.lines())
+        Parts::of(&self.lean())
     }
 }
 
 impl LeanBody {
-    /// Its map and its keys.
-    pub fn split(&self) -> (Map, KeyTree) {
-        let (map, keys) = split(self.entries.iter(), |keys| keys);
-        (map, KeyTree::new(keys.collect()))
+    /// The tree of a whole list's keys, which gives each relay its proof.
+    pub fn key_tree(&self) -> KeyTree {
+        let keys = in_map_order(&self.entries).map(|entry| EntryKeys::of(&entry));
+        KeyTree::new(keys.collect())
+    }
+
+    /// That tree's root, without the memory for the tree.
+    fn keys_root(&self) -> Hash256 {
+        let mut tree = merkle::Frontier::default();
+        in_map_order(&self.entries).for_each(|entry| tree.push(leaf(&entry)));
+        tree.root()
     }
 
     /// Checks its `parts` line, if it ends with one. A client that holds the text needn't.
     pub fn check_parts(&self) -> Result<(), FalseParts> {
-        self.compare_parts(|| Parts::of(self, self.entries.iter()))
+        self.compare_parts(|| Parts::of(self))
     }
 }
 
@@ -136,23 +144,25 @@ impl<E: Listed> Body<E> {
     }
 }
 
-/// The map, and in its order what `keep` makes of each entry's keys.
-fn split<T: Clone>(
-    entries: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>,
-    keep: impl Fn(EntryKeys) -> T,
-) -> (Map, impl Iterator<Item = T>) {
-    let count = entries.len();
-    let (mut draft, mut kept) = (map::Draft::with_capacity(count), Vec::with_capacity(count));
-    for entry in entries {
-        let mut keys = EntryKeys::of(entry.borrow());
-        if kept.len() + 1 == count {
-            keys.lines = take_line(&keys.lines).0.into();
+/// A whole list's entries in map order, without its `parts` line.
+fn in_map_order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = Cow<'_, LeanEntry>> {
+    map::order(entries).map(|index| {
+        let mut entry = Cow::Borrowed(&entries[index]);
+        if index + 1 == entries.len() {
+            let (rest, _) = take_line(entries[index].extension.as_str());
+            entry.to_mut().extension =
+                (rest.parse()).expect("an extension stays one without its last line");
         }
-        draft.add(entry.borrow(), &keys);
-        kept.push(keep(keys));
-    }
-    let (map, order) = draft.finish();
-    (map, order.into_iter().map(move |index| kept[index].clone()))
+        entry
+    })
+}
+
+fn leaf(entry: &LeanEntry) -> Hash256 {
+    merkle::leaf(EntryKeys::of(entry).leaf())
+}
+
+fn header_hash(header: &LeanBody) -> Hash256 {
+    Hash256::of_pieces([header_text(header).as_bytes()])
 }
 
 /// Parts a text at its last line feed, if a `parts` line follows that.

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use crate::{
     Body, Digest, DocumentId, Endorsement, Entry, Format, LeanBody, LeanEntry, ParseError, Period,
     limits::{self, MAX_ANNEX_BYTES, PastLimit},
+    parts::HeldMap,
     text::{self, Hashed},
 };
 
@@ -342,6 +343,7 @@ pub struct UnverifiedLean {
     /// Where each entry's line starts in `text`, then where the last ends. Empty for format 1.
     line_bounds: Arc<[usize]>,
     digest: Digest,
+    map: Option<Arc<HeldMap>>,
 }
 
 impl UnverifiedLean {
@@ -384,7 +386,28 @@ impl UnverifiedLean {
             body_bytes,
             line_bounds,
             digest,
+            map: None,
         }
+    }
+
+    /// A document of which only the map is held. In place of its text it has one line, which no reader accepts.
+    pub fn from_map(map: HeldMap, signatures: Vec<Endorsement>) -> Self {
+        let text = Bytes::from_static(b"only the map of this list is held\n");
+        Self {
+            body: map.body().clone(),
+            annex: Some(Digest::default()),
+            signatures,
+            body_bytes: text.len(),
+            text,
+            line_bounds: Arc::default(),
+            digest: map.digest(),
+            map: Some(Arc::new(map)),
+        }
+    }
+
+    /// Its map, if that is all that is held.
+    pub fn map(&self) -> Option<&HeldMap> {
+        self.map.as_deref()
     }
 
     /// Reads a document's text, of either format. It has exactly one spelling.

@@ -266,3 +266,17 @@ impl TestNetwork {
         self.trust().verify(signed).expect("all authorities signed")
     }
 }
+
+/// Makes it a body that [proves keys](Body::proves_keys), and so has a map. Nothing in it may change afterwards.
+pub fn prove_keys(body: &mut Body) {
+    let word = |text: &str| text.parse().expect("a word");
+    body.params.insert(word(crate::parts::KEY_PROOFS), 1);
+    body.required_version = Some(crate::RequiredVersion {
+        version: word(crate::parts::KEY_PROOFS_RELEASE),
+        from: Timestamp(0),
+    });
+    if body.log.is_none() {
+        body.continue_log(None);
+    }
+    body.commit_to_parts();
+}

@@ -1,12 +1,12 @@
 //! The `parts` line: what it binds, and that the map alone is enough to check the signatures.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashSet, time::Duration};
 
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use lanternway_format::{
-    AnyDocument, Body, Digest, Endorsement, Entry, Flags, Hash256, LeanBody, LeanEntry, Period,
-    Role, Timestamp, UnknownLine, UnverifiedDocument, UnverifiedLean,
-    parts::{KeyProof, KeyProofError, Map, Midstate, Parts},
+    Body, Digest, Endorsement, Entry, Flags, Form, Hash256, LeanBody, LeanEntry, Period, Role,
+    Timestamp, UnknownLine, UnverifiedDocument, UnverifiedLean,
+    parts::{HeldMap, KeyProof, KeyProofError, Map, Midstate, Parts},
     testing::{self, TestNetwork},
 };
 
@@ -43,7 +43,8 @@ fn signed(mut body: Body) -> UnverifiedLean {
 #[derive(Clone)]
 struct Sent {
     header: LeanBody,
-    map: Map,
+    /// In map order.
+    entries: Vec<LeanEntry>,
     keys: Hash256,
     midstate: Vec<u8>,
     signatures: Vec<Endorsement>,
@@ -51,11 +52,11 @@ struct Sent {
 
 impl Sent {
     fn of(document: &UnverifiedLean) -> Self {
-        let (map, keys) = document.unverified_body().split();
+        let list = document.unverified_body();
         Self {
-            header: document.unverified_body().map_header(),
-            map,
-            keys: keys.root(),
+            header: list.map_header(),
+            entries: Map::of(list).entries().cloned().collect(),
+            keys: list.key_tree().root(),
             midstate: Midstate::of(document).unwrap().to_bytes(),
             signatures: document.signatures().into(),
         }
@@ -63,43 +64,22 @@ impl Sent {
 
     /// The document's digest, if a new client's trust accepts this.
     fn verify(self) -> Option<Digest> {
-        let parts = Parts::new(&self.header, &self.map, self.keys);
-        let head = Head {
-            digest: Midstate::from_bytes(&self.midstate)?.finish(&parts),
-            header: Arc::new(self.header),
-            signatures: self.signatures,
-        };
-        Some(network().trust().verify(head).ok()?.digest)
-    }
-}
-
-struct Head {
-    header: Arc<LeanBody>,
-    digest: Digest,
-    signatures: Vec<Endorsement>,
-}
-
-impl AnyDocument for Head {
-    type Entry = LeanEntry;
-
-    fn unverified_body(&self) -> &Arc<LeanBody> {
-        &self.header
+        let held = HeldMap::new(
+            self.map()?,
+            self.keys,
+            Midstate::from_bytes(&self.midstate)?,
+        );
+        let document = UnverifiedLean::from_map(held, self.signatures);
+        Some(network().trust().verify(document).ok()?.digest())
     }
 
-    fn digest(&self) -> Digest {
-        self.digest
+    fn map(&self) -> Option<Map> {
+        Map::new(self.header.clone(), self.entries.clone()).ok()
     }
 
-    fn signatures(&self) -> &[Endorsement] {
-        &self.signatures
-    }
-
-    fn annex_digest(&self) -> Option<Digest> {
-        panic!("a map client lacks it")
-    }
-
-    fn text_bytes(&self) -> usize {
-        panic!("a map client has no text")
+    fn caches(&mut self) -> [&mut LeanEntry; 2] {
+        let mut caches = self.entries.iter_mut().filter(|it| it.role == Role::Cache);
+        [(); 2].map(|()| caches.next().unwrap())
     }
 }
 
@@ -132,24 +112,35 @@ fn a_map_client_follows_hand_overs_and_needs_six_signatures() {
 #[test]
 fn a_cache_can_change_nothing_that_it_sends_a_map_client() {
     let sent = Sent::of(&signed(body(20)));
-    let lies: [fn(&mut Sent); 17] = [
+    let lies: [fn(&mut Sent); 21] = [
         |it| it.header.position_weights.guard_as_guard += 1,
         |it| it.header.votes.0[0] = 1,
         |it| it.header.int_params = [("x".parse().unwrap(), 0)].into(),
         |it| it.keys.0[31] ^= 1,
-        |it| it.map.entries[9].weight += 1,
-        |it| it.map.entries[9].traits ^= 1,
-        |it| it.map.entries[9].family = 7.try_into().ok(),
-        |it| it.map.entries[9].ipv4.as_mut().unwrap().set_port(1),
-        |it| it.map.entries[0].ipv6.as_mut().unwrap().set_port(1),
-        |it| assert!((it.map.entries[0].ipv4.replace("0.0.0.0:0".parse().unwrap())).is_none()),
-        |it| assert!((it.map.entries[3].ipv6.replace("[::]:0".parse().unwrap())).is_none()),
-        |it| it.map.entries.swap(8, 9),
-        |it| it.map.entries.truncate(19),
-        |it| it.map.traits[0] += " more",
-        |it| it.map.traits = vec![it.map.traits.concat(), String::new()],
-        |it| it.map.cache_keys[0].onion_key.0[0] ^= 1,
-        |it| it.map.cache_keys.swap(0, 1),
+        |it| it.entries[9].weight += 1,
+        |it| it.entries[9].flags ^= Flags::GUARD,
+        |it| {
+            it.entries[9].family = it.entries[9]
+                .family
+                .xor(it.entries.iter().find_map(|it| it.family))
+        },
+        |it| it.entries[9].ipv4.as_mut().unwrap().set_port(1),
+        |it| it.entries[0].ipv6.as_mut().unwrap().set_port(1),
+        |it| assert!((it.entries[0].ipv4.replace("0.0.0.0:0".parse().unwrap())).is_none()),
+        |it| assert!((it.entries[3].ipv6.replace("[::]:0".parse().unwrap())).is_none()),
+        |it| it.entries.swap(8, 9),
+        |it| it.entries.truncate(19),
+        |it| it.entries[0].extension = " more".parse().unwrap(),
+        |it| it.entries[0].version = "9".parse().unwrap(),
+        |it| it.entries[0].policy = "accept:25".parse().unwrap(),
+        |it| it.caches()[0].role = Role::Relay,
+        |it| it.caches()[0].id.0[15] ^= 1,
+        |it| it.caches()[0].onion_key.0[0] ^= 1,
+        |it| it.caches()[0].extension = "\npq AAAA".parse().unwrap(),
+        |it| {
+            let [a, b] = it.caches();
+            (a.id, a.onion_key, b.id, b.onion_key) = (b.id, b.onion_key, a.id, a.onion_key);
+        },
     ];
     for (number, lie) in lies.iter().enumerate() {
         let mut sent = sent.clone();
@@ -165,9 +156,84 @@ fn a_cache_can_change_nothing_that_it_sends_a_map_client() {
 }
 
 #[test]
+fn what_the_hash_does_not_cover_never_reaches_a_map() {
+    let mut sent = Sent::of(&signed(body(20)));
+    let honest = sent.map().unwrap();
+    for entry in &mut sent.entries {
+        entry.family.iter_mut().for_each(|name| name.0[0] ^= 1);
+        if entry.role == Role::Relay {
+            (entry.id.0, entry.onion_key.0) = ([7; 16], [7; 32]);
+            entry.extension = "\npq AAAA".parse().unwrap();
+        }
+    }
+    assert_eq!(sent.map(), Some(honest));
+}
+
+#[test]
+fn a_map_passes_neither_for_a_text_nor_for_a_list_with_keys() {
+    let list = signed(body(20));
+    let map = list.to_map().unwrap();
+    assert_eq!([list.form(), map.form()], [Form::List, Form::Map]);
+    assert!(UnverifiedLean::parse(map.text()).is_err());
+    for relay in map.unverified_body().relays() {
+        assert!(relay.lacks_keys() && relay.id.to_string().starts_with("unknown+"));
+    }
+    let mut whole = (list.unverified_body().entries.iter()).chain(map.unverified_body().caches());
+    assert!(!whole.any(LeanEntry::lacks_keys));
+}
+
+#[test]
+fn each_entry_of_a_map_has_the_position_of_its_proof_even_at_a_shared_address() {
+    let mut body = body(40);
+    for (entry, number) in body.entries.iter_mut().zip(0..) {
+        entry.weight = number;
+        if number % 2 == 0 {
+            entry.profile.ipv4 = "127.1.0.7:9001".parse().ok();
+        }
+    }
+    let list = signed(body);
+    let (held, list) = (list.to_map().unwrap(), list.unverified_body());
+    let (map, tree) = (held.map().unwrap(), list.key_tree());
+    for entry in &held.unverified_body().entries {
+        let proof = tree.prove(list.entries[entry.weight as usize].id).unwrap();
+        let position = map.position(entry.id).unwrap();
+        assert!(proof.verify(map.keys_root(), position, 40).is_ok());
+    }
+    assert_eq!(map.position(list.relays().next().unwrap().id), None);
+}
+
+#[test]
+fn a_list_with_a_false_line_or_none_has_no_map() {
+    let mut body = body(20);
+    assert_eq!(network().sign_by(body.clone(), 0..6).to_map(), None);
+    body.commit_to_parts();
+    body.entries[0].weight += 1;
+    assert_eq!(network().sign_by(body, 0..6).to_map(), None);
+}
+
+#[test]
+fn the_parameter_counts_only_once_a_release_that_knows_it_is_required() {
+    let mut on = body(1);
+    testing::prove_keys(&mut on);
+    assert!(on.proves_keys());
+    let edits: [fn(&mut Body); 5] = [
+        |it| it.params.clear(),
+        |it| it.log = None,
+        |it| it.required_version = None,
+        |it| it.required_version.as_mut().unwrap().version = "0.4.9".parse().unwrap(),
+        |it| it.required_version.as_mut().unwrap().from = it.valid_until,
+    ];
+    for (number, edit) in edits.iter().enumerate() {
+        let mut body = on.clone();
+        edit(&mut body);
+        assert!(!body.proves_keys(), "edit {number}");
+    }
+}
+
+#[test]
 fn further_words_of_the_last_entry_do_not_pass_for_a_parts_line() {
     let mut sent = Sent::of(&signed(body(1)));
-    let line = Parts::new(&sent.header, &sent.map, sent.keys).line();
+    let line = Parts::new(&sent.map().unwrap(), sent.keys).line();
     for (separator, passes) in [("\n", true), (" ", false)] {
         let mut body = body(1);
         body.entries[0].extension = format!("{separator}{line}").parse().unwrap();
@@ -208,11 +274,13 @@ fn a_change_to_any_field_makes_the_line_false() {
 fn later_words_and_flags_go_in_the_map_and_later_lines_in_the_proof() {
     let mut body = body(1);
     body.entries[0].extension = "Running,Valid,Wide can=more\npq AAAA".parse().unwrap();
-    let (map, keys) = signed(body).unverified_body().split();
-    assert_eq!(
-        map.traits,
-        ["relay Running,Valid,Wide 0.1.0 reject:1-65535 can=more"]
+    let document = signed(body);
+    let (map, keys) = (
+        document.to_map().unwrap(),
+        document.unverified_body().key_tree(),
     );
+    let held = &map.unverified_body().entries[0];
+    assert_eq!(held.extension.as_str(), "Running,Valid,Wide can=more");
     assert_eq!(&*keys.keys()[0].lines, "\npq AAAA");
     let proof = keys.prove(keys.keys()[0].id).unwrap();
     assert_eq!(KeyProof::from_bytes(&proof.to_bytes()), Ok(proof));
@@ -239,7 +307,7 @@ fn the_line_comes_last_and_once_and_reads_back() {
 #[test]
 fn a_proof_is_as_rfc_6962_has_it_and_holds_only_at_its_position() {
     for count in 0..35 {
-        let (_, tree) = signed(body(count as u32)).unverified_body().split();
+        let tree = signed(body(count as u32)).unverified_body().key_tree();
         let mut stock = MemoryBackedTree::<sha2::Sha256, _>::new();
         (tree.keys().iter()).for_each(|it| stock.push([&it.id.0[..], &it.onion_key.0].concat()));
         assert_eq!(tree.root().0[..], stock.root().as_bytes()[..]);
@@ -261,7 +329,7 @@ fn a_proof_is_as_rfc_6962_has_it_and_holds_only_at_its_position() {
 
 #[test]
 fn a_proof_that_is_changed_cut_or_lengthened_is_refused() {
-    let (_, tree) = signed(body(20)).unverified_body().split();
+    let tree = signed(body(20)).unverified_body().key_tree();
     let bytes = tree.prove(tree.keys()[7].id).unwrap().to_bytes();
     let holds = |bytes: &[u8]| {
         KeyProof::from_bytes(bytes).is_ok_and(|it| it.verify(tree.root(), 7, 20).is_ok())

@@ -6,7 +6,7 @@ use std::{fs, path::Path, time::Duration};
 
 use lanternway_format::{
     Body, Document, Entry, Flags, Period, Role,
-    parts::{Midstate, Parts},
+    parts::{Map, Midstate, Parts},
     testing::{self, TestNetwork},
 };
 
@@ -60,8 +60,8 @@ fn child(test: &TestNetwork, parent: Option<&Document>) -> Body {
 /// The values on the way from a document to its `parts` line and back to its digest.
 fn steps(document: &Document) -> String {
     let lean = document.lean();
-    let (map, tree) = lean.body().split();
-    let Parts { header, map, keys } = Parts::new(&lean.body().map_header(), &map, tree.root());
+    let tree = lean.body().key_tree();
+    let Parts { header, map, keys } = Parts::new(&Map::of(lean.body()), tree.root());
     let midstate = hex::encode(Midstate::of(&lean).unwrap().to_bytes());
     let proofs = tree.keys().iter().map(|it| tree.prove(it.id).unwrap());
     let proofs = Vec::from_iter(proofs.map(|proof| hex::encode(proof.to_bytes())));

@@ -1,198 +1,237 @@
 //! The map: all that choosing a path or a cache needs, which is every field but relays' ids and keys.
 
-use std::{
-    collections::HashMap,
-    net::{SocketAddrV4, SocketAddrV6},
-    num::NonZeroU32,
-};
+use std::{borrow::Borrow, collections::HashMap, net::SocketAddrV4, sync::Arc};
 
 use super::EntryKeys;
 use crate::{
-    Fingerprint, Hash256, LeanEntry, Role,
+    Fingerprint, Hash256, LeanBody, LeanEntry, MAX_ENTRIES, PublicKey, Role,
     text::{self, Hashed, Sink},
 };
 
-/// A document's entries in *map order*: by IPv4 address and port, then by IPv6 address and port, then by id. An
-/// absent address comes first. Neighbours in that order are alike, so they code cheaply.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// How every stand-in id starts. It is spelled `unknown+`.
+const STAND_IN: [u8; 6] = [0xba, 0x79, 0x27, 0xa3, 0x09, 0xfe];
+
+/// A document's header and entries, without what relays prove themselves.
+///
+/// It is a [`LeanBody`], so that one piece of code chooses from a list and from a map. Caches are whole. A relay
+/// [lacks its keys](LeanEntry::lacks_keys), and has a *stand-in* id, made of its address.
+///
+/// *Map order* is by IPv4 address and port, then by IPv6 address and port, then by true id. An absent address comes
+/// first. An entry's index in that order is its *position*. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Map {
-    /// An entry's index here is its *position*.
-    pub entries: Vec<MapEntry>,
-    /// Each distinct `ROLE FLAGS VERSION POLICY`, with any further words, in order of first use.
-    pub traits: Vec<String>,
-    /// The keys of the caches among the entries, in order. A client seals its first datagram to one.
-    pub cache_keys: Vec<EntryKeys>,
+    /// Stand-ins ascend in map order, so the relays are in that order here too.
+    body: Arc<LeanBody>,
+    /// In map order.
+    caches: Arc<[Placed]>,
 }
 
-/// What the map has of a [`LeanEntry`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct MapEntry {
-    /// As listed.
-    pub ipv4: Option<SocketAddrV4>,
-    /// As listed.
-    pub ipv6: Option<SocketAddrV6>,
-    /// As listed.
-    pub weight: u32,
-    /// Families are numbered from 1, in order of their first members.
-    pub family: Option<NonZeroU32>,
-    /// An index into [`Map::traits`].
-    pub traits: u32,
+struct Placed {
+    position: usize,
+    /// Among the body's entries.
+    index: usize,
+}
+
+/// Why entries are no map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum MapError {
+    #[error("the map has more than {MAX_ENTRIES} entries")]
+    TooLarge,
+    #[error("the map's entries are not in order of address")]
+    Order,
+    #[error("two of the map's entries have one id")]
+    RepeatedId,
 }
 
 impl Map {
-    /// The SHA-256 of its bytes. Every list and text there has its length, and every address says whether it is
-    /// present. Otherwise a cache could pass one map off as another, such as by giving relays the address `[::]:0`.
-    pub fn hash(&self) -> Hash256 {
-        let (digest, _) = Hashed::of(|out| {
-            put_length(self.entries.len(), out.buffer());
-            for entry in &self.entries {
-                entry.write(out.buffer());
-            }
-            put_length(self.traits.len(), out.buffer());
-            for traits in &self.traits {
-                put_bytes(traits.as_bytes(), out.buffer());
-            }
-            put_length(self.cache_keys.len(), out.buffer());
-            for keys in &self.cache_keys {
-                put_bytes(&keys.leaf().concat(), out.buffer());
-            }
-        });
-        Hash256(digest.0)
+    /// That of a whole list.
+    pub fn of(list: &LeanBody) -> Self {
+        let entries = super::in_map_order(&list.entries).map(|entry| entry.into_owned());
+        Self::arrange(list.map_header(), entries.collect())
     }
-}
 
-impl MapEntry {
-    fn write(&self, out: &mut Vec<u8>) {
-        out.push(self.ipv4.is_some().into());
-        if let Some(address) = self.ipv4 {
-            out.extend(address.ip().octets());
-            out.extend(address.port().to_be_bytes());
+    /// From a [header](crate::Body::map_header) and entries in map order. A family may have any name that only its
+    /// members share. Relays' ids, onion keys and following lines are dropped, since the hash doesn't cover them.
+    pub fn new(header: LeanBody, entries: Vec<LeanEntry>) -> Result<Self, MapError> {
+        if entries.len() > MAX_ENTRIES {
+            return Err(MapError::TooLarge);
         }
-        out.push(self.ipv6.is_some().into());
-        if let Some(address) = self.ipv6 {
-            out.extend(address.ip().octets());
-            out.extend(address.port().to_be_bytes());
+        if !entries.is_sorted_by_key(|entry| address_number(entry.ipv4)) {
+            return Err(MapError::Order);
         }
-        let family = self.family.map_or(0, NonZeroU32::get);
-        for number in [self.weight, family, self.traits] {
-            out.extend(number.to_be_bytes());
-        }
+        let map = Self::arrange(header, entries);
+        let is_distinct = map.body.entries.is_sorted_by(|a, b| a.id < b.id);
+        is_distinct.then_some(map).ok_or(MapError::RepeatedId)
     }
-}
 
-fn put_length(length: usize, out: &mut Vec<u8>) {
-    out.extend((length as u32).to_be_bytes());
-}
-
-fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
-    put_length(bytes.len(), out);
-    out.extend_from_slice(bytes);
-}
-
-/// A map that is still in order of id, and numbered in that order. So each large entry is read once, in turn.
-#[derive(Default)]
-pub(super) struct Draft {
-    /// Each with its keys, if it is a cache.
-    entries: Vec<(MapEntry, Option<Box<EntryKeys>>)>,
-    traits: HashMap<Vec<u8>, u32>,
-    families: HashMap<Fingerprint, NonZeroU32>,
-    /// Saves an allocation for each entry.
-    spelled: Vec<u8>,
-}
-
-impl Draft {
-    pub(super) fn with_capacity(entries: usize) -> Self {
+    fn arrange(mut body: LeanBody, mut entries: Vec<LeanEntry>) -> Self {
+        let (mut caches, mut position) = (Vec::new(), 0);
+        for tied in entries.chunk_by_mut(|a, b| a.ipv4 == b.ipv4) {
+            for (entry, rank) in tied.iter_mut().zip(0..) {
+                match entry.role {
+                    Role::Relay => entry.drop_keys(rank),
+                    Role::Cache => caches.push((position, entry.id)),
+                }
+                position += 1;
+            }
+        }
+        // A stable sort would need room for a second copy.
+        entries.sort_unstable_by_key(|entry| u128::from_be_bytes(entry.id.0));
+        LeanEntry::name_families(&mut entries);
+        let place = |(position, id)| Placed {
+            position,
+            index: entries.partition_point(|entry| entry.id < id),
+        };
+        let caches = caches.into_iter().map(place).collect();
+        body.entries = entries;
         Self {
-            entries: Vec::with_capacity(entries),
-            ..Self::default()
+            body: Arc::new(body),
+            caches,
         }
     }
 
-    pub(super) fn add(&mut self, entry: &LeanEntry, keys: &EntryKeys) {
-        self.spelled.clear();
-        text::write_traits(entry, &mut self.spelled);
-        let traits = self.traits.get(&self.spelled).copied().unwrap_or_else(|| {
-            let next = self.traits.len() as u32;
-            self.traits.insert(self.spelled.clone(), next);
-            next
-        });
-        let next = NonZeroU32::MIN.saturating_add(self.families.len() as u32);
-        let drafted = MapEntry {
-            ipv4: entry.ipv4,
-            ipv6: entry.ipv6,
-            weight: entry.weight,
-            family: (entry.family).map(|name| *self.families.entry(name).or_insert(next)),
-            traits,
-        };
-        let keys = (entry.role == Role::Cache).then(|| keys.clone().into());
-        self.entries.push((drafted, keys));
+    /// Its header, and its entries in order of id.
+    pub fn body(&self) -> &Arc<LeanBody> {
+        &self.body
     }
 
-    /// The map, and the entries' indices in its order.
-    pub(super) fn finish(self) -> (Map, Vec<usize>) {
-        let order = self.order();
-        let mut traits = Renumbering::new(self.traits.len());
-        let mut families = Renumbering::new(self.families.len());
-        let mut cache_keys = Vec::new();
-        let place = |index: &usize| {
-            let (entry, keys) = &self.entries[*index];
-            cache_keys.extend(keys.as_deref().cloned());
-            let family =
-                |old: NonZeroU32| NonZeroU32::MIN.saturating_add(families.of(old.get() - 1));
-            MapEntry {
-                family: entry.family.map(family),
-                traits: traits.of(entry.traits),
-                ..*entry
+    /// Its entries, in map order.
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = &LeanEntry> {
+        let (mut relays, mut caches) = (self.body.relays(), self.caches.iter().peekable());
+        (0..self.body.entries.len()).map(move |position| {
+            match caches.next_if(|cache| cache.position == position) {
+                Some(cache) => &self.body.entries[cache.index],
+                None => relays.next().expect("an entry is a cache or a relay"),
             }
-        };
-        let entries = order.iter().map(place).collect();
-        let mut texts = vec![String::new(); self.traits.len()];
-        for (text, old) in self.traits {
-            texts[traits.of(old) as usize] = String::from_utf8(text).expect("written from strings");
-        }
-        let map = Map {
-            entries,
-            traits: texts,
-            cache_keys,
-        };
-        (map, order)
-    }
-
-    /// The entries' indices, in map order.
-    fn order(&self) -> Vec<usize> {
-        // One number stands for the IPv4 address and its port, which nearly always decide.
-        let number = |it: SocketAddrV4| u64::from(it.ip().to_bits()) << 16 | u64::from(it.port());
-        let ipv4 = |(entry, _): &(MapEntry, _)| entry.ipv4.map_or(0, |it| 1 + number(it));
-        let mut order: Vec<_> = self.entries.iter().map(ipv4).zip(0usize..).collect();
-        order.sort_unstable_by_key(|(ipv4, _)| *ipv4);
-        for tied in order.chunk_by_mut(|a, b| a.0 == b.0) {
-            tied.sort_unstable_by_key(|&(_, index)| {
-                let ipv6 = self.entries[index].0.ipv6;
-                (ipv6.map(|it| (it.ip().to_bits(), it.port())), index)
-            });
-        }
-        order.into_iter().map(|(_, index)| index).collect()
-    }
-}
-
-/// New numbers from 0, in the order in which the old ones are first asked for.
-struct Renumbering {
-    new: Vec<Option<u32>>,
-    given: u32,
-}
-
-impl Renumbering {
-    fn new(count: usize) -> Self {
-        Self {
-            new: vec![None; count],
-            given: 0,
-        }
-    }
-
-    fn of(&mut self, old: u32) -> u32 {
-        *self.new[old as usize].get_or_insert_with(|| {
-            self.given += 1;
-            self.given - 1
         })
+    }
+
+    /// The position of the entry that has this id here, where its [`KeyProof`](super::KeyProof) must hold.
+    pub fn position(&self, id: Fingerprint) -> Option<usize> {
+        let index = (self.body.entries).binary_search_by_key(&id, |entry| entry.id);
+        let (index, caches) = (index.ok()?, self.caches.iter());
+        if let Some(cache) = caches.clone().find(|cache| cache.index == index) {
+            return Some(cache.position);
+        }
+        let among_relays = index - caches.clone().filter(|it| it.index < index).count();
+        Some(caches.fold(among_relays, |at, it| at + usize::from(it.position <= at)))
+    }
+
+    /// The SHA-256 of its bytes.
+    pub fn hash(&self) -> Hash256 {
+        hash(self.entries())
+    }
+}
+
+impl LeanEntry {
+    /// Whether this is a relay of a [`Map`]. Its onion key is then zero, and its id is a stand-in that means
+    /// nothing outside that one document. Its [`KeyProof`](super::KeyProof) has both.
+    pub fn lacks_keys(&self) -> bool {
+        self.role == Role::Relay
+            && self.id.0.starts_with(&STAND_IN)
+            && self.onion_key == PublicKey::default()
+    }
+
+    /// `rank` counts the earlier entries with the same IPv4 address and port, or with none.
+    fn drop_keys(&mut self, rank: u32) {
+        let number = u128::from(address_number(self.ipv4)) << 24 | u128::from(rank);
+        self.id = Fingerprint(number.to_be_bytes());
+        self.id.0[..STAND_IN.len()].copy_from_slice(&STAND_IN);
+        self.onion_key = PublicKey::default();
+        let (_, lines) = self.extension.words_and_lines();
+        if !lines.is_empty() {
+            let text = self.extension.as_str();
+            self.extension = (text[..text.len() - lines.len()].parse())
+                .expect("an extension stays one without its lines");
+        }
+    }
+}
+
+/// One number for an IPv4 address and its port, in map order.
+fn address_number(ipv4: Option<SocketAddrV4>) -> u64 {
+    ipv4.map_or(0, |it| {
+        1 << 48 | u64::from(it.ip().to_bits()) << 16 | u64::from(it.port())
+    })
+}
+
+/// The indices of a whole list's entries, in map order.
+pub(super) fn order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = usize> + use<> {
+    let numbers = entries.iter().map(|entry| address_number(entry.ipv4));
+    let mut order: Vec<_> = numbers.zip(0usize..).collect();
+    // The IPv4 address and its port nearly always decide.
+    order.sort_unstable_by_key(|(ipv4, _)| *ipv4);
+    for tied in order.chunk_by_mut(|a, b| a.0 == b.0) {
+        tied.sort_unstable_by_key(|&(_, index)| {
+            let ipv6 = entries[index].ipv6;
+            (ipv6.map(|it| (it.ip().to_bits(), it.port())), index)
+        });
+    }
+    order.into_iter().map(|(_, index)| index)
+}
+
+/// The SHA-256 of the map of these entries, which are in map order. Every list and text there has its length, and
+/// every address says whether it is present. Otherwise a cache could pass one map off as another, such as by
+/// giving relays the address `[::]:0`.
+pub(super) fn hash(entries: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>) -> Hash256 {
+    let (mut traits, mut families) = (HashMap::<Vec<u8>, u32>::new(), HashMap::new());
+    let (mut texts, mut leaves, mut spelled) = (List::default(), List::default(), Vec::new());
+    let (digest, _) = Hashed::of(|out| {
+        out.buffer().extend((entries.len() as u32).to_be_bytes());
+        for entry in entries {
+            let entry = entry.borrow();
+            spelled.clear();
+            text::write_traits(entry, &mut spelled);
+            let traits = traits.get(&spelled).copied().unwrap_or_else(|| {
+                traits.insert(spelled.clone(), texts.count);
+                texts.push(&spelled)
+            });
+            let next = families.len() as u32 + 1;
+            let family = (entry.family).map_or(0, |name| *families.entry(name).or_insert(next));
+            let out = out.buffer();
+            write_addresses(entry, out);
+            for number in [entry.weight, family, traits] {
+                out.extend(number.to_be_bytes());
+            }
+            if entry.role == Role::Cache {
+                leaves.push(&EntryKeys::of(entry).leaf().concat());
+            }
+        }
+        for list in [texts, leaves] {
+            out.buffer().extend(list.count.to_be_bytes());
+            out.buffer().extend(list.bytes);
+        }
+    });
+    Hash256(digest.0)
+}
+
+fn write_addresses(entry: &LeanEntry, out: &mut Vec<u8>) {
+    out.push(entry.ipv4.is_some().into());
+    if let Some(address) = entry.ipv4 {
+        out.extend(address.ip().octets());
+        out.extend(address.port().to_be_bytes());
+    }
+    out.push(entry.ipv6.is_some().into());
+    if let Some(address) = entry.ipv6 {
+        out.extend(address.ip().octets());
+        out.extend(address.port().to_be_bytes());
+    }
+}
+
+/// Strings, each after its length.
+#[derive(Default)]
+struct List {
+    count: u32,
+    bytes: Vec<u8>,
+}
+
+impl List {
+    /// Returns the string's index.
+    fn push(&mut self, string: &[u8]) -> u32 {
+        self.bytes.extend((string.len() as u32).to_be_bytes());
+        self.bytes.extend_from_slice(string);
+        self.count += 1;
+        self.count - 1
     }
 }

@@ -1,0 +1,112 @@
+//! A document of which only the map is held.
+
+use std::{fmt, ops::Deref};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Map, Midstate, Parts};
+use crate::{Body, Digest, Hash256, LeanDocument, UnverifiedLean, Verified};
+
+/// The network parameter which says that relays prove their keys. See [`Body::proves_keys`].
+pub const KEY_PROOFS: &str = "key-proofs";
+
+/// The first release whose clients check key proofs.
+pub const KEY_PROOFS_RELEASE: &str = "0.5.0";
+
+/// How much of a document is held, or sent.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    /// The whole list.
+    #[default]
+    List,
+    /// Its [`Map`].
+    Map,
+}
+
+impl fmt::Display for Form {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::List => "list",
+            Self::Map => "map",
+        })
+    }
+}
+
+/// A map, and what ties it to its document's digest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeldMap {
+    map: Map,
+    keys_root: Hash256,
+    midstate: Midstate,
+}
+
+impl HeldMap {
+    /// Nobody need vouch for any of the three: signatures on its [digest](Self::digest) do.
+    pub fn new(map: Map, keys_root: Hash256, midstate: Midstate) -> Self {
+        Self {
+            map,
+            keys_root,
+            midstate,
+        }
+    }
+
+    /// What key proofs are checked against.
+    pub fn keys_root(&self) -> Hash256 {
+        self.keys_root
+    }
+
+    /// The hash of the text that isn't held.
+    pub fn midstate(&self) -> &Midstate {
+        &self.midstate
+    }
+
+    /// The digest of the document that commits to it.
+    pub fn digest(&self) -> Digest {
+        (self.midstate).finish(&Parts::new(&self.map, self.keys_root))
+    }
+}
+
+impl Deref for HeldMap {
+    type Target = Map;
+
+    fn deref(&self) -> &Map {
+        &self.map
+    }
+}
+
+impl UnverifiedLean {
+    /// How much of it is held.
+    pub fn form(&self) -> Form {
+        self.map().map_or(Form::List, |_| Form::Map)
+    }
+
+    /// The same document as a map. `None` unless it ends with a true `parts` line.
+    pub fn to_map(&self) -> Option<Self> {
+        if self.map().is_some() {
+            return Some(self.clone());
+        }
+        let (midstate, list) = (Midstate::of(self)?, self.unverified_body());
+        let held = HeldMap::new(Map::of(list), list.keys_root(), midstate);
+        Some(Self::from_map(held, self.signatures().into())).filter(|map| map == self)
+    }
+}
+
+impl LeanDocument {
+    /// The same document as a map. `None` unless it ends with a true `parts` line.
+    pub fn to_map(&self) -> Option<Self> {
+        self.0.to_map().map(Verified)
+    }
+}
+
+impl<E> Body<E> {
+    /// Whether relays prove their keys to every client, so that the map is enough.
+    ///
+    /// A client that asked for no proofs would stand out. So the parameter counts only once the authorities require
+    /// a release that knows it. A document without `log` is of a merge version that has no map.
+    pub fn proves_keys(&self) -> bool {
+        self.param(KEY_PROOFS).is_some() && self.log.is_some() && self.requires(KEY_PROOFS_RELEASE)
+    }
+}
