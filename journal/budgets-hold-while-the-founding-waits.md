@@ -1,5 +1,7 @@
 # Budgets hold while the founding waits
 
+The wait [has since got a line of its own](an-order-back-holds-the-founding-open.md).
+
 Once [the founding waited for twenty ranges](the-founding-waits-for-twenty-ranges.md), `lanternway-sim budgets --first 2` failed: a /24 added 14,658 bytes to one delta, where 4,000 are allowed.
 One test, `is_founding`, decided both who is a founder and whether rates are limited. So a network in fewer than twenty ranges had no budgets for 196 documents, where release 0.4 had none for four.
 The limits on new relays and on second addresses were lifted with them. The simulator was right, and is unchanged.

@@ -1,6 +1,6 @@
 # The founding waits for relays in twenty ranges
 
-The wait also lifted the budgets, until [they were made to hold in it](budgets-hold-while-the-founding-waits.md).
+The wait also lifted the budgets, until [they were made to hold in it](budgets-hold-while-the-founding-waits.md). It [needed a line of its own](an-order-back-holds-the-founding-open.md) after all.
 
 One relay that came four documents before all others was the only possible guard for 192. [The earlier entry](a-lone-founder-is-the-only-guard.md) shows that no rule can tell honest founders from a stranger's. That still holds.
 But one forgotten test relay was enough, and a rule can raise that price.

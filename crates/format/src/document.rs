@@ -50,8 +50,10 @@ pub struct Body<E = Entry> {
     pub log: Option<crate::Log>,
     /// What [`final_height`](Self::final_height) gives, in a document that follows a gap.
     pub final_before_gap: Option<Height>,
-    /// The height of the first document that listed a relay. Merge version 3 doesn't record it.
+    /// The height from which the founding's last documents count. Merge version 3 doesn't record it.
     pub founding_height: Option<Height>,
+    /// While the founding waits for more relays, the height of the first document that listed one.
+    pub founding_waits_since: Option<Height>,
     /// The void periods, while a batch from them could still be merged. Merge version 3 records none.
     pub voidings: crate::Voidings,
     /// The version of the merge's rules.
@@ -111,6 +113,7 @@ impl Default for Body {
             log: Default::default(),
             final_before_gap: Default::default(),
             founding_height: Default::default(),
+            founding_waits_since: Default::default(),
             voidings: Default::default(),
             merge_version: Default::default(),
             merge_plan: Default::default(),
@@ -185,6 +188,7 @@ impl<E> Body<E> {
             log: self.log,
             final_before_gap: self.final_before_gap,
             founding_height: self.founding_height,
+            founding_waits_since: self.founding_waits_since,
             voidings: self.voidings.clone(),
             merge_version: self.merge_version,
             merge_plan: self.merge_plan,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternway_format::{
-    Body, Height, Network,
+    Body, Network,
     admission::{
         Prefix, Width,
         params::{FOUNDING_DOCUMENTS, FOUNDING_RANGES, FOUNDING_WAIT_DOCUMENTS, Rules},
@@ -12,28 +12,31 @@ use lanternway_format::{
 
 use crate::Version;
 
-/// The height from which the founding's last documents are counted. While the window waits for more relays,
-/// it is the height still to come at which that wait runs out.
-pub(crate) fn height(
-    version: Version,
-    network: &Network,
-    old: &Body,
-    body: &Body,
-) -> Option<Height> {
+/// Records the height from which the founding's last documents are counted.
+///
+/// While the window waits for more relays, each document puts that off only to the next. Version 4 never
+/// lowers it, so after an order back a later height would hold the window open whoever came.
+pub(crate) fn record(version: Version, network: &Network, old: &Body, body: &mut Body) {
     let [before, rules] = [old, body].map(|it| Rules::after(network, Some(it)));
-    let mut start = old.founding().or_else(|| body.founding())?;
-    if version >= Version::V5 {
-        if old.founding().is_none() {
-            start = start.after(FOUNDING_WAIT_DOCUMENTS);
-        }
-        if start > body.height && !waits(&rules, body) {
-            start = body.height;
-        }
+    let Some(mut start) = old.founding().or_else(|| body.founding()) else {
+        return;
+    };
+    let first_relay = match old.founding() {
+        Some(_) => old.founding_waits_since,
+        None => Some(start),
+    };
+    body.founding_waits_since = first_relay.filter(|first| {
+        version >= Version::V5
+            && body.height < first.after(FOUNDING_WAIT_DOCUMENTS)
+            && waits(&rules, body)
+    });
+    if body.founding_waits_since.is_some() {
+        start = body.height.next();
     }
     // A founding that is made shorter moves up, so that those who have come in it stay founders.
     let [was, is] = [before, rules].map(|it| it.get(FOUNDING_DOCUMENTS));
     let reached = start.after(was.into()).min(body.height.next());
-    Some(start.max(reached.before(is.into())))
+    body.founding_height = Some(start.max(reached.before(is.into())));
 }
 
 /// Whether the founders are too few to be all the guards. Operators who set the window's length have decided

@@ -132,7 +132,7 @@ fn draft<'a>(
         // Any other document shows its parent to be final, and a line would cost every delta bytes.
         let follows_a_gap = parent.is_some() && !body.follows_at_once();
         body.final_before_gap = follows_a_gap.then(|| old.final_height());
-        body.founding_height = founding::height(version, network, &old, &body);
+        founding::record(version, network, &old, &mut body);
         body.voidings = voidings::merge(&old, &ballots);
     }
     if version >= Version::V5 {

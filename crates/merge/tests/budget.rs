@@ -112,7 +112,8 @@ fn budgets_hold_while_the_founding_waits_for_more_relays() {
         let mut desk = Desk::new([]);
         desk.body.height = Height(9);
         let free = (11..300).filter(|&height| {
-            desk.body.founding_height = Some(Height(if height > end { end } else { 202 }));
+            desk.body.founding_height = Some(Height(end.min(height)));
+            desk.body.founding_waits_since = (height <= end).then_some(Height(10));
             desk.publish();
             let charge = desk.upload(relay(height as u32, 5, 5)).unwrap();
             charge.prefix_bytes == 0

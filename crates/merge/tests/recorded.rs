@@ -54,13 +54,17 @@ fn the_final_height_never_falls_and_has_a_line_only_after_a_gap() {
 
 #[test]
 fn the_founding_begins_with_the_first_relay_and_is_over_though_all_founders_leave() {
-    for (version, start) in [(Version::V4, Height(3)), (Version::V5, Height(195))] {
+    for (version, heights) in [(Version::V4, [3, 3]), (Version::V5, [4, 195])] {
+        let [earliest, start] = heights.map(Height);
         let mut world = World::new([]);
         world.only = Some(version);
         let cache = world.upload(0, |profile| profile.role = Role::Cache);
         assert_eq!(world.step(1, UP, &[&cache]).founding_height, None);
         let [founder, latecomer] = [1, 2].map(|relay| world.upload(relay, |_| {}));
-        assert_eq!(world.step(1, UP, &[&founder]).founding_height, Some(start));
+        assert_eq!(
+            world.step(1, UP, &[&founder]).founding_height,
+            Some(earliest)
+        );
         assert_eq!(world.age_of(1), u32::MAX);
         while !world.step(1, DOWN, &[]).entries.is_empty() {}
         while world.parent.unverified_body().height < start.after(3) {
@@ -71,6 +75,26 @@ fn the_founding_begins_with_the_first_relay_and_is_over_though_all_founders_leav
             Some(start)
         );
         assert_eq!(world.age_of(2), 1);
+    }
+}
+
+#[test]
+fn an_order_back_to_version_4_ends_the_foundings_wait_and_keeps_its_founders() {
+    for (waited, returns) in [(0, false), (10, false), (10, true)] {
+        let mut world = World::new([]);
+        let [first, last, latecomer] = [1, 2, 3].map(|relay| world.upload(relay, |_| {}));
+        world.step(1, UP, &[&first]);
+        for _ in 0..waited {
+            world.step(1, UP, &[]);
+        }
+        world.only = Some(Version::V4);
+        world.step(1, UP, &[]);
+        world.only = Some(if returns { Version::V5 } else { Version::V4 });
+        for uploads in [&[][..], &[], &[&last], &[&latecomer]] {
+            world.step(1, UP, uploads);
+        }
+        let ages = [1, 2, 3].map(|relay| world.age_of(relay));
+        assert_eq!(ages, [u32::MAX, u32::MAX, 1], "{waited}, {returns}");
     }
 }
 

@@ -1,7 +1,6 @@
 //! Decides what needs an operator's attention.
 
 use lanternway_format::{KeyRecord, Seat, admission::params::FOUNDING_RANGES};
-use lanternway_merge::Version;
 use lanternway_protocol::Waiting;
 
 use super::{
@@ -214,12 +213,9 @@ impl Alerts {
         let Some(list) = state.list.borrow().clone() else {
             return;
         };
-        let waits = list.founding() > Some(list.height);
+        let waits = list.founding_waits_since.is_some();
         let end = match rules.founding_documents_left() {
             None => "no relay has been listed yet".into(),
-            Some(left) if waits && Version::of(&list) < Version::V5 => format!(
-                "it lasts for at most {left} more documents, and only merge version 5 can close it sooner"
-            ),
             Some(left) if waits => format!(
                 "it begins to close once relays run in {FOUNDING_RANGES} wide ranges, or five operators set `founding-documents`, and lasts for at most {left} more documents"
             ),

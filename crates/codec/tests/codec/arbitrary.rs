@@ -173,6 +173,7 @@ fn plain_body() -> impl Strategy<Value = Body> {
                 merge_version,
                 final_before_gap: (height % 2 == 0).then_some(Height(period)),
                 founding_height: (period % 2 == 0).then_some(Height(height)),
+                founding_waits_since: (period % 4 == 0).then_some(Height(height)),
                 voidings: {
                     let (first, last) = (Period(period / 2), Period(period));
                     let void = (

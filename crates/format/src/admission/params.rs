@@ -93,8 +93,8 @@ pub const KNOWN: &[Param] = &[
 ];
 
 impl Body {
-    /// The height from which the founding's last documents count, if a relay has come. It may be still to
-    /// come. A document of merge version 3 doesn't say, and its oldest relay is the only evidence.
+    /// The height from which the founding's last documents count, if a relay has come. It may be the next
+    /// document's. One of merge version 3 doesn't say, and its oldest relay is the only evidence.
     pub fn founding(&self) -> Option<Height> {
         let relays = (self.entries.iter()).filter(|entry| entry.profile.role == Role::Relay);
         (self.founding_height).or_else(|| relays.map(|entry| entry.listed_since).min())
@@ -110,6 +110,8 @@ pub struct Rules {
     founded_by: Height,
     /// The parent's [`Body::founding`].
     founding: Option<Height>,
+    /// The parent's [`Body::founding_waits_since`].
+    waits_since: Option<Height>,
 }
 
 impl Rules {
@@ -129,6 +131,7 @@ impl Rules {
             values: std::array::from_fn(|index| value(KNOWN[index])),
             height,
             founding,
+            waits_since: parent.and_then(|body| body.founding_waits_since),
             founded_by: founding
                 .unwrap_or(height)
                 .after(value(FOUNDING_DOCUMENTS).into()),
@@ -159,16 +162,17 @@ impl Rules {
     /// Whether that document is one of the founding's first or last, in which everyone may come at once.
     /// The wait between them can take days, which is too long to let anyone fill the deltas.
     pub fn lifts_rates(&self) -> bool {
-        let is_waiting = self.founding.is_some_and(|end| {
-            let first_relay = end.before(FOUNDING_WAIT_DOCUMENTS);
-            (first_relay.after(FOUNDING_DOCUMENTS.default.into())..=end).contains(&self.height)
-        });
+        let is_waiting = (self.waits_since)
+            .is_some_and(|first| self.height >= first.after(FOUNDING_DOCUMENTS.default.into()));
         self.is_founding() && !is_waiting
     }
 
     /// The most documents that the founding still has, with that one. `None` until a relay has been listed.
     pub fn founding_documents_left(&self) -> Option<u64> {
-        self.founding.map(|_| self.founded_by.since(self.height))
+        let wait_left = (self.waits_since).map_or(0, |first| {
+            first.after(FOUNDING_WAIT_DOCUMENTS).since(self.height)
+        });
+        (self.founding).map(|_| wait_left.saturating_add(self.founded_by.since(self.height)))
     }
 
     /// How many documents have followed the founding, with that one. `None` until a relay has been listed.

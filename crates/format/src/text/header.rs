@@ -40,6 +40,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     if let Some(height) = body.founding_height {
         line!(out, "founding-height {height}");
     }
+    if let Some(height) = body.founding_waits_since {
+        line!(out, "founding-waits-since {height}");
+    }
     for (VoidPeriods { first, last }, since) in &body.voidings.0 {
         line!(out, "voided {first} {last} {since}");
     }
@@ -163,6 +166,7 @@ pub(super) fn read_header_line<E>(
         }
         "final-height" => body.final_before_gap = Some(fields.next("a height")?),
         "founding-height" => body.founding_height = Some(fields.next("a height")?),
+        "founding-waits-since" => body.founding_waits_since = Some(fields.next("a height")?),
         "voided" => {
             let void = VoidPeriods {
                 first: Period(fields.next("a period")?),

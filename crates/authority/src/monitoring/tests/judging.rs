@@ -16,6 +16,7 @@ fn a_real_network_is_told_of_its_founding_window_while_that_is_open() {
         scene.state.list.send_modify(|list| {
             let body = Arc::make_mut(list.as_mut().unwrap());
             (body.height, body.founding_height) = (Height(10), founding.map(Height));
+            body.founding_waits_since = (founding == Some(11)).then_some(Height::FIRST);
             body.entries.clear();
         });
         let mut alerts = scene.status().alerts.into_iter().map(|alert| alert.text);
@@ -27,19 +28,13 @@ fn a_real_network_is_told_of_its_founding_window_while_that_is_open() {
             .ends_with("no relay has been listed yet")
     );
     assert!(
-        said(Some(193))
+        said(Some(11))
             .unwrap()
             .contains("at most 186 more documents")
     );
     assert!(said(Some(8)).unwrap().ends_with("with the next document"));
     assert_eq!(said(Some(7)), None);
-    for (version, can_close) in [(5, true), (4, false)] {
-        (scene.state.list)
-            .send_modify(|list| Arc::make_mut(list.as_mut().unwrap()).merge_version = version);
-        let text = said(Some(193)).unwrap();
-        assert_eq!(text.contains("`founding-documents`"), can_close, "{text}");
-        assert_eq!(text.contains("merge version 5"), !can_close, "{text}");
-    }
+    assert!(said(Some(11)).unwrap().contains("`founding-documents`"));
 }
 
 #[test]

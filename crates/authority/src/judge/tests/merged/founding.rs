@@ -104,10 +104,7 @@ async fn neither_one_range_nor_caches_nor_relays_that_are_down_close_the_window(
         })
     };
     chain.round(&Vec::from_iter((0..90).map(arrival))).await;
-    assert_eq!(
-        chain.body().founding(),
-        Some(chain.body().height.after(192))
-    );
+    assert_eq!(chain.body().founding_waits_since, Some(chain.body().height));
 }
 
 #[tokio::test(start_paused = true)]
