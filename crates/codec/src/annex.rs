@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{
-    Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Format, Height, LeanBody,
+    Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Form, Format, Height, LeanBody,
     LeanEntry, PublicKey, Standing, UnverifiedDocument, UnverifiedLean, binary,
     limits::{MAX_ANNEX_BYTES, MAX_RETIRED},
 };
@@ -38,6 +38,7 @@ pub(crate) fn write(base: Option<&Body>, lean: &LeanBody, body: &Body) -> Vec<u8
     // This fails only for a body that can't be written as text. Decoding then refuses the output.
     let _ = code(&mut encoder, base.unwrap_or(&Body::default()), lean, body);
     let summary = Summary {
+        form: Form::List,
         period: body.period,
         base: base.map(|base| base.period),
     };

@@ -128,7 +128,7 @@ fn apply(
 }
 
 /// The model of what happens to an entry of the base.
-struct Changes {
+pub(crate) struct Changes {
     touched: [Bit; Self::KINDS],
     /// By whether the entry was running.
     parts: [Nibble; 2],
@@ -139,7 +139,7 @@ impl Changes {
     const KINDS: usize = 5;
 
     /// A delta has too few changes to learn much from, so these start at what an hour usually brings.
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             touched: [Bit::rarely(20, 16); Self::KINDS],
             parts: [
@@ -151,7 +151,12 @@ impl Changes {
     }
 
     #[inline]
-    fn code_touched(&mut self, coder: &mut impl Coder, old: &LeanEntry, touched: bool) -> bool {
+    pub(crate) fn code_touched(
+        &mut self,
+        coder: &mut impl Coder,
+        old: &LeanEntry,
+        touched: bool,
+    ) -> bool {
         // Entries of one kind change about as often.
         let has = |flag| usize::from(old.flags.contains(flag));
         let kind = has(Flags::RUNNING) * (1 + has(Flags::FAST) + 2 * has(Flags::GUARD));
@@ -159,7 +164,7 @@ impl Changes {
     }
 
     /// Codes what a touched entry became, if it is still listed.
-    fn code<C: Coder>(
+    pub(crate) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         fields: &mut Fields<'_>,

@@ -2,9 +2,10 @@
 
 use lanternway_format::{
     FieldError, MAX_DOCUMENT_BYTES, MAX_ENTRIES, ParseError, Period, limits::MAX_DELTA_BYTES,
+    parts::MapError,
 };
 
-use crate::frame::VERSION;
+use crate::frame::{MAP_VERSION, VERSION};
 
 /// Why bytes don't rebuild a document.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,10 +13,18 @@ use crate::frame::VERSION;
 pub enum DecodeError {
     #[error("the delta has {0} bytes, above the limit of {MAX_DELTA_BYTES}")]
     TooLarge(usize),
-    #[error("the delta has format version {0}, and this release reads version {VERSION}")]
+    #[error(
+        "the delta has format version {0}, and this release reads versions {VERSION} and {MAP_VERSION}"
+    )]
     Version(u8),
     #[error("the delta is from release 0.1, of which this release reads only snapshots")]
     OldDelta,
+    #[error("the delta gives only a map, and the whole list is needed")]
+    OnlyMap,
+    #[error("the delta starts from a whole list, and only its map is held")]
+    BaseIsMap,
+    #[error("the delta is damaged: {0}")]
+    Map(#[from] MapError),
     #[error("the delta is damaged, or was made from another base: {0}")]
     Annex(ParseError),
     #[error("the delta is cut short")]

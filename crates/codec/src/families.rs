@@ -17,9 +17,20 @@ pub(crate) fn made_up(number: usize) -> Fingerprint {
 
 /// Names each family of `new` as most deltas want it: as a member's was in the base.
 pub(crate) fn name_as_in_base(old: &[LeanEntry], new: &mut [LeanEntry]) {
+    let names = names_as_in_base(old, new);
+    for family in new.iter_mut().filter_map(|entry| entry.family.as_mut()) {
+        *family = names[family];
+    }
+}
+
+/// That name for each family of `new`, by its own.
+pub(crate) fn names_as_in_base(
+    old: &[LeanEntry],
+    new: &[LeanEntry],
+) -> HashMap<Fingerprint, Fingerprint> {
     let (mut names, mut taken) = (HashMap::new(), HashSet::new());
     let mut old = old.iter().peekable();
-    for entry in &*new {
+    for entry in new {
         let passed = std::iter::from_fn(|| old.next_if(|old| old.id <= entry.id));
         if let Some(listed) = passed.last().filter(|old| old.id == entry.id)
             && let Some((family, before)) = entry.family.zip(listed.family)
@@ -29,8 +40,9 @@ pub(crate) fn name_as_in_base(old: &[LeanEntry], new: &mut [LeanEntry]) {
             names.insert(family, before);
         }
     }
-    for family in new.iter_mut().filter_map(|entry| entry.family.as_mut()) {
+    for family in new.iter().filter_map(|entry| entry.family) {
         let unused = made_up(names.len());
-        *family = *names.entry(*family).or_insert(unused);
+        names.entry(family).or_insert(unused);
     }
+    names
 }

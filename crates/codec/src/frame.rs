@@ -1,8 +1,8 @@
 //! The outside of a delta: what it rebuilds from what, its two sections, the signatures and any annex.
 
 use lanternway_format::{
-    AnyDocument, Endorsement, Format, KeyCertificate, KeyRecord, MAX_DOCUMENT_BYTES, Period, Seat,
-    Signature, binary, limits::MAX_DELTA_BYTES,
+    AnyDocument, Endorsement, Form, Format, KeyCertificate, KeyRecord, MAX_DOCUMENT_BYTES, Period,
+    Seat, Signature, binary, limits::MAX_DELTA_BYTES,
 };
 use serde::Deserialize;
 
@@ -14,6 +14,9 @@ use crate::{
 /// The format's version, and a delta's first byte.
 pub(crate) const VERSION: u8 = Format::V2 as u8;
 
+/// The first byte of a map's delta.
+pub(crate) const MAP_VERSION: u8 = 3;
+
 const MAX_SIGNATURES: usize = 255;
 
 /// In place of a seat: the signature doesn't use its seat's certificate in the body, and follows whole.
@@ -22,6 +25,8 @@ const WHOLE_SIGNATURE: u8 = 255;
 /// What a delta says of itself. Nothing vouches for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Summary {
+    /// Whether it rebuilds a whole list or a map.
+    pub form: Form,
     /// The period of the document that it rebuilds.
     pub period: Period,
     /// The period of the document that it starts from. A snapshot has none.
@@ -45,12 +50,11 @@ pub fn lean_part(bytes: &[u8]) -> Result<&[u8], DecodeError> {
 
 pub(crate) fn write(summary: Summary, encoder: Encoder, target: &impl AnyDocument) -> Vec<u8> {
     let body = target.unverified_body();
-    let mut bytes = binary::encode(&(
-        body.format as u8,
-        summary.period,
-        summary.base,
-        checksum(target),
-    ));
+    let version = match summary.form {
+        Form::List => body.format as u8,
+        Form::Map => MAP_VERSION,
+    };
+    let mut bytes = binary::encode(&(version, summary.period, summary.base, checksum(target)));
     put_sections(encoder, &mut bytes);
     if body.format == Format::V2 {
         let seats = usual_seats(target).unwrap_or(0);
@@ -98,6 +102,7 @@ pub(crate) fn read_annex(mut bytes: &[u8]) -> Result<(Summary, Sections<'_>), De
     let (format, summary) = take_summary(&mut bytes)?;
     let sections = take_sections(&mut bytes)?;
     match (format, bytes) {
+        _ if summary.form == Form::Map => Err(DecodeError::OnlyMap),
         (Format::V1, _) => Err(DecodeError::Version(format as u8)),
         (Format::V2, []) => Ok((summary, sections)),
         (Format::V2, _) => Err(DecodeError::TrailingBytes),
@@ -134,6 +139,15 @@ impl<'a> Frame<'a> {
         })
     }
 
+    /// As [`read`](Self::read), for one who needs the whole list.
+    pub(crate) fn read_list(whole: &'a [u8]) -> Result<Self, DecodeError> {
+        let frame = Self::read(whole)?;
+        match frame.summary.form {
+            Form::List => Ok(frame),
+            Form::Map => Err(DecodeError::OnlyMap),
+        }
+    }
+
     pub(crate) fn signatures(&self, keys: &[KeyRecord]) -> Result<Vec<Endorsement>, DecodeError> {
         let complete = |&(seat, certificate, signature): &(_, Option<_>, _)| {
             let certificate = certificate.or_else(|| certificate_of(keys, seat));
@@ -160,13 +174,14 @@ impl<'a> Frame<'a> {
 }
 
 fn take_summary(bytes: &mut &[u8]) -> Result<(Format, Summary), DecodeError> {
-    let format = match take(bytes)? {
-        1 => Format::V1,
-        VERSION => Format::V2,
+    let (format, form) = match take(bytes)? {
+        1 => (Format::V1, Form::List),
+        VERSION => (Format::V2, Form::List),
+        MAP_VERSION => (Format::V2, Form::Map),
         version => return Err(DecodeError::Version(version)),
     };
     let (period, base) = take(bytes)?;
-    Ok((format, Summary { period, base }))
+    Ok((format, Summary { form, period, base }))
 }
 
 fn put_sections(encoder: Encoder, bytes: &mut Vec<u8>) {

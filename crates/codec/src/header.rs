@@ -4,7 +4,7 @@
 //! doesn't know travels as any other does.
 
 use lanternway_format::{
-    Body, Committee, Digest, DocumentId, Endorsement, Format, Height, LeanBody, Period,
+    Body, Committee, Digest, DocumentId, Endorsement, Form, Format, Height, LeanBody, Period,
     PositionWeights, Seat, Timestamp, UnverifiedLean, limits::MAX_OTHER_LINES,
 };
 
@@ -17,6 +17,7 @@ use crate::{
 /// Codes the header of `new`, which is for `period`, and its annex's digest. Returns a body with no entries.
 pub(crate) fn code<C: Coder>(
     coder: &mut C,
+    form: Form,
     (old, old_digest): (&LeanBody, Option<Digest>),
     period: Period,
     (new, annex): (&LeanBody, Digest),
@@ -46,6 +47,11 @@ pub(crate) fn code<C: Coder>(
     } else {
         header.parent(period, new.parent)
     };
+    // A map has neither the votes' digest nor the annex's.
+    let digest = |coder: &mut C, digest: Digest| match form {
+        Form::List => Digest(coder.raw(&digest.0)),
+        Form::Map => Digest::default(),
+    };
     let body = Body {
         period,
         valid_after,
@@ -53,11 +59,11 @@ pub(crate) fn code<C: Coder>(
         height,
         parent,
         voters: header.voters(&old.voters, &new.voters)?,
-        votes: Digest(header.coder.raw(&new.votes.0)),
+        votes: digest(header.coder, new.votes),
         position_weights: header.position_weights(old.position_weights, new.position_weights),
         ..lasting.unverified_body().with_entries(Vec::new())
     };
-    Ok((body, Digest(header.coder.raw(&annex.0))))
+    Ok((body, digest(header.coder, annex)))
 }
 
 /// The header as format 2 spells it, with zeros for the values that have models.

@@ -27,20 +27,22 @@ mod error;
 mod families;
 mod frame;
 mod header;
+mod map;
 mod model;
 mod newcomers;
 mod v1;
 
 pub use lanternway_format::limits::MAX_DELTA_BYTES;
 use lanternway_format::{
-    AnyDocument, Body, Digest, Endorsement, Format, LeanBody, MAX_DOCUMENT_BYTES, MAX_ENTRIES,
-    Period, UnverifiedDocument, UnverifiedLean,
+    AnyDocument, Body, Digest, Endorsement, Form, Format, LeanBody, MAX_DOCUMENT_BYTES,
+    MAX_ENTRIES, Period, UnverifiedDocument, UnverifiedLean,
 };
 
 pub use crate::{
     annex::{decode_annex, decode_annex_within, encode_annex},
     error::DecodeError,
     frame::{Summary, lean_part, peek, signatures_offset},
+    map::{decode_held_within, encode_map},
 };
 use crate::{
     coder::{Decoder, Encoder},
@@ -66,10 +68,16 @@ pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
     bytes
 }
 
-/// The delta from `base` to `target` as a client gets it, or without a base its snapshot.
+/// The delta from `base` to `target` as a client gets it, or without a base its snapshot. It has the form of
+/// `target`. A map is no base for a whole list, which then travels as a snapshot.
 ///
 /// The same inputs give the same bytes. The signatures come last, and nothing before them depends on them.
 pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Vec<u8> {
+    if target.form() == Form::Map {
+        let old = base.map(map::of);
+        return encode_map(old.as_ref().zip(base.map(UnverifiedLean::digest)), target);
+    }
+    let base = base.filter(|base| base.form() == Form::List);
     if target.unverified_body().format == Format::V1 {
         // Its text holds all of it, so this fails only for a body that has no text of its own.
         return target
@@ -128,7 +136,7 @@ fn decode_whole(
     bytes: &[u8],
     limit_bytes: usize,
 ) -> Result<UnverifiedDocument, DecodeError> {
-    let (frame, limit_bytes) = (Frame::read(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
+    let (frame, limit_bytes) = (Frame::read_list(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
     if frame.format == Format::V1 {
         return v1::decode(&frame, limit_bytes);
     }
@@ -161,7 +169,7 @@ pub fn decode_lean_within(
     bytes: &[u8],
     limit_bytes: usize,
 ) -> Result<UnverifiedLean, DecodeError> {
-    let (frame, limit_bytes) = (Frame::read(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
+    let (frame, limit_bytes) = (Frame::read_list(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
     if frame.format == Format::V1 {
         return Ok(v1::decode(&frame, limit_bytes)?.to_lean());
     }
@@ -173,6 +181,9 @@ pub fn decode_lean_within(
         frame.summary.base,
     )?;
     let held = old.and(base);
+    if held.is_some_and(|held| held.form() == Form::Map) {
+        return Err(DecodeError::BaseIsMap);
+    }
     let (body, annex, signatures) =
         read(&frame, old, held.map(UnverifiedLean::digest), limit_bytes)?;
     let document = UnverifiedLean::new(body, annex, signatures, held);
@@ -193,9 +204,16 @@ fn write(
     let mut encoder = Encoder::default();
     let annex = target.annex_digest().unwrap_or_default();
     // This fails only for a body that can't be written as text. Decoding then refuses the output.
-    let _ = header::code(&mut encoder, (old, digest), body.period, (body, annex))
-        .and_then(|_| entries::encode(&mut encoder, &old.entries, &mut body.entries));
+    let _ = header::code(
+        &mut encoder,
+        Form::List,
+        (old, digest),
+        body.period,
+        (body, annex),
+    )
+    .and_then(|_| entries::encode(&mut encoder, &old.entries, &mut body.entries));
     let summary = Summary {
+        form: Form::List,
         period: body.period,
         base: base.map(|base| base.period),
     };
@@ -214,6 +232,7 @@ fn read(
     let mut decoder = Decoder::new(frame.sections, limit_bytes);
     let (mut body, annex) = header::code(
         &mut decoder,
+        Form::List,
         (old, digest),
         frame.summary.period,
         (&nothing, Digest::default()),

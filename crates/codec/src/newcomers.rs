@@ -5,7 +5,9 @@
 
 use std::net::{SocketAddrV4, SocketAddrV6};
 
-use lanternway_format::{ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, PublicKey, Role};
+use lanternway_format::{
+    ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, PublicKey, Role,
+};
 
 use crate::{
     DecodeError,
@@ -45,10 +47,7 @@ impl<'a> Newcomers<'a> {
             coded: Vec::with_capacity(count),
             blank: blank(),
             skip: Number::NEW,
-            model: Model {
-                last_ipv6: None,
-                is_usual: Bit::NEW,
-            },
+            model: Model::new(Form::List),
         }
     }
 
@@ -62,8 +61,7 @@ impl<'a> Newcomers<'a> {
             let like = before.checked_sub(1).map_or(&self.blank, |before| {
                 entry_at(self.base, self.by_place[before])
             });
-            self.model.code(&mut Rehearsal, fields, like, entry)?;
-            fields.rehearse_spelling(&entry.policy)?;
+            self.model.rehearse(fields, like, entry)?;
         }
         Ok(())
     }
@@ -113,14 +111,35 @@ impl<'a> Newcomers<'a> {
     }
 }
 
-struct Model {
+/// The model of one newcomer.
+pub(crate) struct Model {
+    form: Form,
     last_ipv6: Option<SocketAddrV6>,
     is_usual: Bit,
 }
 
 impl Model {
+    pub(crate) fn new(form: Form) -> Self {
+        Self {
+            form,
+            last_ipv6: None,
+            is_usual: Bit::NEW,
+        }
+    }
+
+    /// Learns from an entry that both ends know.
+    pub(crate) fn rehearse(
+        &mut self,
+        fields: &mut Fields<'_>,
+        like: &LeanEntry,
+        entry: &LeanEntry,
+    ) -> Result<(), DecodeError> {
+        self.code(&mut Rehearsal, fields, like, entry)?;
+        fields.rehearse_spelling(&entry.policy)
+    }
+
     #[inline]
-    fn code<C: Coder>(
+    pub(crate) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         fields: &mut Fields<'_>,
@@ -135,17 +154,20 @@ impl Model {
         if family.is_some() && family == like.family {
             likeness = likeness.with_one_operator();
         }
-        let usual = self.is_usual.code(coder, is_usual(wanted));
+        let usual = self.is_usual.code(coder, is_usual(self.form, wanted));
         let role = if usual {
             Role::Relay
         } else {
             fields.code_role(coder, wanted.role)
         };
-        let id = Fingerprint(coder.raw(&wanted.id.0));
-        let onion_key = if usual {
-            PublicKey(coder.raw(&wanted.onion_key.0))
+        let (id, onion_key) = if (self.form, role) == (Form::Map, Role::Relay) {
+            Default::default()
         } else {
-            fields.code_onion_key(coder, role, &wanted.onion_key)
+            let id = Fingerprint(coder.raw(&wanted.id.0));
+            match usual {
+                true => (id, PublicKey(coder.raw(&wanted.onion_key.0))),
+                false => (id, fields.code_onion_key(coder, role, &wanted.onion_key)),
+            }
         };
         let ipv4 = fields
             .ipv4
@@ -227,9 +249,9 @@ pub(crate) fn place(ipv4: Option<SocketAddrV4>) -> u64 {
 }
 
 /// Nearly all entries are usual, so one symbol saves decoding four.
-fn is_usual(entry: &LeanEntry) -> bool {
+fn is_usual(form: Form, entry: &LeanEntry) -> bool {
     entry.role == Role::Relay
-        && entry.onion_key != PublicKey::default()
+        && (form == Form::Map || entry.onion_key != PublicKey::default())
         && flags::are_usual(entry.flags)
         && entry.extension == Extension::default()
 }

@@ -5,7 +5,7 @@
 mod entries;
 mod header;
 
-use lanternway_format::{Body, UnverifiedDocument};
+use lanternway_format::{Body, Form, UnverifiedDocument};
 
 use crate::{
     DecodeError, Summary,
@@ -19,6 +19,7 @@ pub(crate) fn encode(target: &UnverifiedDocument) -> Vec<u8> {
     let _ = header::code(&mut encoder, body.period, body)
         .and_then(|_| entries::code(&mut encoder, body.height, &body.entries));
     let summary = Summary {
+        form: Form::List,
         period: body.period,
         base: None,
     };

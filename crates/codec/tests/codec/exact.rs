@@ -4,7 +4,7 @@ use lanternway_codec::{
     Summary, apply, decode, decode_annex, decode_lean, encode, encode_annex, encode_lean,
     lean_part, peek,
 };
-use lanternway_format::{Body, Period, UnverifiedDocument, UnverifiedLean, testing};
+use lanternway_format::{Body, Form, Period, UnverifiedDocument, UnverifiedLean, testing};
 use proptest::prelude::*;
 
 use crate::{arbitrary, network, pair};
@@ -19,7 +19,7 @@ proptest! {
             let rebuilt = decode(base, &bytes)?;
             prop_assert_eq!(rebuilt.text(), new.text());
             prop_assert_eq!(rebuilt.unverified_body(), new.unverified_body());
-            prop_assert_eq!(peek(&bytes[..22])?, Summary { period: new.period(), base: base.map(|base| base.period) });
+            prop_assert_eq!(peek(&bytes[..22])?, Summary { form: Form::List, period: new.period(), base: base.map(|base| base.period) });
         }
     }
 

@@ -94,7 +94,7 @@ fn a_delta_past_the_size_limit_is_refused_unread() {
     assert_eq!(decode(None, &zeros[1..]), Err(DecodeError::Version(0)));
 }
 
-fn crowd(entries: usize, policy: &str) -> UnverifiedDocument {
+pub fn crowd(entries: usize, policy: &str) -> UnverifiedDocument {
     let mut entry = testing::entry(0);
     entry.profile.policy = policy.parse().unwrap();
     let numbered = |number: usize| {

@@ -3,6 +3,7 @@
 mod arbitrary;
 mod exact;
 mod hostile;
+mod maps;
 mod vectors;
 
 use std::time::Duration;

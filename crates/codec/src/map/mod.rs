@@ -1,0 +1,125 @@
+//! Deltas and snapshots of [maps](Map). `docs/formats/map-delta.md` specifies the bytes.
+
+mod entries;
+
+use lanternway_format::{
+    Body, Digest, Form, Hash256, LeanBody, Log, Period, UnverifiedLean,
+    parts::{HeldMap, Map, Midstate},
+};
+
+use crate::{
+    DecodeError, MAX_REBUILT_BYTES, Summary,
+    adaptive::Number,
+    coder::{Coder, Decoder, Encoder},
+    frame::{self, Frame},
+    header,
+};
+
+/// The delta from `base`, which is a map and its document's digest, to `target`. Without a base it is a snapshot.
+///
+/// The same inputs give the same bytes. The signatures come last, and nothing before them depends on them.
+///
+/// # Panics
+/// If `target` is not [a map](UnverifiedLean::to_map).
+pub fn encode_map(base: Option<(&Map, Digest)>, target: &UnverifiedLean) -> Vec<u8> {
+    let new = target.map().expect("the target is a map");
+    let ((base, digest), nothing) = (base.unzip(), nothing());
+    let old = base.unwrap_or(&nothing);
+    let mut encoder = Encoder::default();
+    // This fails only for a body that can't be written as text. Decoding then refuses the output.
+    let _ = code_header(&mut encoder, old, digest, target.period(), new)
+        .and_then(|_| code_ties(&mut encoder, Some(new)))
+        .and_then(|_| entries::encode(&mut encoder, old, new));
+    let summary = Summary {
+        form: Form::Map,
+        period: target.period(),
+        base: base.map(|base| base.body().period),
+    };
+    frame::write(summary, encoder, target)
+}
+
+/// As [`decode_lean_within`](crate::decode_lean_within), for one who takes a map as well as a whole list. The
+/// result has the form that was sent.
+///
+/// A whole list serves as the base of a map, but a map can't be that of a list: [`DecodeError::BaseIsMap`].
+pub fn decode_held_within(
+    base: Option<&UnverifiedLean>,
+    bytes: &[u8],
+    limit_bytes: usize,
+) -> Result<UnverifiedLean, DecodeError> {
+    let frame = Frame::read(bytes)?;
+    if frame.summary.form == Form::List {
+        return crate::decode_lean_within(base, bytes, limit_bytes);
+    }
+    if !frame.annex.is_empty() {
+        return Err(DecodeError::TrailingBytes);
+    }
+    let body = base.map(|base| &**base.unverified_body());
+    let base = crate::named_base(body, frame.summary.base)?.and(base);
+    let old = base.map_or_else(nothing, of);
+
+    let mut decoder = Decoder::new(frame.sections, limit_bytes.min(MAX_REBUILT_BYTES));
+    let (digest, period) = (base.map(UnverifiedLean::digest), frame.summary.period);
+    let header = code_header(&mut decoder, &old, digest, period, &nothing())?;
+    let signatures = frame.signatures(&header.keys)?;
+    header::check_spelling(&header, &signatures)?;
+    let (keys_root, midstate) = code_ties(&mut decoder, None)?;
+    let entries = entries::decode(&mut decoder, &old)?;
+    decoder.finish()?;
+
+    let map = HeldMap::new(Map::new(header, entries)?, keys_root, midstate);
+    let document = UnverifiedLean::from_map(map, signatures);
+    frame.check(&document)?;
+    Ok(document)
+}
+
+/// The map of a base of either form.
+pub(crate) fn of(base: &UnverifiedLean) -> Map {
+    match base.map() {
+        Some(held) => Map::clone(held),
+        None => Map::of(base.unverified_body()),
+    }
+}
+
+/// A snapshot's base.
+fn nothing() -> Map {
+    Map::of(&Body::default().lean())
+}
+
+/// As a list's header, but the `log` line has a model.
+fn code_header(
+    coder: &mut impl Coder,
+    old: &Map,
+    old_digest: Option<Digest>,
+    period: Period,
+    new: &Map,
+) -> Result<LeanBody, DecodeError> {
+    const BLANK: Log = Log {
+        size: 0,
+        root: Hash256([0; 32]),
+    };
+    let [(old, old_log), (new, new_log)] = [old, new].map(|map| {
+        let mut header = map.body().with_entries(Vec::new());
+        let log = (header.log.as_mut()).map_or(BLANK, |log| std::mem::replace(log, BLANK));
+        (header, log)
+    });
+    let wanted = (&new, Digest::default());
+    let (mut header, _) = header::code(coder, Form::Map, (&old, old_digest), period, wanted)?;
+    if let Some(log) = &mut header.log {
+        let expected = (old_log.size).wrapping_add(header.height.0.wrapping_sub(old.height.0));
+        log.size = Number::NEW.clone().code_near(coder, expected, new_log.size);
+        log.root = Hash256(coder.raw(&new_log.root.0));
+    }
+    Ok(header)
+}
+
+/// Codes what ties a map to its document's digest. Only an encoder has `new`.
+fn code_ties(
+    coder: &mut impl Coder,
+    new: Option<&HeldMap>,
+) -> Result<(Hash256, Midstate), DecodeError> {
+    let keys_root = Hash256(coder.raw(&new.map_or([0; 32], |new| new.keys_root().0)));
+    let midstate = new.map_or(Vec::new(), |new| new.midstate().to_bytes());
+    let midstate = Midstate::from_bytes(&Number::NEW.clone().code_bytes(coder, &midstate)?);
+    Ok((keys_root, midstate.ok_or(DecodeError::Invalid("midstate"))?))
+}
