@@ -52,6 +52,11 @@ end
 """
 
 
+def build() -> None:
+    for target in (["-p", "lanternway"], ["-p", "lanternway-server", "--examples"]):
+        subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
+
+
 def free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -276,11 +281,7 @@ def main() -> None:
     parser.add_argument("--relays", type=int, default=8000, help="in the list of `memory`")
     parser.add_argument("--every-delta", action="store_true", help="ask from every base in `memory`")
     options = parser.parse_args()
-    for target in (
-        ["-p", "lanternway"],
-        ["-p", "lanternway-server", "--examples"],
-    ):
-        subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
+    build()
     with ExitStack() as stack:
         measures = {
             "rate": rate,

@@ -1,7 +1,8 @@
 //! Hosts an [`Archive`] and a [`Server`] in place of all nine authorities, for benchmarks.
 //!
 //! `origin FOLDER ADDRESS LAST RELAYS` writes `FOLDER/network.toml` for an hourly network that is
-//! now in period `LAST`. Each `POST /publish` adds the next document, with real churn.
+//! now in period `LAST`. Each `POST /publish` adds the next document, with real churn. Its body
+//! may change any rate of that, as in `key = 0.25`.
 
 use std::error::Error;
 use std::future::ready;
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
-use lanternway_format::Period;
 use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Period, Timestamp};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
@@ -27,7 +28,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: origin FOLDER ADDRESS LAST RELAYS".into());
     };
     let (folder, address) = (PathBuf::from(folder), address.parse::<SocketAddr>()?);
-    let genesis = Clock::system().now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
+    // Runs in the same hour sign the same bytes.
+    let top = Timestamp::from_secs(Clock::system().now().as_secs() / 3600 * 3600);
+    let genesis = top - HOUR * last.parse::<u32>()?.saturating_sub(1);
     let test = TestNetwork::with(genesis, HOUR, |file| {
         for member in &mut file.authorities {
             member.url = format!("http://{address}");
@@ -51,12 +54,18 @@ async fn main() -> Result<(), Box<dyn Error>> {
             ));
         }
         let mut population = population.lock().expect("no panic under the lock");
-        population.step(&Churn::default());
+        match toml::from_slice::<Churn>(request.body()) {
+            Ok(churn) => population.step(&churn),
+            Err(error) => return ready(text_reply(StatusCode::BAD_REQUEST, error)),
+        };
         let parent = archive.newest();
         let period = parent
             .as_ref()
             .map_or(Period(1), |parent| parent.period().next());
-        let document = test.sign(test.body(period, parent.as_ref(), population.entries()));
+        let mut body = test.body(period, parent.as_ref(), population.entries());
+        body.continue_log(parent.as_deref());
+        body.commit_to_parts();
+        let document = test.sign(body);
         ready(
             match tokio::task::block_in_place(|| archive.insert(document)) {
                 Ok(_) => text_reply(StatusCode::OK, period),

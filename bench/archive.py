@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""Measures what a week of documents costs one cache on one core. Needs taskset.
+
+A new cache fetches its history from an origin, follows three more documents, and restarts. It then
+follows an hour in which a quarter of the relays change keys, and one in which a fifth leave. After
+each step it is asked for the delta from every document that it holds, shortest lag first.
+
+The last line is a digest of all those deltas. Within one hour, it is the same for every release since 0.4.
+"""
+
+import argparse
+import hashlib
+import os
+import re
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from one_cache import HISTORY, PROGRAMS, UNPACED_KB_S, build, cpu_seconds, fetch, free_address, running
+
+SLEEPERS_LAG = 48
+ORDINARY_HOURS = 3
+BAD_HOURS = {"a quarter change keys": b"key = 0.25", "a fifth leave": b"leave = 0.2"}
+
+
+class Bench:
+    """An origin with a week of documents, and the folder of a cache that follows it."""
+
+    def __init__(self, stack: ExitStack, program: Path, relays: int) -> None:
+        self.cpu, *others = map(str, sorted(os.sched_getaffinity(0)))
+        if not others:
+            raise SystemExit("the cache and its origin need a CPU each")
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.origin, self.cache = free_address(), free_address()
+        last = HISTORY + ORDINARY_HOURS + len(BAD_HOURS)
+        origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(last), str(relays))
+        self.origin_pid = stack.enter_context(running(",".join(others), *origin))
+        for _ in range(HISTORY):
+            self.period = int(fetch(self.origin, "/publish", b""))
+        config = self.folder / "cache.toml"
+        config.write_text(
+            'network = "network.toml"\nkeys = "keys"\ndata_dir = "data"\n'
+            f'listen = "{self.cache}"\ncapacity = {UNPACED_KB_S}\n'
+        )
+        self.command = (program, "cache", "--config", config, "--log-level=error")
+        self.deltas = hashlib.sha256()
+
+    def start(self, stack: ExitStack, name: str) -> None:
+        self.pid = stack.enter_context(running(self.cpu, *self.command))
+        self.await_documents(13)
+        fetch(self.cache, f"/v1/update/{self.period - 1}")
+        print(f"{name}: serves after {cpu_seconds(self.pid):.1f} s of CPU", flush=True)
+
+    def await_documents(self, count: int) -> None:
+        gauge = rb"\nlanternway_archive_documents (\d+)"
+        while int(re.findall(gauge, fetch(self.cache, "/metrics"))[0]) < count:
+            time.sleep(0.05)
+
+    def follow(self, name: str, churn: bytes) -> None:
+        before = cpu_seconds(self.pid)
+        self.period = int(fetch(self.origin, "/publish", churn))
+        fetch(self.cache, f"/v1/next/{self.period - 1}")
+        self.ask_for_every_delta(name, before)
+
+    def ask_for_every_delta(self, name: str, before: float) -> None:
+        spent = []
+        for lag in range(1, HISTORY):
+            self.deltas.update(fetch(self.cache, f"/v1/update/{self.period - lag}"))
+            spent.append(cpu_seconds(self.pid) - before)
+        peak_kib = int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.pid}/status").read_text())[0])
+        disk = sum(file.stat().st_size for file in (self.folder / "data").iterdir())
+        print(
+            f"{name}: lags up to {SLEEPERS_LAG} after {spent[SLEEPERS_LAG - 1]:.1f} s of CPU, "
+            f"all after {spent[-1]:.1f} s; peak {peak_kib / 1024:.0f} MiB, disk {disk / 1e6:.0f} MB",
+            flush=True,
+        )
+
+
+def measure(bench: Bench) -> None:
+    with ExitStack() as run:
+        before = cpu_seconds(bench.origin_pid)
+        bench.start(run, "a new cache")
+        bench.await_documents(HISTORY)
+        own, source = cpu_seconds(bench.pid), cpu_seconds(bench.origin_pid) - before
+        print(f"a new cache: has its history after {own:.1f} s of CPU, and {source:.1f} s of its source's")
+        bench.ask_for_every_delta("a new cache", 0)
+        for _ in range(ORDINARY_HOURS):
+            bench.follow("an ordinary hour", b"")
+    with ExitStack() as run:
+        bench.start(run, "a restart")
+        bench.ask_for_every_delta("a restart", 0)
+        for name, churn in BAD_HOURS.items():
+            bench.follow(name, churn)
+    print(f"deltas: {bench.deltas.hexdigest()[:16]}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--relays", type=int, default=80_000)
+    parser.add_argument("--program", type=Path, help="the `lanternway` to measure; nothing is built then")
+    options = parser.parse_args()
+    if options.program is None:
+        build()
+    with ExitStack() as stack:
+        measure(Bench(stack, options.program or PROGRAMS / "lanternway", options.relays))
+
+
+if __name__ == "__main__":
+    main()
