@@ -25,6 +25,11 @@ impl RequiredVersion {
     pub fn is_comparable(&self) -> bool {
         (leading_parts(self.version.as_str()).next()).is_some_and(|it| it.parse::<u64>().is_ok())
     }
+
+    /// Whether it names this release or a later one.
+    pub(crate) fn reaches(&self, release: &str) -> bool {
+        numbers(self.version.as_str()) >= numbers(release)
+    }
 }
 
 /// Whether to upgrade. Its text is fit to show to a user.
@@ -61,14 +66,6 @@ impl<E> Body<E> {
                 &RELEASE.parse().expect("a version is a word"),
             ),
         }
-    }
-
-    /// Whether the authorities have ended their support of all releases before this one.
-    pub(crate) fn requires(&self, release: &str) -> bool {
-        self.required_version.as_ref().is_some_and(|required| {
-            required.from <= self.valid_after
-                && numbers(release) <= numbers(required.version.as_str())
-        })
     }
 
     /// The advice for the software of a relay that announces `version`. An agent that was given no

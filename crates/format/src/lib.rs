@@ -21,6 +21,7 @@ mod entry;
 mod extension;
 mod field;
 mod introduction;
+mod key_proofs;
 mod keys;
 mod lean;
 pub mod limits;
@@ -57,6 +58,7 @@ pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
 pub use introduction::Introduction;
+pub use key_proofs::{KEY_PROOFS_RELEASE, KeyProofsHindrance};
 pub use keys::{
     Digest, Fingerprint, Hash256, PublicKey, Purpose, SecretKey, Signature, Statement,
     verify_each_by_zip_215,

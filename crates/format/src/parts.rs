@@ -13,7 +13,7 @@ mod midstate;
 use std::borrow::Cow;
 
 pub use self::{
-    held::{Form, HeldMap, KEY_PROOFS, KEY_PROOFS_RELEASE},
+    held::{Form, HeldMap},
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
     map::{Map, MapError},
     midstate::Midstate,

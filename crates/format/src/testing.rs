@@ -270,9 +270,10 @@ impl TestNetwork {
 /// Makes it a body that [proves keys](Body::proves_keys), and so has a map. Nothing in it may change afterwards.
 pub fn prove_keys(body: &mut Body) {
     let word = |text: &str| text.parse().expect("a word");
-    body.params.insert(word(crate::parts::KEY_PROOFS), 1);
+    body.params
+        .insert(word(crate::admission::params::KEY_PROOFS.name), 1);
     body.required_version = Some(crate::RequiredVersion {
-        version: word(crate::parts::KEY_PROOFS_RELEASE),
+        version: word(crate::KEY_PROOFS_RELEASE),
         from: Timestamp(0),
     });
     if body.log.is_none() {

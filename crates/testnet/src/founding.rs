@@ -13,7 +13,8 @@ use lanternway_files::config::{self, FileError};
 use lanternway_files::founding::usual_thresholds;
 use lanternway_files::keyring::{CACHE_IDENTITY_FILE, Keyring, check_format, create_private_dir};
 use lanternway_format::{
-    KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
+    KEY_PROOFS_RELEASE, KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
+    admission::params::KEY_PROOFS,
 };
 use lanternway_net::seal::SealingKey;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,22 @@ impl Testnet {
             dir,
             nodes,
         }))
+    }
+
+    /// Has every authority vote for key proofs, and for the version that they need. Other parameters stay.
+    pub fn require_key_proofs(&self) -> Result<(), FileError> {
+        let from = self.network.schedule().genesis.to_string();
+        self.authorities().iter().try_for_each(|node| {
+            let all: Table = config::read_toml(&node.config_file())?;
+            let params = all.get("params").and_then(toml::Value::as_table);
+            let mut params = params.cloned().unwrap_or_default();
+            params.insert(KEY_PROOFS.name.into(), 1.into());
+            let from = from.as_str();
+            node.configure(toml! {
+                required_version = { version = KEY_PROOFS_RELEASE, from = from }
+                params = params
+            })
+        })
     }
 
     /// Its folder, as an absolute path.

@@ -1,6 +1,6 @@
 //! Decides what needs an operator's attention.
 
-use lanternway_format::{KeyRecord, Seat, admission::params::FOUNDING_RANGES};
+use lanternway_format::{KeyProofsHindrance, KeyRecord, Seat, admission::params::FOUNDING_RANGES};
 use lanternway_protocol::Waiting;
 
 use super::{
@@ -47,6 +47,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_rounds(status);
     alerts.on_merge_versions(status);
     alerts.on_planned_move(state);
+    alerts.on_key_proofs(state);
     alerts.on_founding(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in &status.authorities {
@@ -236,6 +237,18 @@ impl Alerts {
                 "the next document moves from merge version {used} to {next}; going back to a release that lacks {next} would stop publication"
             );
             self.add(Level::Notice, text);
+        }
+    }
+
+    fn on_key_proofs(&mut self, state: &State) {
+        let list = state.list.borrow().clone();
+        if let Some(cause) = list.and_then(|list| list.key_proofs_hindrance()) {
+            let level = match cause {
+                KeyProofsHindrance::NotBefore(_) => Level::Notice,
+                _ => Level::Warning,
+            };
+            let text = format!("the parameter `key-proofs` is set, and has no effect: {cause}");
+            self.add(level, text);
         }
     }
 

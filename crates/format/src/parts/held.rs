@@ -5,13 +5,7 @@ use std::{fmt, ops::Deref};
 use serde::{Deserialize, Serialize};
 
 use super::{Map, Midstate, Parts};
-use crate::{Body, Digest, Hash256, LeanDocument, UnverifiedLean, Verified};
-
-/// The network parameter which says that relays prove their keys. See [`Body::proves_keys`].
-pub const KEY_PROOFS: &str = "key-proofs";
-
-/// The first release whose clients check key proofs.
-pub const KEY_PROOFS_RELEASE: &str = "0.5.0";
+use crate::{Digest, Hash256, LeanDocument, UnverifiedLean, Verified};
 
 /// How much of a document is held, or sent.
 #[derive(
@@ -98,15 +92,5 @@ impl LeanDocument {
     /// The same document as a map. `None` unless it ends with a true `parts` line.
     pub fn to_map(&self) -> Option<Self> {
         self.0.to_map().map(Verified)
-    }
-}
-
-impl<E> Body<E> {
-    /// Whether relays prove their keys to every client, so that the map is enough.
-    ///
-    /// A client that asked for no proofs would stand out. So the parameter counts only once the authorities require
-    /// a release that knows it. A document without `log` is of a merge version that has no map.
-    pub fn proves_keys(&self) -> bool {
-        self.param(KEY_PROOFS).is_some() && self.log.is_some() && self.requires(KEY_PROOFS_RELEASE)
     }
 }

@@ -49,6 +49,12 @@ pub struct Options {
     /// Real clients, which fetch each list ahead [default: 5]
     #[arg(long, value_name = "N", value_parser = at_most(1000))]
     clients: Option<usize>,
+    /// Have relays prove their keys, so that the clients hold only the map
+    ///
+    /// It is written into the authorities' configuration files, so it lasts when the folder is resumed.
+    // `KEY_PROOFS` says what this gains, and why it is off.
+    #[arg(long)]
+    key_proofs: bool,
 }
 
 fn at_most(limit: u64) -> RangedU64ValueParser<usize> {
@@ -66,6 +72,9 @@ async fn run_network(options: &Options, output: &Output) -> anyhow::Result<Infal
     check_open_files(&size)?;
     let mut ports = Ports::default();
     let testnet = folder.open_or_found(&size, &mut ports)?;
+    if options.key_proofs {
+        testnet.require_key_proofs()?;
+    }
 
     tracing::info!(
         "starting {} authorities and {} caches",
