@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
 """Measures what a week of documents costs one cache on one core. Needs taskset.
 
-A new cache fetches its history from an origin, follows three more documents, and restarts. It then
+A new cache fetches its history from an origin, follows one more document, and restarts. It then
 follows an hour in which a quarter of the relays change keys, and one in which a fifth leave. After
 each step it is asked for the delta from every document that it holds, shortest lag first.
 
-The last line is a digest of all those deltas. Within one hour, it is the same for every release since 0.4.
+Each must have the same bytes as the origin's. So `--program` with release 0.4 shows that they agree.
 """
 
 import argparse
-import hashlib
 import os
 import re
 import tempfile
@@ -20,7 +19,6 @@ from pathlib import Path
 from one_cache import HISTORY, PROGRAMS, UNPACED_KB_S, build, cpu_seconds, fetch, free_address, running
 
 SLEEPERS_LAG = 48
-ORDINARY_HOURS = 3
 BAD_HOURS = {"a quarter change keys": b"key = 0.25", "a fifth leave": b"leave = 0.2"}
 
 
@@ -33,7 +31,8 @@ class Bench:
             raise SystemExit("the cache and its origin need a CPU each")
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.origin, self.cache = free_address(), free_address()
-        last = HISTORY + ORDINARY_HOURS + len(BAD_HOURS)
+        # The history's last document must still be usable, so no more hours fit.
+        last = HISTORY + 1 + len(BAD_HOURS)
         origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(last), str(relays))
         self.origin_pid = stack.enter_context(running(",".join(others), *origin))
         for _ in range(HISTORY):
@@ -44,7 +43,6 @@ class Bench:
             f'listen = "{self.cache}"\ncapacity = {UNPACED_KB_S}\n'
         )
         self.command = (program, "cache", "--config", config, "--log-level=error")
-        self.deltas = hashlib.sha256()
 
     def start(self, stack: ExitStack, name: str) -> None:
         self.pid = stack.enter_context(running(self.cpu, *self.command))
@@ -64,10 +62,13 @@ class Bench:
         self.ask_for_every_delta(name, before)
 
     def ask_for_every_delta(self, name: str, before: float) -> None:
-        spent = []
-        for lag in range(1, HISTORY):
-            self.deltas.update(fetch(self.cache, f"/v1/update/{self.period - lag}"))
+        spent, deltas = [], {}
+        for path in (f"/v1/update/{self.period - lag}" for lag in range(1, HISTORY)):
+            deltas[path] = fetch(self.cache, path)
             spent.append(cpu_seconds(self.pid) - before)
+        for path, delta in deltas.items():
+            if not delta or delta != fetch(self.origin, path):
+                raise SystemExit(f"{name}: {path} is not what the origin sends")
         peak_kib = int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.pid}/status").read_text())[0])
         disk = sum(file.stat().st_size for file in (self.folder / "data").iterdir())
         print(
@@ -85,14 +86,12 @@ def measure(bench: Bench) -> None:
         own, source = cpu_seconds(bench.pid), cpu_seconds(bench.origin_pid) - before
         print(f"a new cache: has its history after {own:.1f} s of CPU, and {source:.1f} s of its source's")
         bench.ask_for_every_delta("a new cache", 0)
-        for _ in range(ORDINARY_HOURS):
-            bench.follow("an ordinary hour", b"")
+        bench.follow("an ordinary hour", b"")
     with ExitStack() as run:
         bench.start(run, "a restart")
         bench.ask_for_every_delta("a restart", 0)
         for name, churn in BAD_HOURS.items():
             bench.follow(name, churn)
-    print(f"deltas: {bench.deltas.hexdigest()[:16]}")
 
 
 def main() -> None:

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
+use lanternway_format::Period;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Period, Timestamp};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
@@ -28,9 +28,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: origin FOLDER ADDRESS LAST RELAYS".into());
     };
     let (folder, address) = (PathBuf::from(folder), address.parse::<SocketAddr>()?);
-    // Runs in the same hour sign the same bytes.
-    let top = Timestamp::from_secs(Clock::system().now().as_secs() / 3600 * 3600);
-    let genesis = top - HOUR * last.parse::<u32>()?.saturating_sub(1);
+    let genesis = Clock::system().now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
     let test = TestNetwork::with(genesis, HOUR, |file| {
         for member in &mut file.authorities {
             member.url = format!("http://{address}");

@@ -20,9 +20,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
 use lanternway_files::config::FileError;
-use lanternway_format::{Document, Network, Period, Schedule, Timestamp, Trust};
+use lanternway_format::{AnyDocument, Document, Network, Period, Schedule, Timestamp, Trust};
 use lanternway_net::Clock;
 use tokio::sync::{oneshot, watch};
 
@@ -127,22 +126,17 @@ impl Archive {
             .lock()
             .expect("no panic under the lock");
         let period = document.period();
-        let parent = document
-            .body()
-            .parent
-            .map_or(Period(0), |parent| parent.period);
-        let write = |snapshot: &[u8]| {
-            let written = self.shared.disk.write(period, parent, snapshot);
+        let parent = parent_period(&*document);
+        let write = |document: &Document| {
+            let neighbour = self.shared.index().neighbour(period);
+            let written = self.shared.disk.write(document, neighbour);
             (self.shared.has_write_failed).store(written.is_err(), Ordering::Relaxed);
             written
         };
         unwritten.retain(|period| self.holds(*period));
         if unwritten.contains(&period) {
             let first_copy = self.shared.index().recent.get(&period).cloned();
-            write(&lanternway_codec::encode(
-                None,
-                &first_copy.unwrap_or(document),
-            ))?;
+            write(&first_copy.unwrap_or(document))?;
             unwritten.remove(&period);
             return Ok(false);
         }
@@ -157,10 +151,11 @@ impl Archive {
             return Ok(false);
         }
         let written = if later < DOCUMENTS_IN_MEMORY {
-            write(&self.publish(document, parent))
+            self.publish(document.clone(), parent);
+            write(&document).inspect(|()| self.shared.disk.check_a_base(document.body().height.0))
         } else {
             // An old document is served from the disk, so it must be there first.
-            write(&lanternway_codec::encode(None, &document))?;
+            write(&document)?;
             self.shared.index().parents.insert(period, parent);
             Ok(())
         };
@@ -411,8 +406,8 @@ impl Archive {
         self.jobs.send(job).expect("the worker doesn't panic");
     }
 
-    /// Starts serving a document from memory, and returns its snapshot with its annex.
-    fn publish(&self, document: Document, parent: Period) -> Bytes {
+    /// Starts serving a document from memory.
+    fn publish(&self, document: Document, parent: Period) {
         let target = document.period();
         let snapshot = Item {
             target,
@@ -430,7 +425,7 @@ impl Archive {
             form: Form::DeltaFrom(base),
         });
         index.parents.insert(target, parent);
-        index.remember(document.clone());
+        index.remember(document);
         [step, commonest, Some(snapshot)]
             .into_iter()
             .flatten()
@@ -440,14 +435,9 @@ impl Archive {
             .newest
             .send_modify(|newest| *newest = Some(target).max(*newest));
         // Followers are waiting for the first, so nothing goes before it.
-        for item in step.into_iter().chain(commonest) {
+        for item in step.into_iter().chain(commonest).chain([snapshot]) {
             self.shared.build(item);
         }
-        let whole = Bytes::from(lanternway_codec::encode(None, &document));
-        let lean = lanternway_codec::lean_part(&whole).ok();
-        let finished = lean.map(|lean| Finished::new(target, Bytes::copy_from_slice(lean)));
-        self.shared.finish(snapshot, finished);
-        whole
     }
 
     fn tidy(&self) {
@@ -460,7 +450,7 @@ impl Archive {
         self.shared.forget_missing();
         self.shared.drop_unwanted_replies();
         for (period, _) in dropped {
-            self.shared.disk.remove(period);
+            self.shared.disk.expire(period);
         }
         self.order_common();
     }
@@ -485,4 +475,10 @@ impl Archive {
         }
         self.send(None);
     }
+}
+
+/// Zero if it has no parent.
+fn parent_period(document: &impl AnyDocument) -> Period {
+    let parent = document.unverified_body().parent;
+    parent.map_or(Period(0), |parent| parent.period)
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use lanternway_codec::{decode_lean, encode, encode_annex, encode_without_annex, lean_part};
+use lanternway_codec::{encode, encode_annex, encode_without_annex};
 use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
@@ -167,49 +167,29 @@ impl Shared {
 
     /// What a client holds of a document, and its digest. That is faster than [`read`](Self::read).
     fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
-        let stored = || {
-            let snapshot = self.disk.read(period).ok()?;
-            let document = decode_lean(None, lean_part(&snapshot).ok()?).ok()?;
-            (document.period() == period)
-                .then(|| (document.unverified_body().clone(), document.digest()))
-        };
-        let is_in_memory = self.index().recent.contains_key(&period);
-        // Reading it whole also finds out what is wrong with a file, and sets it aside.
-        let whole = || {
-            let document = self.read(period).ok()??;
-            Some((document.unverified_body().lean().into(), document.digest()))
-        };
-        (!is_in_memory).then(stored).flatten().or_else(whole)
+        let in_memory = self.index().recent.get(&period).cloned();
+        if let Some(document) = in_memory {
+            return Some((document.body().lean().into(), document.digest()));
+        }
+        let document = self.read_stored(period, Disk::read_lean).ok()??;
+        Some((document.unverified_body().clone(), document.digest()))
     }
 
     pub(super) fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
-        let index = self.index();
-        if let Some(document) = index.recent.get(&period) {
+        if let Some(document) = self.index().recent.get(&period) {
             return Ok(Some(UnverifiedDocument::clone(document)));
         }
-        let Some(&parent) = index.parents.get(&period) else {
-            return Ok(None);
-        };
-        drop(index);
-        let has_parent = |document: &UnverifiedDocument| {
-            let named = document.unverified_body().parent;
-            named.map_or(Period(0), |named| named.period) == parent
-        };
-        let decode = |snapshot: Bytes| match lanternway_codec::decode(None, &snapshot) {
-            Ok(document) if !has_parent(&document) => {
-                Err(self.disk.damaged(period, "its header names another parent"))
-            }
-            Ok(document) if document.period() == period => Ok(document),
-            Ok(other) => Err(self
-                .disk
-                .damaged(period, format!("it holds period {}", other.period()))),
-            Err(error) => Err(self.disk.damaged(period, error)),
-        };
-        self.disk
-            .read(period)
-            .and_then(decode)
-            .map(Some)
-            .map_err(|error| self.forget(period, error))
+        self.read_stored(period, Disk::read)
+    }
+
+    fn read_stored<D>(
+        &self,
+        period: Period,
+        read: fn(&Disk, Period) -> Result<D, ArchiveError>,
+    ) -> Result<Option<D>, ArchiveError> {
+        let is_held = self.index().parents.contains_key(&period);
+        let document = is_held.then(|| read(&self.disk, period)).transpose();
+        document.map_err(|error| self.forget(period, error))
     }
 
     /// Finds files that were deleted under it, before a client does.
@@ -262,6 +242,13 @@ impl Index {
             .range(..=current)
             .next_back()
             .map(|(period, _)| *period)
+    }
+
+    /// The held period that is next to this one. History is fetched backwards, so a later one comes first.
+    pub(super) fn neighbour(&self, period: Period) -> Option<Period> {
+        let later = self.parents.range(period.next()..).next();
+        let (found, _) = later.or(self.parents.range(..period).next_back())?;
+        Some(*found)
     }
 
     /// The period, if a delta can be made from it.

@@ -172,13 +172,13 @@ fn a_later_format_is_refused() {
     let (folder, _) = stored([1]);
     let path = folder.path().join("1.snapshot");
     let mut bytes = fs::read(&path).unwrap();
-    bytes[b"lanternway archive\n".len()] = 3;
+    bytes[b"lanternway archive\n".len()] = 4;
     let checksum = Digest::of(&bytes[..FIELDS_BYTES]);
     bytes[FIELDS_BYTES..][..32].copy_from_slice(&checksum.0);
     fs::write(&path, bytes).unwrap();
     assert!(matches!(
         open(&folder),
-        Err(ArchiveError::Format { format: 3, .. })
+        Err(ArchiveError::Format { format: 4, .. })
     ));
 }
 
