@@ -13,6 +13,7 @@ import os
 import re
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -57,8 +58,11 @@ class Bench:
 
     def follow(self, name: str, churn: bytes) -> None:
         before = cpu_seconds(self.pid)
-        self.period = int(fetch(self.origin, "/publish", churn))
-        fetch(self.cache, f"/v1/next/{self.period - 1}")
+        with ThreadPoolExecutor() as pool:
+            polls = [pool.submit(next_document, server, self.period) for server in (self.origin, self.cache)]
+            self.period = int(fetch(self.origin, "/publish", churn))
+            (sent, _), (passed_on, size) = (poll.result() for poll in polls)
+        print(f"{name}: passes on {size / 1000:.0f} kB after {passed_on - sent:.3f} s")
         self.ask_for_every_delta(name, before)
 
     def ask_for_every_delta(self, name: str, before: float) -> None:
@@ -76,6 +80,12 @@ class Bench:
             f"all after {spent[-1]:.1f} s; peak {peak_kib / 1024:.0f} MiB, disk {disk / 1e6:.0f} MB",
             flush=True,
         )
+
+
+def next_document(server: str, held: int) -> tuple[float, int]:
+    """When a follower gets it, and in how many bytes."""
+    size = len(fetch(server, f"/v1/next/{held}"))
+    return time.monotonic(), size
 
 
 def measure(bench: Bench) -> None:
