@@ -1,21 +1,58 @@
 //! One document spreads through simulated caches that choose their sources with the real code.
+//!
+//! Links and processors are modelled. Each server's followers share its uplink and all finish last, each
+//! connection is in slow start, and no packet is lost.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use lanternway_server::{FOLLOWERS_PER_AUTHORITY, Sources, search_step};
+use lanternway_server::{FOLLOWERS_PER_AUTHORITY, Limits, Sources, search_step};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 const AUTHORITIES: usize = 9;
 const PERIOD: Duration = Duration::from_secs(60);
-/// Decoding, verifying and encoding at one cache.
-const HOP_MS: u64 = 30;
+/// Those of `scenarios/herd/grown.toml`, in kB/s. An authority has the default.
+const CACHE_UPLINKS: [u64; 8] = [2000, 3000, 5000, 8000, 10_000, 12_500, 16_000, 43_500];
+/// What TCP sends in its first round trip.
+const FIRST_WINDOW_BYTES: u64 = 14_000;
 /// From publication to the deadline, when a search starts.
 const OVERDUE_MS: u64 = 14_000;
 /// Long enough for a whole search.
 const HORIZON_MS: u64 = OVERDUE_MS + 10_000;
+
+/// What passing on one document takes.
+#[derive(Clone, Copy, Debug)]
+struct Hop {
+    /// Decoding, verifying and encoding at one cache.
+    work_ms: u64,
+    bytes: u64,
+}
+
+/// With 8,000 relays.
+const USUAL: Hop = Hop {
+    work_ms: 30,
+    bytes: 3200,
+};
+/// With 50,000. The work is several times what `bench/archive.py` measures, for volunteers' slower cores.
+const GROWN: Hop = Hop {
+    work_ms: 300,
+    bytes: 20_000,
+};
+
+impl Hop {
+    /// From when `source` starts to send so many copies until `cache` serves its own.
+    fn ms(self, source: usize, copies: usize, cache: usize) -> u64 {
+        let uplink = match source < AUTHORITIES {
+            true => Limits::default().capacity_kb_s.into(),
+            false => CACHE_UPLINKS[source % CACHE_UPLINKS.len()],
+        };
+        let doublings = u64::from(self.bytes.div_ceil(FIRST_WINDOW_BYTES).ilog2());
+        let trip_ms = round_trip_ms(source, cache);
+        self.bytes * copies as u64 / uplink + trip_ms / 2 + doublings * trip_ms + self.work_ms
+    }
+}
 
 struct Outcome {
     /// When each good cache first serves the document, in order.
@@ -37,7 +74,13 @@ fn round_trip_ms(a: usize, b: usize) -> u64 {
 
 /// Bad caches and silent authorities hold every request and never answer, which is the worst that
 /// they can do: a wrong answer only makes the asker move on.
-fn spread(seed: u64, caches: usize, bad_share: f64, silent_authorities: usize) -> Outcome {
+fn spread(
+    seed: u64,
+    hop: Hop,
+    caches: usize,
+    bad_share: f64,
+    silent_authorities: usize,
+) -> Outcome {
     #[derive(PartialEq, Eq, PartialOrd, Ord)]
     enum Event {
         Serves,
@@ -80,7 +123,7 @@ fn spread(seed: u64, caches: usize, bad_share: f64, silent_authorities: usize) -
                 copies[node] += followers[node].len();
                 for &follower in &followers[node] {
                     events.push(Reverse((
-                        now + round_trip_ms(node, follower) / 2 + HOP_MS,
+                        now + hop.ms(node, followers[node].len(), follower),
                         follower,
                         Event::Serves,
                     )));
@@ -89,7 +132,7 @@ fn spread(seed: u64, caches: usize, bad_share: f64, silent_authorities: usize) -
             Event::Asks { source } if served_ms[source].is_some() => {
                 copies[source] += 1;
                 events.push(Reverse((
-                    now + 2 * round_trip_ms(node, source) + HOP_MS,
+                    now + round_trip_ms(node, source) * 3 / 2 + hop.ms(source, 1, node),
                     node,
                     Event::Serves,
                 )));
@@ -109,9 +152,9 @@ fn spread(seed: u64, caches: usize, bad_share: f64, silent_authorities: usize) -
 }
 
 /// The worst 99th percentile, last cache and busiest authority over twenty seeds.
-fn worst(caches: usize, bad_share: f64, silent_authorities: usize) -> (u64, u64, usize) {
+fn worst(hop: Hop, caches: usize, bad_share: f64, silent_authorities: usize) -> (u64, u64, usize) {
     let outcomes: Vec<_> = (0..20)
-        .map(|seed| spread(seed, caches, bad_share, silent_authorities))
+        .map(|seed| spread(seed, hop, caches, bad_share, silent_authorities))
         .collect();
     let percentile = |percent| {
         outcomes
@@ -127,7 +170,7 @@ fn worst(caches: usize, bad_share: f64, silent_authorities: usize) -> (u64, u64,
         .unwrap();
     let (p99, last) = (percentile(99), percentile(100));
     println!(
-        "{caches} caches, {bad_share} bad, {silent_authorities} authorities silent: p99 {p99} ms, last {last} ms, {copies} copies"
+        "{hop:?}, {caches} caches, {bad_share} bad, {silent_authorities} authorities silent: p99 {p99} ms, last {last} ms, {copies} copies"
     );
     (p99, last, copies)
 }
@@ -135,14 +178,14 @@ fn worst(caches: usize, bad_share: f64, silent_authorities: usize) -> (u64, u64,
 #[test]
 fn four_hundred_caches_serve_it_within_a_second() {
     for (bad_share, silent_authorities) in [(0.0, 0), (0.05, 3)] {
-        assert!(worst(400, bad_share, silent_authorities).0 < 1000);
+        assert!(worst(USUAL, 400, bad_share, silent_authorities).0 < 1000);
     }
 }
 
 #[test]
 fn an_authority_sends_no_more_copies_to_ten_times_the_caches() {
     for caches in [400, 4000] {
-        let (p99, _, copies) = worst(caches, 0.0, 0);
+        let (p99, _, copies) = worst(USUAL, caches, 0.0, 0);
         assert!(p99 < 1000 && copies < FOLLOWERS_PER_AUTHORITY * 3 / 2);
     }
 }
@@ -150,7 +193,13 @@ fn an_authority_sends_no_more_copies_to_ten_times_the_caches() {
 #[test]
 fn bad_caches_cannot_keep_it_from_good_ones() {
     for bad_share in [0.2, 0.5, 0.9, 0.99] {
-        let (_, last, copies) = worst(4000, bad_share, 3);
+        let (_, last, copies) = worst(USUAL, 4000, bad_share, 3);
         assert!(last < HORIZON_MS && copies < FOLLOWERS_PER_AUTHORITY * 3);
     }
+}
+
+/// An authority needs up to a second from the sixth signature until it sends.
+#[test]
+fn every_one_of_two_thousand_caches_serves_a_grown_list_within_four_seconds() {
+    assert!(worst(GROWN, 2000, 0.0, 0).1 < 4000);
 }
