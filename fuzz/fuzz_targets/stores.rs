@@ -41,7 +41,11 @@ fn run(input: &[u8]) {
     if let Ok(client) = builder.state_dir(path.parent().unwrap()).build()
         && let Ok(directory) = client.directory()
     {
-        assert_eq!(directory.document().unwrap().text(), input);
+        let text = directory.document().unwrap().text();
+        match input.starts_with(b"lanternway stored list") {
+            true => assert!(text.starts_with(&DOCUMENTS[0].text()[..DOCUMENTS[0].body_bytes()])),
+            false => assert_eq!(text, input),
+        }
     }
 
     if let Ok(mut history) = History::load(&path) {
@@ -52,7 +56,7 @@ fn run(input: &[u8]) {
     }
 }
 
-fn seeds() -> [Vec<u8>; 3] {
+fn seeds() -> [Vec<u8>; 4] {
     let folder = tempfile::tempdir().unwrap();
     let archive = Archive::open(folder.path(), &OPEN.network, Clock::system()).unwrap();
     archive.insert(DOCUMENTS[0].clone()).unwrap();
@@ -65,8 +69,11 @@ fn seeds() -> [Vec<u8>; 3] {
     }
     let path = folder.path().join("uptime");
     history.save(&path).unwrap();
+    let client = Client::builder(OPEN.network.clone()).holding(DOCUMENTS[0].clone());
+    client.state_dir(folder.path()).build().unwrap();
     [
         archived,
+        fs::read(folder.path().join("document-1")).unwrap(),
         DOCUMENTS[0].text().to_vec(),
         fs::read(path).unwrap(),
     ]

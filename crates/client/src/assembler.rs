@@ -106,7 +106,7 @@ impl Receiver for Assembler<'_> {
         }
         self.client.adopt(document);
         // The save at the end of the download reports any failure.
-        drop(self.client.save_with(|_| {}));
+        self.client.start_save();
         Ok(period)
     }
 

@@ -11,10 +11,11 @@ use crate::builder::{Builder, Settings};
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::path_guards::PathGuards;
-use crate::saving::Saved;
+use crate::saving::{Saved, extent_of};
 use crate::settlement::Settlement;
 use crate::split::Splits;
 use crate::store::Store;
+use crate::waiting::Queue;
 use crate::{Directory, Reach, Unusable};
 use lanternway_download::{Caches, Prefix};
 
@@ -37,10 +38,11 @@ pub(crate) struct Held {
     pub trust: Trust,
     /// What has been verified, and what downloads go on from.
     pub lists: Lists,
-    /// The same as of the last save. Only these are given to the program.
+    /// The same as of the last save, unless that has stalled. Only these are given to the program.
     pub shown: Lists,
     /// The period that was in use as of the last save. A switch since then is still to be stored.
     pub saved_in_use: Option<Period>,
+    pub saves: Queue,
     /// The document that requests name, while that is not the newest.
     pub earlier_base: Option<LeanDocument>,
     pub splits: Splits,
@@ -89,9 +91,11 @@ impl Client {
                 )?;
             }
         }
+        let prefix = settings.store.as_ref().and_then(Store::load_prefix);
         let mut saved = Saved {
             memory: memory.clone(),
             periods: Vec::new(),
+            prefix: extent_of(prefix.as_ref()),
         };
         for stored in lists.current.iter().chain(&lists.next) {
             (settings.clock).handle_verified(settings.network.schedule(), stored.period());
@@ -109,9 +113,10 @@ impl Client {
             lists,
             shown: Lists::default(),
             saved_in_use: None,
+            saves: Queue::default(),
             earlier_base,
             memory,
-            prefix: settings.store.as_ref().and_then(Store::load_prefix),
+            prefix,
             guarded: None,
             next_reach: reach.clone(),
             reach,
@@ -131,25 +136,25 @@ impl Client {
         }));
         given.into_iter().for_each(|given| client.adopt(given));
         // The first refresh reports it, if the fault lasts.
-        let _ = client.save_here(&|_| {});
+        client.save_blocking();
         Ok(client)
     }
 
     /// The list in use at this instant. It is cheap, so call it for each path. The first call after
-    /// a switch may wait for the state folder, for up to four seconds.
+    /// a switch may wait for the state folder, for up to half a second.
     pub fn directory(&self) -> Result<Directory, Unusable> {
         let mut held = self.held();
         while held.shown.current_period() != held.saved_in_use {
             let in_use = held.shown.current_period();
             drop(held);
-            self.save_or_give_up();
+            self.save_switch();
             held = self.held();
             held.saved_in_use = in_use;
         }
         // Only when a clock that was ahead has been set right.
-        if self.list_to_draw_from(&held.shown, held.guarded).is_some() {
+        if !held.saves.is_stalled && self.list_to_draw_from(&held.shown, held.guarded).is_some() {
             drop(held);
-            let _ = self.save_here(&|_| {});
+            self.save_blocking();
             held = self.held();
         }
         let judge = |document: &LeanDocument| {
@@ -218,11 +223,16 @@ impl Client {
 
     /// What is held, with the switch to the next document made if it is due. No clock undoes that.
     pub(crate) fn held(&self) -> MutexGuard<'_, Held> {
-        let mut held = self.0.held.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut held = self.held_as_it_is();
         let now = self.now();
         held.lists.switch(self.schedule(), now);
         held.shown.switch(self.schedule(), now);
         held
+    }
+
+    /// The same without a reading of the clock, which is the program's code, and may panic.
+    pub(crate) fn held_as_it_is(&self) -> MutexGuard<'_, Held> {
+        self.0.held.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The newest period held, whether it is in use, still to come or expired.

@@ -30,6 +30,7 @@ mod saving;
 mod settlement;
 mod split;
 mod store;
+mod waiting;
 
 use lanternway_download::random;
 

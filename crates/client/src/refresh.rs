@@ -9,11 +9,12 @@ use tokio::time::Instant;
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
+use crate::saving::extent_of;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
 use lanternway_download::{
-    self as download, Caches, Guards, Job, Offence, Outcome, Prefix, Report, Witnesses,
+    self as download, Caches, Guards, Job, Offence, Outcome, Report, Witnesses,
 };
 
 /// What a refresh that left a usable list did.
@@ -29,7 +30,7 @@ pub struct Refresh {
     pub clock_settled: bool,
     /// The requests made, and what went wrong with them.
     pub report: Report,
-    /// Why the state folder couldn't be written. The list and the guards are then held in memory only.
+    /// Why the state folder couldn't be written, or not in time. The list and the guards are then held in memory only.
     pub unsaved: Option<FileError>,
 }
 
@@ -177,14 +178,13 @@ impl Client {
             doubted: None,
             was_misfit: false,
         };
-        let size_of = |prefix: &Prefix| (prefix.outline, prefix.bytes.len());
-        let (mut told, mut kept) = (None, prefix.as_ref().map(size_of));
+        let (mut told, mut kept) = (None, extent_of(prefix.as_ref()));
         let observe = |download: &Download<'_>| {
             // At once, since the program may be killed, or drop this future, at any moment.
             let prefix = download.prefix();
-            if std::mem::replace(&mut kept, prefix.map(size_of)) != kept {
+            if std::mem::replace(&mut kept, extent_of(prefix)) != kept {
                 self.held().prefix = prefix.cloned();
-                (settings.store.iter()).for_each(|store| store.save_prefix(prefix));
+                self.start_save();
             }
             let progress = download
                 .progress()

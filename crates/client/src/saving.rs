@@ -2,33 +2,24 @@
 //!
 //! A program may be ended at any moment after it has used either. So both are shown to it only once
 //! the attempt to store them has ended. If that fails they are shown all the same, and the failure is
-//! reported.
+//! reported. Only a list may be shown sooner, if the folder [stalls](crate::waiting).
 //!
 //! The folder is never taken to be as it was left. Another client may share it, and a system that is
 //! short of room may empty it.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::{PoisonError, mpsc};
-use std::thread;
-use std::time::Duration;
-
-use lanternway_download::Guards;
+use lanternway_download::Prefix;
 use lanternway_files::Lock;
 use lanternway_files::config::FileError;
-use lanternway_format::{LeanDocument, Period, Trust};
+use lanternway_format::{Digest, Form, LeanDocument, Period, Trust};
 
 use crate::Client;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
 use crate::store::{Store, Unsaved};
-
-/// A little longer than another client can keep the folder's lock.
-const SWITCH_PATIENCE: Duration = Duration::from_secs(4);
+use crate::waiting::Draw;
 
 /// How often a save is tried while other clients overtake it. The list must not wait for ever.
 const MAX_TRIES: u32 = 3;
-
-type Work = Box<dyn FnOnce() -> Result<(), FileError> + Send>;
 
 /// What this client knows of the folder.
 #[derive(Default)]
@@ -37,76 +28,56 @@ pub(crate) struct Saved {
     pub memory: Memory,
     /// The documents that were verified or written. Any other file may be damaged.
     pub periods: Vec<Period>,
+    /// The [extent](extent_of) of the unfinished download.
+    pub prefix: Option<(Digest, usize)>,
+}
+
+/// What tells the start of one download from any other.
+pub(crate) fn extent_of(prefix: Option<&Prefix>) -> Option<(Digest, usize)> {
+    prefix.map(|it| (it.outline, it.bytes.len()))
 }
 
 impl Client {
-    /// Stores what is held, and then brings it into use.
-    pub(crate) async fn save(&self) -> Result<(), FileError> {
-        self.save_with(|_| {}).await
-    }
-
-    /// The same, and lets `draw` add to the directory guards while no other client can.
-    ///
-    /// The work starts at once, and is finished even if the future is dropped.
-    pub(crate) fn save_with<F: Fn(&mut Guards) + Clone + Send + 'static>(
-        &self,
-        draw: F,
-    ) -> impl Future<Output = Result<(), FileError>> + use<F> {
-        // Tokio panics if the system refuses it a thread.
-        let spawn = |work| catch_unwind(AssertUnwindSafe(|| tokio::task::spawn_blocking(work)));
-        let task = self.start_save(draw, |work| spawn(work).ok());
-        async move {
-            match task {
-                Err(done) => done,
-                Ok(task) => match task.await {
-                    Ok(done) => done,
-                    Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
-                    Err(_) => std::future::pending().await, // The runtime is shutting down.
-                },
-            }
+    /// Stores what is held, on this thread, and then brings it into use.
+    pub(crate) fn save_here(&self, saved: &mut Saved) -> Result<(), FileError> {
+        if let Some(store) = &self.0.settings.store {
+            // The rest of the save meets any failure again.
+            let _ = self.save_without_lock(saved, store);
         }
-    }
-
-    /// The same for a list that is stored already, and only comes into use. A disk that stalls must not
-    /// keep the program from that list, so this blocks only for a time, and the save then goes on without it.
-    pub(crate) fn save_or_give_up(&self) {
-        let (ended, end) = mpsc::channel();
-        let spawn = |work: Work| thread::Builder::new().spawn(move || drop(ended.send(work())));
-        if self.start_save(|_| {}, |work| spawn(work).ok()).is_ok() {
-            let _ = end.recv_timeout(SWITCH_PATIENCE);
-        }
-    }
-
-    /// Returns the thread that `spawn` gives a save, or else the result of making it here. Without a
-    /// folder it needs no thread, and if there is none it is better to block than to have no list.
-    fn start_save<T>(
-        &self,
-        draw: impl Fn(&mut Guards) + Clone + Send + 'static,
-        spawn: impl FnOnce(Work) -> Option<T>,
-    ) -> Result<T, Result<(), FileError>> {
-        let client = self.clone();
-        let work = move || client.save_here(&draw);
-        let thread = (self.0.settings.store.as_ref()).and_then(|_| spawn(Box::new(work.clone())));
-        thread.ok_or_else(work)
-    }
-
-    /// The same on this thread, which it blocks.
-    pub(crate) fn save_here(&self, draw: &dyn Fn(&mut Guards)) -> Result<(), FileError> {
-        let saved = &mut *(self.0.saved.lock()).unwrap_or_else(PoisonError::into_inner);
-        let mut tries = 0;
+        let (mut tries, mut draws) = (0, Vec::new());
         loop {
             tries += 1;
-            if let Some(done) = self.try_save(saved, draw, tries < MAX_TRIES) {
+            if let Some(done) = self.try_save(saved, &mut draws, tries < MAX_TRIES) {
                 return done;
             }
         }
+    }
+
+    /// Stores what must not wait for another client: the start of a download, and a switch.
+    fn save_without_lock(&self, saved: &mut Saved, store: &Store) -> Result<(), FileError> {
+        let held = self.held();
+        let (prefix, in_use) = (held.prefix.clone(), held.shown.current_period());
+        // A list's file may be the only copy of evidence.
+        let may_prune = held.splits.kept.is_empty();
+        let has_switched = saved.periods.iter().any(|it| Some(*it) < in_use);
+        drop(held);
+        if saved.prefix != extent_of(prefix.as_ref()) {
+            saved.prefix = extent_of(prefix.as_ref());
+            store.save_prefix(prefix.as_ref());
+        }
+        let is_stored = |it: &Period| saved.periods.contains(it) && store.has(*it);
+        if let Some(in_use) = in_use.filter(|it| has_switched && may_prune && is_stored(it)) {
+            store.mark_used(in_use)?;
+            prune(store, in_use, saved.memory.base)?;
+        }
+        Ok(())
     }
 
     /// `None` if another client overtook it and it `may_repeat`. What it drew is then dropped unused.
     fn try_save(
         &self,
         saved: &mut Saved,
-        draw: &dyn Fn(&mut Guards),
+        draws: &mut Vec<Draw>,
         may_repeat: bool,
     ) -> Option<Result<(), FileError>> {
         let known = saved.memory.clone();
@@ -130,9 +101,10 @@ impl Client {
             saved.memory = stored.clone();
         }
         let undrawn = held.memory.directory_guards.clone();
-        draw(&mut held.memory.directory_guards);
+        draws.append(&mut held.saves.draws);
+        (draws.iter()).for_each(|draw| draw(&mut held.memory.directory_guards));
         let (mut memory, forsaken_after) = (held.memory.clone(), held.forsaken_after);
-        let splits = held.splits.kept.clone();
+        let (splits, times_gone_on) = (held.splits.kept.clone(), held.saves.times_gone_on);
         drop(held);
 
         if let Some(newest) = self.list_to_draw_from(&lists, guarded) {
@@ -149,7 +121,8 @@ impl Client {
             let kept = store.save_splits(&splits);
             saved.write(store, lock, stored.map(drop), &memory, &lists, &trust)?;
             kept?;
-            Ok(saved.prune(store, &lists)?)
+            let in_use = lists.current_period();
+            Ok(in_use.map_or(Ok(()), |it| prune(store, it, saved.memory.base))?)
         });
 
         let mut held = self.held();
@@ -160,13 +133,15 @@ impl Client {
             }
             return None;
         }
-        held.saved_in_use = lists.current_period();
-        (held.shown, held.reach, held.guarded) = (lists, reach, guarded);
+        if held.saves.times_gone_on == times_gone_on {
+            held.saved_in_use = lists.current_period();
+            (held.shown, held.reach) = (lists, reach.clone());
+        }
+        held.guarded = guarded.filter(|_| held.reach == reach);
         held.memory.path_guards = memory.path_guards;
         if written.is_ok() && held.forsaken_after == forsaken_after {
             held.forsaken_after = None;
         }
-        self.0.gained.notify_waiters();
         Some(written.map_err(|(Unsaved::Overtaken(error) | Unsaved::Failed(error))| error))
     }
 
@@ -184,6 +159,11 @@ impl Client {
                 && self.now() <= self.schedule().usable_until(newest.period())
         })
     }
+}
+
+/// Gives up the lists before the one in use, but for the base.
+fn prune(store: &Store, in_use: Period, base: Base) -> Result<(), FileError> {
+    store.forget(|period| period < in_use && base != Base::Earlier(Some(period)))
 }
 
 impl Saved {
@@ -242,13 +222,6 @@ impl Saved {
         Ok(())
     }
 
-    fn prune(&self, store: &Store, lists: &Lists) -> Result<(), FileError> {
-        lists.current_period().map_or(Ok(()), |current| {
-            let is_base = |period| self.memory.base == Base::Earlier(Some(period));
-            store.forget(|period| period < current && !is_base(period))
-        })
-    }
-
     /// The newer first: if only one is written, it must be the one that the base was judged by.
     fn write_documents(&mut self, store: &Store, lists: &Lists) -> Result<(), FileError> {
         let documents = [(&lists.next, lists.is_next_unused), (&lists.current, false)];
@@ -257,9 +230,13 @@ impl Saved {
             .retain(|period| held.contains(&Some(*period)) && store.has(*period));
         for (document, is_unused) in documents {
             let Some(document) = document else { continue };
-            if !self.periods.contains(&document.period()) {
+            // A whole list does for its map, but not the other way round.
+            let period = document.period();
+            if !self.periods.contains(&period)
+                || document.form() == Form::List && !store.has_as(period, Form::List)
+            {
                 store.save(document, is_unused)?;
-                self.periods.push(document.period());
+                self.periods.push(period);
             }
         }
         (lists.current_period()).map_or(Ok(()), |current| store.mark_used(current))

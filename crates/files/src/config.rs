@@ -19,7 +19,7 @@ pub use crate::secrets::{
 pub const MAX_TOML_BYTES: u64 = 4 << 20;
 
 /// Something is wrong with a named file.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
 pub struct FileError {
     /// The file.

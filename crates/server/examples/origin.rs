@@ -1,7 +1,9 @@
 //! Hosts an [`Archive`] and a [`Server`] in place of all nine authorities, for benchmarks.
 //!
-//! `origin FOLDER ADDRESS LAST RELAYS` writes `FOLDER/network.toml` for an hourly network that is
-//! now in period `LAST`. Each `POST /publish` adds the next document, with real churn. Its body
+//! `origin FOLDER ADDRESS LAST RELAYS [SECONDS]` writes `FOLDER/network.toml` for a network that is now in
+//! period `LAST`. A period lasts an hour, or `SECONDS`.
+//!
+//! Each `POST /publish` adds the next document, with real churn. Its body
 //! may change any rate of that, as in `key = 0.25`.
 
 use std::error::Error;
@@ -19,17 +21,19 @@ use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
 
-const HOUR: Duration = Duration::from_secs(3600);
-
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [folder, address, last, relays] = &arguments[..] else {
-        return Err("usage: origin FOLDER ADDRESS LAST RELAYS".into());
+    let mut arguments: Vec<String> = std::env::args().skip(1).collect();
+    if arguments.len() == 4 {
+        arguments.push("3600".into());
+    }
+    let [folder, address, last, relays, seconds] = &arguments[..] else {
+        return Err("usage: origin FOLDER ADDRESS LAST RELAYS [SECONDS]".into());
     };
     let (folder, address) = (PathBuf::from(folder), address.parse::<SocketAddr>()?);
-    let genesis = Clock::system().now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
-    let test = TestNetwork::with(genesis, HOUR, |file| {
+    let length = Duration::from_secs(seconds.parse()?);
+    let genesis = Clock::system().now() - length * last.parse::<u32>()?.saturating_sub(1);
+    let test = TestNetwork::with(genesis, length, |file| {
         for member in &mut file.authorities {
             member.url = format!("http://{address}");
         }

@@ -1,42 +1,36 @@
-//! The state folder: the document in use and the next one, as text, in files named `document-N`.
-//!
-//! A file appears whole or not at all, and an older one is removed only after a newer one is
-//! durable. So a kill at any moment, or a second client in the same folder, can't set it back.
-//! No document is believed without being verified again.
+//! The state folder: the [list in use and the next one](documents), and what else a client keeps.
 //!
 //! | Other file | Has |
 //! |---|---|
 //! | `guards` | The [`Memory`] |
 //! | `guard-addresses` | Where each path guard was last listed |
-//! | `document-N.unused` | Nothing. It says that this list hasn't come into use |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The start of a download that was cut short |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
+mod chain;
+mod changes;
+mod documents;
+mod names;
+mod records;
 mod splits;
 
-use std::fs::File;
+use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use lanternway_download::Prefix;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::{Draft, Lock, checked};
-use lanternway_format::{
-    Digest, LeanDocument, MAX_DOCUMENT_BYTES, Period, Purpose, Statement, Timestamp, Trust,
-    UnverifiedLean, VerifyError, binary,
-};
+use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, binary};
 
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
-use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
 
-const PREFIX: &str = "document-";
 const MEMORY_FILE: &str = "guards";
 const ADDRESSES_FILE: &str = "guard-addresses";
 const LOCK_FILE: &str = "lock";
-const UNUSED_SUFFIX: &str = ".unused";
 const PARTIAL_FILE: &str = "partial";
 /// Far above what the guards and every server of a network file take.
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
@@ -82,72 +76,15 @@ impl Store {
         }
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// `None` where no lock is to be had. The list must not wait for that, and each file is still
     /// written whole.
     pub fn lock(&self) -> Option<Lock> {
         self.make_folder().ok()?;
         Lock::take(&self.folder.join(LOCK_FILE))
-    }
-
-    /// The newest good document and, unless that has come into use, the one before it.
-    pub fn load(&self, trust: &Trust, base: Base, now: Timestamp) -> Result<Lists, FileError> {
-        loop {
-            let periods = self.periods();
-            let mut documents = (periods.iter().rev())
-                .filter_map(|period| self.load_period(*period, trust).transpose());
-            let mut lists = Lists {
-                next: documents.next().transpose()?,
-                ..Lists::default()
-            };
-            if let Some(newest) = lists.newest_period() {
-                let schedule = trust.network().schedule();
-                let is_marked = self.unused_path(newest).exists();
-                let is_early = now < schedule.valid_after(newest);
-                if is_early || is_marked && now > schedule.usable_until(newest) {
-                    // A base is kept after a later list has come into use, and so is no sign that none has.
-                    let may_be_used =
-                        |it: &LeanDocument| is_marked || base != Base::Earlier(Some(it.period()));
-                    lists.current = documents.next().transpose()?.filter(may_be_used);
-                }
-                // Earlier releases left no mark, but removed the earlier list at the switch.
-                lists.is_next_unused = is_marked || lists.current.is_some();
-            }
-            // Another client may have replaced the files while they were read.
-            if self.periods() == periods {
-                return Ok(lists);
-            }
-        }
-    }
-
-    /// Whether a start would find a later list than `period`. A damaged or void file is none.
-    pub fn has_good_after(&self, period: Option<Period>, trust: &Trust) -> bool {
-        let mut later = self.periods().into_iter().filter(|it| Some(*it) > period);
-        later.any(|it| !matches!(self.load_period(it, trust), Ok(None)))
-    }
-
-    pub fn has(&self, period: Period) -> bool {
-        self.path(period).is_file()
-    }
-
-    pub fn save(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
-        self.make_folder()?;
-        if is_unused {
-            // Without the mark, the worst is a wait for the top of the period.
-            let _ = File::create(self.unused_path(document.period()));
-        }
-        config::write_atomically(&self.path(document.period()), document.text())
-    }
-
-    pub fn mark_used(&self, period: Period) -> Result<(), FileError> {
-        remove(&self.unused_path(period))
-    }
-
-    pub fn load_period(
-        &self,
-        period: Period,
-        trust: &Trust,
-    ) -> Result<Option<LeanDocument>, FileError> {
-        read(&self.path(period), trust)
     }
 
     /// Empty in a new folder.
@@ -165,11 +102,13 @@ impl Store {
     /// Writes the files in which `memory` differs from what is `stored`.
     pub fn save_memory(&self, stored: &Memory, memory: &Memory) -> Result<(), Unsaved> {
         if !is_stored_alike(stored, memory) {
-            self.save_record(MEMORY_FILE, &binary::encode(memory), stored)?;
+            let draft = self.draft_record(MEMORY_FILE, memory)?;
+            self.commit_record(MEMORY_FILE, draft, stored)?;
         }
         let addresses = memory.path_guards.addresses();
         if addresses != stored.path_guards.addresses() {
-            self.save_record(ADDRESSES_FILE, &binary::encode(&addresses), memory)?;
+            let draft = self.draft_record(ADDRESSES_FILE, &addresses)?;
+            self.commit_record(ADDRESSES_FILE, draft, memory)?;
         }
         Ok(())
     }
@@ -198,17 +137,29 @@ impl Store {
         Ok(None)
     }
 
-    /// Writes a file, unless `guards` has come to hold anything else than `expected`.
+    /// This is the slow half of a write, so it cancels nobody else's. On a slow disk, none would ever end.
+    fn draft_record(&self, name: &str, record: &impl Serialize) -> Result<Draft, FileError> {
+        self.make_folder()?;
+        let (path, content) = (
+            self.folder.join(name),
+            checked::wrap(&binary::encode(record)),
+        );
+        Draft::write(&path, &content).or_else(|_| {
+            // What a kill left may take the room that the draft needs.
+            Draft::cancel_others(&path, &[]);
+            Draft::write(&path, &content)
+        })
+    }
+
+    /// Puts a draft in place, unless `guards` has come to hold anything else than `expected`.
     ///
     /// The lock may have been taken away during a pause. So the draft is made before the look: whoever
     /// writes after that look cancels it first.
-    fn save_record(&self, name: &str, content: &[u8], expected: &Memory) -> Result<(), Unsaved> {
-        self.make_folder()?;
+    fn commit_record(&self, name: &str, draft: Draft, expected: &Memory) -> Result<(), Unsaved> {
         let path = self.folder.join(name);
-        // What a kill left may take the room that the draft needs.
-        Draft::cancel_others(&path, &[]);
-        let draft = Draft::write(&path, &checked::wrap(content))?;
-        Draft::cancel_others(&path, &[&draft]);
+        if !draft.is_cancelled() {
+            Draft::cancel_others(&path, &[&draft]);
+        }
         let is_changed = self.folder.join(MEMORY_FILE).exists()
             && (self.load_record(MEMORY_FILE)?).is_some_and(|it| !is_stored_alike(&it, expected));
         if is_changed || !draft.commit()? {
@@ -233,63 +184,18 @@ impl Store {
     pub fn save_prefix(&self, prefix: Option<&Prefix>) {
         let path = self.folder.join(PARTIAL_FILE);
         let _ = match prefix {
-            Some(prefix) => fs::write(path, [&prefix.outline.0[..], &prefix.bytes].concat()),
+            Some(prefix) => fs::File::create(path).and_then(|mut file| {
+                file.write_all(&prefix.outline.0)?;
+                file.write_all(&prefix.bytes)
+            }),
             None => fs::remove_file(path),
         };
-    }
-
-    /// Removes the documents of these periods, and what interrupted writes of them left.
-    pub fn forget(&self, unwanted: impl Fn(Period) -> bool) -> Result<(), FileError> {
-        let files = self.files()?.into_iter();
-        (files.filter(|(period, _)| unwanted(*period))).try_for_each(|(_, path)| remove(&path))
     }
 
     /// A system that is short of room may remove an app's folder at any time.
     fn make_folder(&self) -> Result<(), FileError> {
         fs::create_dir_all(&self.folder).map_err(|error| FileError::new(&self.folder, error))
     }
-
-    fn path(&self, period: Period) -> PathBuf {
-        self.folder.join(format!("{PREFIX}{period}"))
-    }
-
-    fn unused_path(&self, period: Period) -> PathBuf {
-        mark_of(&self.path(period))
-    }
-
-    /// The periods that have a document's file, in order.
-    fn periods(&self) -> Vec<Period> {
-        let mut files = self.files().unwrap_or_default();
-        files.retain(|(period, path)| *path == self.path(*period));
-        files.sort_unstable();
-        files.into_iter().map(|(period, _)| period).collect()
-    }
-
-    /// Documents, their marks, and the temporary files `.document-N.*` that they are written through.
-    /// Release 0.3 gave those other endings than a [`Draft`] has.
-    fn files(&self) -> Result<Vec<(Period, PathBuf)>, FileError> {
-        let entries =
-            fs::read_dir(&self.folder).map_err(|error| FileError::new(&self.folder, error))?;
-        let ours = |entry: fs::DirEntry| {
-            let name = entry.file_name().into_string().ok()?;
-            let stem = name
-                .strip_prefix('.')
-                .and_then(|rest| rest.split('.').next())
-                .or(name.strip_suffix(UNUSED_SUFFIX))
-                .unwrap_or(&name);
-            Some((
-                Period(stem.strip_prefix(PREFIX)?.parse().ok()?),
-                entry.path(),
-            ))
-        };
-        Ok(entries.flatten().filter_map(ours).collect())
-    }
-}
-
-fn mark_of(document: &Path) -> PathBuf {
-    let mut path = document.as_os_str().to_owned();
-    path.push(UNUSED_SUFFIX);
-    path.into()
 }
 
 fn remove(path: &Path) -> Result<(), FileError> {
@@ -299,40 +205,29 @@ fn remove(path: &Path) -> Result<(), FileError> {
     }
 }
 
-/// A damaged file only costs a download. Another network's is somebody's state, and is left alone.
-fn read(path: &Path, trust: &Trust) -> Result<Option<LeanDocument>, FileError> {
-    let parsed = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)
-        .and_then(|text| UnverifiedLean::parse(&text).map_err(|error| FileError::new(path, error)));
-    let damage = match parsed {
-        Ok(document) => match trust.verify(document.clone()) {
-            Ok(document) => return Ok(Some(document)),
-            Err(error @ VerifyError::OtherNetwork { .. }) if is_as_signed(&document) => {
-                let cause = format!("{error}; give each network its own state folder");
-                return Err(FileError::new(path, cause));
-            }
-            // Only earlier periods are tidied away, and this one may be years ahead.
-            Err(VerifyError::Void(_)) => {
-                let _ = remove(path).and_then(|()| remove(&mark_of(path)));
-                return Ok(None);
-            }
-            Err(error) => FileError::new(path, error),
-        },
-        Err(_) if !path.exists() => return Ok(None),
-        Err(error) => error,
-    };
-    tracing::warn!("ignoring a damaged file: {damage}");
-    Ok(None)
-}
+#[cfg(test)]
+mod tests {
+    use lanternway_format::Period;
 
-/// Whether the keys that a document names signed these very bytes, whoever those keys belong to.
-/// That tells another network's document from one of ours whose `network` line is damaged.
-fn is_as_signed(document: &UnverifiedLean) -> bool {
-    let statement = Statement {
-        purpose: Purpose::Document,
-        network: document.unverified_body().network,
-        period: document.unverified_body().period,
-        subject: document.digest(),
-    };
-    let mut signatures = document.signatures().iter();
-    signatures.any(|each| each.certificate.key.verify(&statement, &each.signature))
+    use super::*;
+
+    /// Each client starts a draft while the other's is still being synced.
+    #[test]
+    fn of_two_slow_writes_of_guards_the_first_to_end_is_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path().into()).unwrap();
+        let [first, rival, second] = [1, 2, 3].map(|period| Memory {
+            base: Base::Earlier(Some(Period(period))),
+            ..Memory::default()
+        });
+        let draft = |memory| store.draft_record(MEMORY_FILE, memory).unwrap();
+        let commit = |draft, expected: &Memory| store.commit_record(MEMORY_FILE, draft, expected);
+        let (early, late) = (draft(&first), draft(&rival));
+        assert!(commit(early, &Memory::default()).is_ok());
+        let next = draft(&second);
+        let overtaken = commit(late, &Memory::default());
+        assert!(matches!(overtaken, Err(Unsaved::Overtaken(_))));
+        assert!(commit(next, &first).is_ok());
+        assert_eq!(store.load_memory().unwrap(), second);
+    }
 }

@@ -198,10 +198,8 @@ async fn what_a_kill_or_a_bad_disk_leaves_is_passed_over_and_cleared() {
     assert_eq!(client.directory().unwrap().period(), Period(97));
     assert_eq!(client.refresh().await.unwrap().via, Via::Delta);
     assert_eq!(files(state.path()), ["document-100"]);
-    assert_eq!(
-        fs::read(state.path().join("document-100")).unwrap(),
-        text(100)
-    );
+    let restarted = stored(&world, state.path(), cache).directory().unwrap();
+    assert_eq!(*restarted.document().unwrap().text(), text(100));
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ async fn a_client_that_wakes_after_months_keeps_the_directory_guards_that_anothe
     assert_eq!(seen_by(start(1600)).await, guards);
 }
 
-fn guard(number: u32) -> Entry {
+pub fn guard(number: u32) -> Entry {
     let flags = Flags::all() - Flags::EXIT - Flags::BAD_EXIT;
     Entry {
         flags,
@@ -151,7 +151,7 @@ fn guard(number: u32) -> Entry {
     }
 }
 
-fn path_guards(client: &Client) -> Vec<Fingerprint> {
+pub fn path_guards(client: &Client) -> Vec<Fingerprint> {
     let directory = client.directory().unwrap();
     Vec::from_iter(directory.guards().unwrap().map(|guard| guard.id))
 }
@@ -470,52 +470,4 @@ async fn a_void_or_damaged_list_of_the_future_does_not_keep_an_old_period_named(
         assert_eq!(fetch().await, Via::Delta, "{is_void}");
         assert_eq!(state.path().join("document-900").exists(), !is_void);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_state_folder_that_stalls_does_not_keep_the_next_list_from_use() {
-    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
-    let start = || stage.client().state_dir(state.path());
-    let holding = |period| start().holding(stage.list(period, &[], 0..9)).build();
-    stage.sleep_until(stage.top_of(101) - 6 * SECOND).await;
-    let client = [100, 101].map(|period| holding(period).unwrap())[1].clone();
-    let guards = stall(state.path());
-    stage.sleep_until(stage.top_of(101)).await;
-    assert_eq!(client.directory().unwrap().period(), Period(101));
-    // This blocks unless the save is still waiting, and then lets it end.
-    fs::write(guards, "").unwrap();
-}
-
-// A known issue: a list is used only once the attempt to store it has ended.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no list came into use during the stall")]
-async fn a_state_folder_that_stalls_does_not_keep_a_later_list_from_use() {
-    let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
-    stage.serve(10..11, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE);
-    let client = stage.client().state_dir(state.path());
-    let client = client.holding(stage.list(99, &[], 0..9)).build().unwrap();
-    let guards = stall(state.path());
-    let following = tokio::spawn(client.clone().follow());
-    // Virtual time doesn't pass by itself while a save is under way.
-    for _ in 0..6000 {
-        tokio::time::advance(SECOND / 10).await;
-    }
-    let during_the_stall = client.directory().unwrap().period();
-    fs::write(guards, "").unwrap();
-    let afterwards = client.directory_after(Some(Period(99))).await.period();
-    following.abort();
-    assert_eq!(afterwards, Period(100));
-    assert_eq!(
-        during_the_stall, afterwards,
-        "no list came into use during the stall"
-    );
-}
-
-/// Puts a pipe in the place of the guards, and returns its path. Without a writer it blocks whoever opens it.
-fn stall(state: &Path) -> std::path::PathBuf {
-    let guards = state.join("guards");
-    let _ = fs::remove_file(&guards);
-    let made = std::process::Command::new("mkfifo").arg(&guards).status();
-    assert!(made.unwrap().success());
-    guards
 }

@@ -156,7 +156,12 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
         None => fetched.via.to_string(),
     };
     let text = format!("{}; {arrival}", fetched.summary);
-    report_beside(out.as_ref(), output, &fetched, text)
+    report_beside(out.as_ref(), output, &fetched, text)?;
+    if refresh.unsaved.is_some() {
+        // A disk that is only slow would otherwise never keep a list. The warning has been given.
+        let _ = client.flush().await;
+    }
+    Ok(())
 }
 
 pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {

@@ -1,0 +1,237 @@
+//! The lists in the state folder. Most are stored as their changes from the one before.
+//!
+//! | File | Has |
+//! |---|---|
+//! | `document-N` | A whole list |
+//! | `document-N.from-M` | A list, as its changes from that of period `M` |
+//! | `document-N.map`, `document-N.map.from-M` | The same for a map. Clients of both forms may share the folder |
+//! | `base-N`, with the same endings | Any of these, of a list that is given up, while a later one needs it |
+//! | `document-N.unused` | Nothing. It says that this list hasn't come into use |
+//!
+//! A file appears whole or not at all, and a list is given up only after a newer one is durable. So a kill at any
+//! moment can't set the folder back. No list is believed without being verified again.
+//!
+//! Nor can a second client, however long either is paused. One that removes files first renames them as bases, and
+//! only then looks which are needed. One that writes changes looks afterwards whether their base is still held. So
+//! either the first sees the new file, or the second sees the renaming, and stores its list whole.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{
+    Form, LeanDocument, Period, Purpose, Statement, Timestamp, Trust, UnverifiedLean, VerifyError,
+};
+
+use super::names::{Listing, Name};
+use super::{Store, chain, remove};
+use crate::lists::Lists;
+use crate::memory::Base;
+
+const UNUSED_SUFFIX: &str = ".unused";
+/// Of one period's, the first that is good is loaded.
+const FORMS: [Form; 2] = [Form::List, Form::Map];
+
+impl Store {
+    /// The newest good document and, unless that has come into use, the one before it.
+    pub fn load(&self, trust: &Trust, base: Base, now: Timestamp) -> Result<Lists, FileError> {
+        loop {
+            let periods = self.periods();
+            let mut documents = (periods.iter().rev())
+                .filter_map(|period| self.load_period(*period, trust).transpose());
+            let mut lists = Lists {
+                next: documents.next().transpose()?,
+                ..Lists::default()
+            };
+            if let Some(newest) = lists.newest_period() {
+                let schedule = trust.network().schedule();
+                let is_marked = self.unused_path(newest).exists();
+                let is_early = now < schedule.valid_after(newest);
+                if is_early || is_marked && now > schedule.usable_until(newest) {
+                    // A base is kept after a later list has come into use, and so is no sign that none has.
+                    let may_be_used =
+                        |it: &LeanDocument| is_marked || base != Base::Earlier(Some(it.period()));
+                    lists.current = documents.next().transpose()?.filter(may_be_used);
+                }
+                // Earlier releases left no mark, but removed the earlier list at the switch.
+                lists.is_next_unused = is_marked || lists.current.is_some();
+            }
+            // Another client may have replaced the files while they were read.
+            if self.periods() == periods {
+                return Ok(lists);
+            }
+        }
+    }
+
+    /// Whether a start would find a later list than `period`. A damaged or void file is none.
+    pub fn has_good_after(&self, period: Option<Period>, trust: &Trust) -> bool {
+        let mut held = self.periods().into_iter();
+        held.any(|it| Some(it) > period && !matches!(self.load_period(it, trust), Ok(None)))
+    }
+
+    pub fn has(&self, period: Period) -> bool {
+        self.periods().contains(&period)
+    }
+
+    pub fn has_as(&self, period: Period, form: Form) -> bool {
+        self.listing(form).held().contains(&period)
+    }
+
+    pub fn load_period(
+        &self,
+        period: Period,
+        trust: &Trust,
+    ) -> Result<Option<LeanDocument>, FileError> {
+        let load = |form| self.load_as(period, form, trust).transpose();
+        FORMS.into_iter().find_map(load).transpose()
+    }
+
+    /// A damaged file only costs a download. Another network's is somebody's state, and is left alone.
+    fn load_as(
+        &self,
+        period: Period,
+        form: Form,
+        trust: &Trust,
+    ) -> Result<Option<LeanDocument>, FileError> {
+        let files = self.files_of(period, form);
+        let Some(path) = files.last() else {
+            return Ok(None);
+        };
+        let damage = match chain::read(&files) {
+            Ok(document) => match trust.verify(document.clone()) {
+                Ok(document) => return Ok(Some(document)),
+                Err(error @ VerifyError::OtherNetwork { .. }) if is_as_signed(&document) => {
+                    let cause = format!("{error}; give each network its own state folder");
+                    return Err(FileError::new(path, cause));
+                }
+                // Only earlier periods are tidied away, and this one may be years ahead.
+                Err(VerifyError::Void(_)) => {
+                    let _ = self.forget(|it| it == period);
+                    return Ok(None);
+                }
+                Err(error) => FileError::new(path, error),
+            },
+            // Another client has renamed one of them.
+            Err(_) if self.files_of(period, form) != files => {
+                return self.load_as(period, form, trust);
+            }
+            Err(error) => FileError::new(path, error),
+        };
+        tracing::warn!("ignoring a damaged file: {damage}");
+        Ok(None)
+    }
+
+    pub fn save(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
+        self.make_folder()?;
+        let (period, form) = (document.period(), document.form());
+        if is_unused {
+            // Without the mark, the worst is a wait for the top of the period.
+            let _ = File::create(self.unused_path(period));
+        }
+        let is_stored = match self.listing(form).held().range(..=period).next_back() {
+            // It is another client's, or damaged.
+            Some(same) if *same == period => chain::has(&self.files_of(period, form), document),
+            Some(earlier) => self.save_changes(*earlier, document)?,
+            None => false,
+        };
+        if is_stored {
+            return Ok(());
+        }
+        let path = self.path(Name::whole(period, form));
+        config::write_atomically_with(&path, |file| chain::write_whole(document, file))
+    }
+
+    /// Returns `false` if the list must be stored whole.
+    fn save_changes(&self, from: Period, document: &LeanDocument) -> Result<bool, FileError> {
+        let Some(file) = chain::next_file(&self.files_of(from, document.form()), document) else {
+            return Ok(false);
+        };
+        let name = Name {
+            from: Some(from),
+            ..Name::whole(document.period(), document.form())
+        };
+        config::write_atomically(&self.path(name), &file)?;
+        Ok(self.has_as(from, document.form()))
+    }
+
+    pub fn mark_used(&self, period: Period) -> Result<(), FileError> {
+        remove(&self.unused_path(period))
+    }
+
+    /// Gives up the lists of these periods, with their marks and what interrupted writes of them left.
+    pub fn forget(&self, unwanted: impl Fn(Period) -> bool) -> Result<(), FileError> {
+        for file in self.file_names()? {
+            let path = self.folder.join(&file);
+            // Release 0.3 gave its temporary files other endings than a draft has.
+            let draft = file.strip_prefix('.').and_then(|it| it.split('.').next());
+            let beside = draft.or(file.strip_suffix(UNUSED_SUFFIX));
+            match Name::parse(beside.unwrap_or(&file)).filter(|it| unwanted(it.period)) {
+                Some(_) if beside.is_some() => remove(&path)?,
+                Some(mut name) if !name.is_base => {
+                    name.is_base = true;
+                    match fs::rename(&path, self.path(name)) {
+                        Err(error) if path.exists() => return Err(FileError::new(&path, error)),
+                        _ => {}
+                    }
+                }
+                _ => {}
+            }
+        }
+        let unneeded = FORMS.map(|form| self.listing(form).unneeded()).concat();
+        unneeded
+            .into_iter()
+            .try_for_each(|name| remove(&self.path(name)))
+    }
+
+    fn periods(&self) -> BTreeSet<Period> {
+        FORMS
+            .into_iter()
+            .flat_map(|form| self.listing(form).held())
+            .collect()
+    }
+
+    fn files_of(&self, period: Period, form: Form) -> Vec<PathBuf> {
+        let chain = self.listing(form).chain(period).into_iter();
+        chain.map(|name| self.path(name)).collect()
+    }
+
+    fn listing(&self, form: Form) -> Listing {
+        let files = self.file_names().unwrap_or_default();
+        let names = files.iter().filter_map(|it| Name::parse(it));
+        Listing(names.filter(|it| it.form == form).collect())
+    }
+
+    fn file_names(&self) -> Result<Vec<String>, FileError> {
+        let entries = fs::read_dir(&self.folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let mut entries = entries.map_err(|error| FileError::new(&self.folder, error))?;
+        entries.retain(|it| !it.file_type().is_ok_and(|kind| kind.is_dir()));
+        Ok(Vec::from_iter(
+            entries.iter().flat_map(|it| it.file_name().into_string()),
+        ))
+    }
+
+    fn path(&self, name: Name) -> PathBuf {
+        self.folder.join(name.to_string())
+    }
+
+    fn unused_path(&self, period: Period) -> PathBuf {
+        (self.folder).join(format!(
+            "{}{UNUSED_SUFFIX}",
+            Name::whole(period, Form::List)
+        ))
+    }
+}
+
+/// Whether the keys that a document names signed these very bytes, whoever those keys belong to.
+/// That tells another network's document from one of ours whose `network` line is damaged.
+fn is_as_signed(document: &UnverifiedLean) -> bool {
+    let statement = Statement {
+        purpose: Purpose::Document,
+        network: document.unverified_body().network,
+        period: document.unverified_body().period,
+        subject: document.digest(),
+    };
+    let mut signatures = document.signatures().iter();
+    signatures.any(|each| each.certificate.key.verify(&statement, &each.signature))
+}

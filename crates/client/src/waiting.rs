@@ -1,0 +1,220 @@
+//! Waiting for a [save](crate::saving), and going on without it.
+//!
+//! Saves run on other threads, one at a time. All who ask meanwhile share the next, so a disk that stalls holds
+//! two threads and no more.
+//!
+//! A client that stays on an old list stands out. So once the folder has kept it waiting for [`PATIENCE`], it uses
+//! each list as it comes, until the saves have caught up. It keeps to the path guards that are stored: one that
+//! a kill could lose would be drawn again at each start.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use lanternway_download::Guards;
+use lanternway_files::config::FileError;
+
+use crate::Client;
+
+/// A little longer than another client can keep the folder's lock.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
+
+/// For the switch to a list that is stored already, which takes neither the lock nor a sync. All clients should
+/// switch at once, and a switch that isn't stored is undone only by a kill together with a clock that is set back.
+pub(crate) const SWITCH_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Adds to the directory guards, while no other client can.
+pub(crate) type Draw = Box<dyn Fn(&mut Guards) + Send>;
+
+/// The saves that have been asked for.
+#[derive(Default)]
+pub(crate) struct Queue {
+    /// The one that hasn't begun.
+    next: Option<Arc<Ticket>>,
+    unfinished: usize,
+    pub draws: Vec<Draw>,
+    /// Whether nobody is to wait for them.
+    pub is_stalled: bool,
+    /// A save in whose course this changes has older lists than those that are shown.
+    pub times_gone_on: u64,
+}
+
+/// The result of one save.
+#[derive(Default)]
+struct Ticket {
+    result: Mutex<Option<Result<(), FileError>>>,
+    ended: Condvar,
+}
+
+impl Ticket {
+    fn result(&self) -> MutexGuard<'_, Option<Result<(), FileError>>> {
+        self.result.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Blocks, and returns whether the save has ended.
+    fn wait(&self, limit: Duration) -> bool {
+        let waited = (self.ended).wait_timeout_while(self.result(), limit, |it| it.is_none());
+        waited.unwrap_or_else(PoisonError::into_inner).0.is_some()
+    }
+}
+
+impl Client {
+    /// Stores what is held, however long the state folder takes. A program that is about to end needs it only
+    /// if [`Refresh::unsaved`](crate::Refresh) was set.
+    pub async fn flush(&self) -> Result<(), FileError> {
+        self.result_of(&self.ask_to_save(on_runtime)).await
+    }
+
+    /// Stores what is held, and then brings it into use.
+    pub(crate) async fn save(&self) -> Result<(), FileError> {
+        let ticket = self.ask_to_save(on_runtime);
+        let mut is_late = self.held().saves.is_stalled;
+        loop {
+            if is_late {
+                self.go_on_unsaved()?;
+            }
+            match tokio::time::timeout(PATIENCE, self.result_of(&ticket)).await {
+                Ok(result) => return result,
+                Err(_) => is_late = true,
+            }
+        }
+    }
+
+    /// The same, with directory guards that are still to be drawn.
+    pub(crate) async fn save_with(
+        &self,
+        draw: impl Fn(&mut Guards) + Send + 'static,
+    ) -> Result<(), FileError> {
+        self.held().saves.draws.push(Box::new(draw));
+        self.save().await
+    }
+
+    /// The same, without waiting. The next save reports any failure.
+    pub(crate) fn start_save(&self) {
+        self.ask_to_save(on_runtime);
+    }
+
+    /// The same without a runtime, by blocking.
+    pub(crate) fn save_blocking(&self) {
+        let ticket = self.ask_to_save(on_thread);
+        while !ticket.wait(PATIENCE) && self.go_on_unsaved().is_ok() {}
+    }
+
+    /// The same for a list that is stored already, and only comes into use.
+    pub(crate) fn save_switch(&self) {
+        let ticket = self.ask_to_save(on_thread);
+        if !self.held().saves.is_stalled {
+            ticket.wait(SWITCH_PATIENCE);
+        }
+    }
+
+    /// Without a folder a save needs no thread, and if there is none it is better to block than to have no list.
+    fn ask_to_save(&self, spawn: fn(Arc<Job>) -> bool) -> Arc<Ticket> {
+        let mut held = self.held();
+        if let Some(next) = &held.saves.next {
+            return next.clone();
+        }
+        let ticket = held.saves.next.insert(Arc::default()).clone();
+        held.saves.unfinished += 1;
+        drop(held);
+        let job = Arc::new(Job {
+            client: self.clone(),
+            ticket: ticket.clone(),
+        });
+        if self.0.settings.store.is_none() || !spawn(job.clone()) {
+            job.run();
+        }
+        ticket
+    }
+
+    async fn result_of(&self, ticket: &Ticket) -> Result<(), FileError> {
+        loop {
+            let gained = self.0.gained.notified();
+            if let Some(result) = ticket.result().clone() {
+                return result;
+            }
+            gained.await;
+        }
+    }
+
+    /// Brings the lists into use as they are, and returns the error that says so. It does nothing in a client
+    /// that has neither a list in use nor a stored guard for the new one, as in its first start.
+    fn go_on_unsaved(&self) -> Result<(), FileError> {
+        let held = &mut *self.held();
+        let guards = &held.memory.path_guards;
+        let has_guard = held.lists.newest().is_some_and(|newest| {
+            let directory = self.directory_of(newest, guards, &held.next_reach);
+            guards.usable(&directory).next().is_some()
+        });
+        let has_list = (held.shown.current_period())
+            .is_some_and(|period| self.now() <= self.schedule().usable_until(period));
+        let Some(store) = (self.0.settings.store.as_ref()).filter(|_| has_list || has_guard) else {
+            return Ok(());
+        };
+        for draw in held.saves.draws.drain(..) {
+            draw(&mut held.memory.directory_guards);
+        }
+        // The last save may have ended this very moment, and none would then be left to end the stall.
+        held.saves.is_stalled = held.saves.unfinished > 0;
+        held.guarded.take_if(|_| held.reach != held.next_reach);
+        (held.shown, held.reach) = (held.lists.clone(), held.next_reach.clone());
+        held.saves.times_gone_on += 1;
+        self.0.gained.notify_waiters();
+        let cause = format!("its disk has taken over {} s", PATIENCE.as_secs());
+        Err(FileError::new(store.folder(), cause))
+    }
+}
+
+/// A runtime that is dropped waits for this thread, so a program that ends by itself finishes its save.
+fn on_runtime(job: Arc<Job>) -> bool {
+    // Tokio panics if the system refuses it a thread.
+    let spawn = || tokio::task::spawn_blocking(move || job.run());
+    catch_unwind(AssertUnwindSafe(spawn)).is_ok()
+}
+
+fn on_thread(job: Arc<Job>) -> bool {
+    thread::Builder::new().spawn(move || job.run()).is_ok()
+}
+
+struct Job {
+    client: Client,
+    ticket: Arc<Ticket>,
+}
+
+impl Job {
+    fn run(&self) {
+        let saved = &mut *(self.client.0.saved.lock()).unwrap_or_else(PoisonError::into_inner);
+        // Tokio may still run a job for which it found no thread at first.
+        if self.leave(&mut self.client.held().saves) {
+            self.end(self.client.save_here(saved));
+        }
+    }
+
+    /// Returns whether it was still waiting.
+    fn leave(&self, queue: &mut Queue) -> bool {
+        let is_own = |it: &mut Arc<Ticket>| Arc::ptr_eq(it, &self.ticket);
+        queue.next.take_if(is_own).is_some()
+    }
+
+    fn end(&self, result: Result<(), FileError>) {
+        let saves = &mut self.client.held_as_it_is().saves;
+        self.leave(saves);
+        saves.unfinished -= 1;
+        saves.is_stalled &= saves.unfinished > 0;
+        *self.ticket.result() = Some(result);
+        self.ticket.ended.notify_all();
+        self.client.0.gained.notify_waiters();
+    }
+}
+
+impl Drop for Job {
+    /// It has panicked, or its runtime has shut down before it began.
+    fn drop(&mut self) {
+        if self.ticket.result().is_none() {
+            let folder = (self.client.0.settings.store.as_ref()).map(|it| it.folder());
+            let folder = folder.unwrap_or("the state".as_ref());
+            self.end(Err(FileError::new(folder, "its save was cut short")));
+        }
+    }
+}

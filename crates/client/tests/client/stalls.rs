@@ -1,0 +1,123 @@
+//! A state folder whose disk stalls, or whose lock another client keeps.
+
+use std::fs;
+use std::path::Path;
+
+use lanternway_client::Period;
+
+use crate::scripted::*;
+use crate::state::{guard, path_guards};
+
+#[tokio::test(start_paused = true)]
+async fn a_state_folder_that_stalls_does_not_keep_the_next_list_from_use() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let start = || stage.client().state_dir(state.path());
+    let holding = |period| start().holding(stage.list(period, &[], 0..9)).build();
+    stage.sleep_until(stage.top_of(101) - 6 * SECOND).await;
+    let client = [100, 101].map(|period| holding(period).unwrap())[1].clone();
+    let guards = stall(state.path());
+    stage.sleep_until(stage.top_of(101)).await;
+    assert_eq!(client.directory().unwrap().period(), Period(101));
+    // This blocks unless the save is still waiting, and then lets it end.
+    fs::write(guards, "").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_folder_that_stalls_does_not_keep_a_later_list_from_use() {
+    let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
+    stage.serve(10..11, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE);
+    let client = stage.client().state_dir(state.path());
+    let client = client.holding(stage.list(99, &[], 0..9)).build().unwrap();
+    let guards = stall(state.path());
+    let following = tokio::spawn(client.clone().follow());
+    pass_ten_minutes().await;
+    let during_the_stall = client.directory().unwrap().period();
+    fs::write(guards, "").unwrap();
+    let afterwards = client.directory_after(Some(Period(99))).await.period();
+    following.abort();
+    assert_eq!(afterwards, Period(100));
+    assert_eq!(
+        during_the_stall, afterwards,
+        "no list came into use during the stall"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_brings_no_guard_into_use_that_is_not_stored_and_its_end_sets_nothing_back() {
+    let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
+    let relays = Vec::from_iter((0..300).map(guard));
+    stage.serve(
+        10..11,
+        &holding(&[&stage.list(100, &relays, 0..0)]),
+        NO_QUEUE,
+    );
+    let start = || stage.client().state_dir(state.path());
+    let client = start().holding(stage.list(99, &relays[..1], 0..0));
+    let client = client.build().unwrap();
+    let guards = stall(state.path());
+    let refresher = client.clone();
+    let refresh = tokio::spawn(async move { refresher.refresh().await });
+    pass_ten_minutes().await;
+    let during_the_stall = (refresh.is_finished(), path_guards(&client));
+    fs::write(guards, "").unwrap();
+    assert_eq!(during_the_stall, (true, vec![relays[0].id()]));
+    let refresh = refresh.await.unwrap().unwrap();
+    assert_eq!(refresh.directory.period(), Period(100));
+    assert_eq!(
+        refresh.unsaved.unwrap().cause,
+        "its disk has taken over 4 s"
+    );
+
+    client.flush().await.unwrap();
+    let restarted = start().build().unwrap();
+    assert_eq!(restarted.newest_period(), Some(Period(100)));
+    assert_eq!(client.newest_period(), Some(Period(100)));
+    assert_eq!(path_guards(&restarted), path_guards(&client));
+    assert_eq!(path_guards(&client).len(), 3);
+    assert!(client.refresh().await.unwrap().unsaved.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_no_list_and_no_guard_waits_for_its_folder() {
+    let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
+    let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
+    stage.serve(10..11, &holding(&[&list]), NO_QUEUE);
+    let client = stage.client().state_dir(state.path()).build().unwrap();
+    let guards = stall(state.path());
+    let refresh = tokio::spawn(async move { client.refresh().await });
+    pass_ten_minutes().await;
+    let has_waited = !refresh.is_finished();
+    fs::write(guards, "").unwrap();
+    assert!(has_waited && refresh.await.unwrap().unwrap().unsaved.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_switch_is_stored_without_waiting_for_the_lock() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let start = || stage.client().state_dir(state.path());
+    let holding = |period| start().holding(stage.list(period, &[], 0..9)).build();
+    stage.sleep_until(stage.top_of(101) - 6 * SECOND).await;
+    let client = [100, 101].map(|period| holding(period).unwrap())[1].clone();
+    let lock = lanternway_files::Lock::take(&state.path().join("lock")).unwrap();
+    stage.sleep_until(stage.top_of(101)).await;
+    assert_eq!(client.directory().unwrap().period(), Period(101));
+    assert!(lock.is_held() && !state.path().join("document-100").exists());
+    drop(lock);
+    client.flush().await.unwrap();
+}
+
+/// Virtual time doesn't pass by itself while a save is under way.
+async fn pass_ten_minutes() {
+    for _ in 0..6000 {
+        tokio::time::advance(SECOND / 10).await;
+    }
+}
+
+/// Puts a pipe in the place of the guards, and returns its path. Without a writer it blocks whoever opens it.
+fn stall(state: &Path) -> std::path::PathBuf {
+    let guards = state.join("guards");
+    let _ = fs::remove_file(&guards);
+    let made = std::process::Command::new("mkfifo").arg(&guards).status();
+    assert!(made.unwrap().success());
+    guards
+}
