@@ -26,7 +26,7 @@ mod size_limit;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::Period;
+use lanternway_format::{Form, Period};
 
 pub use self::caches::{Caches, Server};
 pub use self::driver::{run, run_observed};
@@ -43,6 +43,9 @@ pub struct Job<'a> {
     pub caches: &'a Caches,
     /// The period that requests name, and that deltas start from.
     pub base: Option<Period>,
+    /// What to ask for. One who asks for the map may still be sent the list's snapshot: the document may have no
+    /// map, or the server may be of release 0.4. The [`Receiver`] must pass the codec's errors on as they are.
+    pub form: Form,
     /// The newest period held. It is after `base` if it came stale, on the word of too few.
     pub newest: Option<Period>,
     /// The length of that list's text, which sets the [`SizeLimit`].
@@ -87,6 +90,7 @@ impl<'a> Job<'a> {
         Self {
             caches,
             base: held,
+            form: Form::List,
             newest: held,
             held_bytes: 0,
             prefix: None,

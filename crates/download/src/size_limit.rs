@@ -3,6 +3,7 @@
 //! Nothing in an update is signed until all of it has been read and expanded. So one server's word
 //! is good only for a few times the list held, and a larger update needs a second source.
 
+use lanternway_format::Form;
 use lanternway_net::Endpoint;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
@@ -16,6 +17,12 @@ const LEAST_HELD_BYTES: usize = 3 << 19;
 const TEXT_PER_WIRE_BYTE: usize = 4;
 /// The most that a server is believed about when there is no other to ask: over 100,000 relays.
 const LONE_TEXT_BYTES: usize = 32 << 20;
+
+/// What an update's length counts for against [`SizeLimit::wire_bytes`]. A byte of a map's snapshot expands to
+/// four times as much as one of a list's.
+pub(crate) fn counted_bytes(wire_bytes: u64, form: Form) -> u64 {
+    wire_bytes.saturating_mul(if form == Form::Map { 4 } else { 1 })
+}
 
 /// What one download may read and expand, given what servers have claimed so far.
 #[derive(Clone, Debug)]

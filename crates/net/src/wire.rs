@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderName};
+use lanternway_format::Form;
 
 /// The document in use as text; with `/N`, that of period N.
 pub const DOCUMENT_PATH: &str = "/v1/document";
@@ -34,6 +35,9 @@ pub const SEALED_PATH: &str = "/v1/sealed";
 pub const INTRODUCTION_TYPE: &str = "application/x-lanternway-introduction";
 /// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.
 pub const OUTLINE_PATH: &str = "/v1/outline";
+/// In place of `/v1`, this asks for an update, a snapshot or an outline as a map.
+const MAP_ROOT: &str = "/v1/map";
+const ROOT: &str = "/v1";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
 /// Followed by an identity and a nonce: a [probe](crate::probe).
@@ -92,7 +96,20 @@ pub fn snapshot_path(period: u64) -> String {
     format!("{SNAPSHOT_PREFIX}{period}")
 }
 
-/// How to ask for that snapshot where its own path is unknown, as it is to release 0.4. A file
+/// The path of a list's update, snapshot or outline, as one asks for it in this form.
+pub fn in_form(path: &str, form: Form) -> String {
+    match form {
+        Form::List => path.into(),
+        Form::Map => path.replacen(ROOT, MAP_ROOT, 1),
+    }
+}
+
+/// If this path asks for a map, the same path for the list.
+pub fn list_path_of(map_path: &str) -> Option<String> {
+    Some([ROOT, map_path.strip_prefix(MAP_ROOT)?].concat())
+}
+
+/// How to ask for a list's snapshot where its own path is unknown, as it is to release 0.4. A file
 /// server or a proxy may ignore the query, and send the snapshot in use.
 pub fn snapshot_query(period: u64) -> String {
     format!("{}?{PERIOD_QUERY}{period}", update_path(0))

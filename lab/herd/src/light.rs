@@ -49,6 +49,7 @@ pub(crate) async fn run(
                 .map_or(&library.fallbacks, |held| &held.caches),
             base: comparer.base.as_deref().map(Held::period),
             newest: newest.as_deref().map(Held::period),
+            form: Default::default(),
             held_bytes: 0,
             prefix: None,
             wanted: attempt.wanted,

@@ -368,7 +368,7 @@ async fn a_release_that_is_too_old_is_told_so_ahead_and_when_it_can_read_nothing
 
     let (_, snapshot) = world.up_to(100)(0);
     let mut newer = snapshot.unwrap().to_vec();
-    newer[0] = 3;
+    newer[0] = 4;
     let content: Content = std::sync::Arc::new(move |_| (100, Some(newer.clone().into())));
     let client = world.client().only(serve(content, Honest).await.into());
     let message = client

@@ -77,7 +77,7 @@ fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
             .requests
             .into_iter()
             .filter_map(|(.., it)| match it {
-                Request::Range(_, range) => Some(range.start as usize),
+                Request::Range(_, range, _) => Some(range.start as usize),
                 _ => None,
             });
         assert_eq!(starts.min(), Some(kept));

@@ -170,7 +170,7 @@ fn ranges_asked_for(
         match request {
             _ if is_authority(&servers[&id]) => tell(Event::Failed(Offence::Status(500))),
             _ if servers[&id] != first => tell(Event::Answer(Answer::Unchanged(None))),
-            Request::Range(_, range) => {
+            Request::Range(_, range, _) => {
                 starts.push(range.start);
                 let head = |period| Head {
                     period: Some(Period(period)),

@@ -7,7 +7,7 @@ use std::net::{SocketAddrV4, SocketAddrV6};
 use lanternway_format::{Form, LeanEntry, MAX_ENTRIES, Role, parts::Map};
 
 use crate::{
-    DecodeError, ENTRY_BYTES,
+    DecodeError,
     adaptive::Number,
     coder::{Coder, Decoder, Encoder},
     entries::Changes,
@@ -16,6 +16,9 @@ use crate::{
     newcomers,
 };
 
+/// What a newcomer counts towards a decoder's limit, besides its policy and its extension. It has no keys and no
+/// text, so it takes about a third of the memory of a list's.
+const ENTRY_BYTES: usize = crate::ENTRY_BYTES / 3;
 /// How many of the base's entries the models learn from.
 const REHEARSED: usize = 64;
 

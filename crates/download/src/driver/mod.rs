@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use lanternway_format::Period;
+use lanternway_format::{Form, Period};
 use lanternway_net::datagram::{MAX_PARTS, parts_for};
 use lanternway_net::pull::Puller;
 use lanternway_net::seal::{self, AnswerKind, Ask, Extent};
@@ -55,6 +55,7 @@ pub async fn run_observed(
     let mailbox = Mailbox {
         start,
         wanted: job.wanted,
+        form: job.form,
         news: Mutex::default(),
         puller: Mutex::default(),
         answer_bytes: 0.into(),
@@ -221,10 +222,12 @@ fn perform<'a>(
                 Subject::Delta { held, .. } => {
                     links.push(ask_by_datagram(id, server, held, 1, range.clone(), false));
                 }
-                Subject::Snapshot { period } => {
+                Subject::Snapshot { period, form } => {
                     let (outbox, (sender, orders)) =
                         (Outbox { id, mailbox }, mpsc::unbounded_channel());
-                    mailbox.puller().open(id, crate::random::random(), period);
+                    mailbox
+                        .puller()
+                        .open_in_form(id, crate::random::random(), period, form);
                     links.push(outbox.link(Input::Orders(sender), async move {
                         pull::snapshot(transport, &server, orders, outbox).await
                     }));
@@ -298,6 +301,7 @@ enum News {
 struct Mailbox {
     start: Instant,
     wanted: Period,
+    form: Form,
     news: Mutex<Vec<(LinkId, News)>>,
     puller: Mutex<Puller<LinkId>>,
     /// What came ahead of updates' bodies. The download paces itself by the bodies alone.
@@ -321,7 +325,10 @@ impl Mailbox {
     fn ask(&self, held: u64, parts: u8, range: Range<u32>) -> Ask {
         // A snapshot isn't padded, and the lag would only show the client's clock.
         let wanted = if held == 0 { 0 } else { self.wanted.0 };
-        Ask::update(held).padded(wanted, parts, range)
+        Ask {
+            form: self.form,
+            ..Ask::update(held).padded(wanted, parts, range)
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use http::header::{AGE, DATE, RANGE};
 use http::{HeaderMap, StatusCode};
-use lanternway_format::Period;
+use lanternway_format::{Form, Period};
 use lanternway_net::http::{self as client};
 use lanternway_net::seal::{Hint, MAX_ANSWER_BYTES, Outline};
 use lanternway_net::{Endpoint, Stream, wire};
@@ -21,22 +21,38 @@ pub(super) async fn exchange(
     request: Request,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let path = match request {
-        Request::Outline => wire::OUTLINE_PATH.to_owned(),
-        Request::Plain(held) => wire::update_path(held),
+    let (path, form) = match request {
+        Request::Outline => (wire::OUTLINE_PATH.to_owned(), outbox.mailbox.form),
+        Request::Plain(held) => (wire::update_path(held), outbox.mailbox.form),
         // Another period may have begun since the outline was given.
-        Request::Range(period, _) => wire::snapshot_path(period),
-        _ => wire::update_path(0),
+        Request::Range(period, _, form) => (wire::snapshot_path(period), form),
+        _ => (wire::update_path(0), outbox.mailbox.form),
     };
-    match (get(stream, server, &path, &request, outbox).await, &request) {
-        // Caches upgrade in their own time.
-        (Err(Offence::Status(404)), Request::Range(period, _)) => {
-            outbox.tell(Event::Connected);
-            let path = wire::snapshot_query(*period);
-            get(connect.await?, server, &path, &request, outbox).await
-        }
-        (result, _) => result,
+    let result = get(
+        stream,
+        server,
+        &wire::in_form(&path, form),
+        &request,
+        outbox,
+    )
+    .await;
+    // Some stores of files answer 403 for a path that they lack.
+    let is_unknown = |status| status == 404 || form == Form::Map && (400..500).contains(&status);
+    if !matches!(result, Err(Offence::Status(status)) if is_unknown(status)) {
+        return result;
     }
+    // Caches upgrade in their own time, and a mirror may keep no maps.
+    let older_path = match (&request, form) {
+        (Request::Range(period, ..), Form::List) => wire::snapshot_query(*period),
+        (Request::Range(..), Form::Map) => {
+            outbox.tell(Event::Answer(Answer::Unchanged(None)));
+            return Ok(());
+        }
+        (_, Form::List) => return result,
+        (_, Form::Map) => path,
+    };
+    outbox.tell(Event::Connected);
+    get(connect.await?, server, &older_path, &request, outbox).await
 }
 
 async fn get(
@@ -47,7 +63,7 @@ async fn get(
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let mut get = client::get(path);
-    if let Request::Range(_, range) = request {
+    if let Request::Range(_, range, _) = request {
         let value = format!("bytes={}-{}", range.start, range.end - 1);
         get.headers_mut()
             .insert(RANGE, value.try_into().expect("plain ASCII"));

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{Period, PublicKey};
+use lanternway_format::{Form, Period, PublicKey};
 use lanternway_net::seal::{Hint, Outline};
 
 use crate::{Offence, Server};
@@ -84,6 +84,8 @@ pub enum Subject {
     Snapshot {
         /// The period of its document.
         period: u64,
+        /// The list's, or the map's.
+        form: Form,
     },
     /// A padded delta, which is only ever asked for under seal.
     Delta {
@@ -115,7 +117,7 @@ pub enum Request {
     /// The snapshot's outline, as plain HTTP.
     Outline,
     /// These bytes of the snapshot of a period, as plain HTTP.
-    Range(u64, Range<u64>),
+    Range(u64, Range<u64>, Form),
 }
 
 /// What happened on a link.

@@ -37,6 +37,7 @@ mod session;
 
 use std::time::{Duration, Instant, SystemTime};
 
+use lanternway_codec::DecodeError;
 use lanternway_net::wire::SMALL_BYTES;
 
 pub use self::blocks::Prefix;
@@ -269,6 +270,15 @@ impl<'a> Download<'a> {
                     true => self.check(delivery, receiver),
                     false => self.refuse(&delivery, Offence::Outsized, receiver),
                 };
+            }
+            // Release 0.4 knows no maps. As a busy server is, it is asked again only after the others.
+            Err(rejection)
+                if rejection.downcast_ref() == Some(&DecodeError::BaseIsMap)
+                    && session.period_to_name(source) > 0 =>
+            {
+                let sender = &mut session.roster[source];
+                (sender.state, sender.lacks_maps) = (SourceState::Busy, true);
+                return;
             }
             Err(rejection) => return self.refuse(&delivery, Offence::Wrong(rejection), receiver),
         };

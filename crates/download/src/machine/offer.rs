@@ -17,6 +17,7 @@ use super::fetch::{Carrier, Fetch};
 use super::message::{Action, Head, LinkId, Subject};
 use super::roster::SourceId;
 use super::session::{Delivery, Session};
+use crate::size_limit::counted_bytes;
 use crate::{Offence, Way};
 
 /// Deltas differ a little in length, by their signatures. So an offer's length, which is the first
@@ -181,6 +182,13 @@ impl Offer {
             Some((_, blocks)) => blocks.bytes_of(set),
             None => self.length.unwrap_or(MAX_UPDATE_BYTES as u64),
         }
+    }
+
+    /// Whether its length is known, and more than may be read.
+    pub fn is_outsized(&self, session: &Session) -> bool {
+        let form = self.blocks.as_ref().map(|(_, it)| it.outline.form);
+        let counted = counted_bytes(self.length.unwrap_or(0), form.unwrap_or_default());
+        counted > session.limit.wire_bytes() as u64
     }
 
     /// How many bytes are still to come.

@@ -152,8 +152,7 @@ impl Offers {
     pub fn finish(&mut self, session: &mut Session) {
         for offer in &mut self.0 {
             offer.stop(session);
-            let most_bytes = session.limit.wire_bytes() as u64;
-            if offer.length.is_none_or(|it| it > most_bytes) {
+            if offer.length.is_none() || offer.is_outsized(session) {
                 for source in offer.vouchers() {
                     session.record(source, Offence::Outsized);
                 }
@@ -327,7 +326,5 @@ fn is_useful(offer: &Offer, session: &Session) -> bool {
         (offer.describers.iter()).any(|source| session.is_news(*source, period))
             && !session.premature.contains(&period)
     };
-    offer.is_alive()
-        && offer.length <= Some(session.limit.wire_bytes() as u64)
-        && offer.period.is_none_or(is_new)
+    offer.is_alive() && !offer.is_outsized(session) && offer.period.is_none_or(is_new)
 }

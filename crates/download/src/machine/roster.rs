@@ -50,6 +50,8 @@ pub(super) struct Source {
     pub had_line: bool,
     /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
     pub uses_other_key: bool,
+    /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
+    pub lacks_maps: bool,
     /// Whether it is a witness that was asked out of its turn, as no guard had answered.
     stands_in: bool,
     role: Role,
@@ -499,6 +501,7 @@ impl<'a> Roster<'a> {
             is_guard,
             had_line: false,
             uses_other_key: false,
+            lacks_maps: false,
             stands_in: false,
             role,
             asked_at,

@@ -146,7 +146,9 @@ impl<'a> Session<'a> {
             |base| job.policy.sealed && job.caches.would_expose(&asked.server, base, job.wanted);
         // A hinted cache is another server's choice, and a key that a list has replaced may be stolen.
         let is_trusted = self.roster.guide(source).is_none() && !asked.uses_other_key;
-        let base = job.base.filter(|base| is_trusted && !is_exposed(*base));
+        let base = job
+            .base
+            .filter(|base| is_trusted && !asked.lacks_maps && !is_exposed(*base));
         base.unwrap_or_default().0
     }
 
@@ -186,9 +188,8 @@ impl<'a> Session<'a> {
                 key,
                 range,
             },
-            (Subject::Snapshot { period } | Subject::Delta { period, .. }, _) => {
-                Request::Range(period, range)
-            }
+            (Subject::Snapshot { period, form }, _) => Request::Range(period, range, form),
+            (Subject::Delta { period, .. }, None) => Request::Range(period, range, self.job.form),
         }
     }
 

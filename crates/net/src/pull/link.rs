@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanternway_format::Form;
 
 use super::pace::{Line, Pace};
 use super::puller::FirstFlight;
@@ -79,11 +80,12 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(id: Id, period: u64, awaits_answer: bool) -> Self {
+    pub fn new(id: Id, period: u64, form: Form, awaits_answer: bool) -> Self {
         Self {
             pull: Pull {
                 id,
                 period,
+                form,
                 ..Pull::default()
             },
             key: None,

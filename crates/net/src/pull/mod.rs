@@ -19,7 +19,7 @@ mod token;
 use std::ops::Range;
 use std::time::Duration;
 
-use lanternway_format::binary;
+use lanternway_format::{Form, binary};
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::{DATAGRAM_BYTES, PIECE, PULL, STATUS};
@@ -72,6 +72,9 @@ pub struct Pull {
     pub status_after: bool,
     /// The pieces, in order of their numbers.
     pub runs: Vec<Run>,
+    /// Which snapshot it is of. A delta's form is in its question.
+    #[serde(skip)]
+    pub form: Form,
 }
 
 /// Consecutive bytes of a body, cut into pieces with consecutive numbers. Only the last is short.
@@ -112,7 +115,10 @@ pub enum Verdict {
 impl Pull {
     /// Reads a datagram, and ignores its padding.
     pub fn parse(datagram: &[u8]) -> Option<Self> {
-        let pull: Self = binary::peek(datagram).filter(|_| datagram[0] == PULL)?;
+        let (mut pull, rest): (Self, _) = binary::take(datagram.strip_prefix(&[PULL])?).ok()?;
+        if let (0, Ok((period @ 1.., _))) = (pull.period, binary::take::<u64>(rest)) {
+            (pull.period, pull.form) = (period, Form::Map);
+        }
         let mut free_number = 0;
         for run in &pull.runs {
             if run.number < free_number || run.length == 0 {
@@ -126,7 +132,19 @@ impl Pull {
 
     /// The datagram, without padding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        binary::encode(&(PULL, self))
+        match self.form {
+            Form::List => binary::encode(&(PULL, self)),
+            // Release 0.4 ignores what follows the runs. So it is shown a period that it lacks, or it would send
+            // the list's bytes for the map's.
+            Form::Map => binary::encode(&(
+                PULL,
+                Self {
+                    period: 0,
+                    ..self.clone()
+                },
+                self.period,
+            )),
+        }
     }
 
     /// Whether all that it asks for lies in a body of this length.

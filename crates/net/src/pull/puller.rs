@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use lanternway_format::Form;
+
 use super::Id;
 use super::link::{Link, News};
 use super::pace::{FIRST_WINDOW_BYTES, Line};
@@ -112,12 +114,18 @@ impl<K> Default for Puller<K> {
 impl<K: Copy + Ord> Puller<K> {
     /// Opens a link for the snapshot of `period`. `id` must be random.
     pub fn open(&mut self, link: K, id: Id, period: u64) {
-        self.links.insert(link, Link::new(id, period, false));
+        self.open_in_form(link, id, period, Form::List);
+    }
+
+    /// The same, for the snapshot in either form.
+    pub fn open_in_form(&mut self, link: K, id: Id, period: u64, form: Form) {
+        self.links.insert(link, Link::new(id, period, form, false));
     }
 
     /// Opens a link for a delta. It sends nothing until [`handle_answer`](Self::handle_answer).
     pub fn open_sealed(&mut self, link: K, id: Id) {
-        self.links.insert(link, Link::new(id, 0, true));
+        self.links
+            .insert(link, Link::new(id, 0, Form::default(), true));
     }
 
     /// Whether a link of this name is open, or has been.

@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use lanternway_format::{Form, binary};
 use serde::{Deserialize, Serialize};
 
 use super::{Hint, Outline};
@@ -20,6 +21,9 @@ pub struct Ask {
     pub annex: u64,
     /// With this, the client can read an answer of [`Blocks`], and its delta is padded.
     pub extent: Option<Extent>,
+    /// One who asks for the map gets it if the document has one, and otherwise the list's snapshot.
+    /// Release 0.4 ignores this.
+    pub form: Form,
 }
 
 /// How much of a delta to send, and how to pad it.
@@ -56,6 +60,7 @@ impl Ask {
             held,
             annex: 0,
             extent: None,
+            form: Form::List,
         }
     }
 
@@ -96,6 +101,7 @@ impl Ask {
             bytes[20..24].copy_from_slice(&range.start.to_be_bytes());
             bytes[24..28].copy_from_slice(&range.end.to_be_bytes());
         }
+        bytes[28] = (self.form == Form::Map).into();
         bytes
     }
 
@@ -109,6 +115,11 @@ impl Ask {
                 lag: u16::from_be_bytes([bytes[18], bytes[19]]),
                 range: offset(5)..offset(6),
             }),
+            form: if bytes[28] & 1 == 1 {
+                Form::Map
+            } else {
+                Form::List
+            },
         }
     }
 }
@@ -198,8 +209,25 @@ impl Answer {
         }
     }
 
+    pub(super) fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = binary::encode(self);
+        if let AnswerKind::Outline(outline) = &self.kind {
+            bytes.extend(outline.mark());
+        }
+        bytes
+    }
+
+    pub(super) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (mut answer, rest): (Self, _) = binary::take(bytes).ok()?;
+        match &mut answer.kind {
+            AnswerKind::Outline(outline) => outline.read_mark(rest)?,
+            _ => rest.is_empty().then_some(())?,
+        }
+        Some(answer).filter(Self::is_well_formed)
+    }
+
     /// Whether it keeps to the limits that a reader relies on.
-    pub(super) fn is_well_formed(&self) -> bool {
+    fn is_well_formed(&self) -> bool {
         match &self.kind {
             AnswerKind::Body { length, .. } => *length as usize <= crate::wire::MAX_UPDATE_BYTES,
             AnswerKind::Outline(outline) => outline.is_well_formed(),

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::net::SocketAddr;
 
-use lanternway_format::{Digest, PublicKey, binary};
+use lanternway_format::{Digest, Form, PublicKey, binary};
 use serde::{Deserialize, Serialize};
 
 use super::SealError;
@@ -47,6 +47,9 @@ pub struct Outline {
     /// or the path would see the delta's length.
     #[serde(skip)]
     pub padding: u32,
+    /// Which snapshot it describes, and so which to ask the hinted caches for. A delta's doesn't say.
+    #[serde(skip)]
+    pub form: Form,
 }
 
 impl Outline {
@@ -57,7 +60,10 @@ impl Outline {
     pub fn of(period: u64, snapshot: &[u8]) -> Self {
         let length = lanternway_codec::signatures_offset(snapshot).unwrap_or(snapshot.len());
         let (shared, tail) = snapshot.split_at(length);
-        Self::of_parts(period, shared, 0, tail)
+        Self {
+            form: lanternway_codec::peek(snapshot).map_or(Form::List, |summary| summary.form),
+            ..Self::of_parts(period, shared, 0, tail)
+        }
     }
 
     /// The outline of `shared`, which ends in `padding` zeros, and then `tail`.
@@ -75,6 +81,7 @@ impl Outline {
             tail: tail.to_vec(),
             hints: Vec::new(),
             padding: padding as u32,
+            form: Form::List,
         }
     }
 
@@ -123,13 +130,31 @@ impl Outline {
 
     /// The body of a reply to a plain `GET` of the outline.
     pub fn to_bytes(&self) -> Vec<u8> {
-        binary::encode(self)
+        [&binary::encode(self), self.mark()].concat()
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, SealError> {
-        let outline = binary::decode(bytes).ok().filter(Self::is_well_formed);
-        outline.ok_or(SealError::Malformed)
+        let (mut outline, rest): (Self, _) = binary::take(bytes).or(Err(SealError::Malformed))?;
+        let is_sound = outline.read_mark(rest).is_some() && outline.is_well_formed();
+        is_sound.then_some(outline).ok_or(SealError::Malformed)
+    }
+
+    /// What follows it to tell its form. A list's is as release 0.4 wrote it.
+    pub(super) fn mark(&self) -> &'static [u8] {
+        match self.form {
+            Form::List => &[],
+            Form::Map => &[1],
+        }
+    }
+
+    pub(super) fn read_mark(&mut self, mark: &[u8]) -> Option<()> {
+        self.form = if mark.is_empty() {
+            Form::List
+        } else {
+            Form::Map
+        };
+        (mark == self.mark()).then_some(())
     }
 
     pub(super) fn is_well_formed(&self) -> bool {

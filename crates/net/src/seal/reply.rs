@@ -4,7 +4,6 @@
 //! it is about to send. The answer states the body's length, so a reply can't be cut short unseen.
 
 use bytes::{Buf as _, Bytes, BytesMut};
-use lanternway_format::binary;
 
 use super::{Answer, AnswerKind, KEY_BYTES, SealError, TAG_BYTES, suite};
 
@@ -75,7 +74,7 @@ impl ReplyWriter {
         server_nonce: [u8; KEY_BYTES],
         answer: &Answer,
     ) -> (Vec<u8>, Self) {
-        let encoded = binary::encode(answer);
+        let encoded = answer.to_bytes();
         let length = u16::try_from(encoded.len()).expect("an answer's parts are bounded");
         let mut start = [&server_nonce[..], &length.to_be_bytes()].concat();
         let mut records = Records::new(secret, &server_nonce);
@@ -90,7 +89,7 @@ impl ReplyWriter {
 
     /// How much of a body fits after `answer` in a reply of this length.
     pub fn room_after(answer: &Answer, reply_bytes: usize) -> usize {
-        let head_bytes = PREFIX_BYTES + binary::encode(answer).len() + TAG_BYTES;
+        let head_bytes = PREFIX_BYTES + answer.to_bytes().len() + TAG_BYTES;
         let sealed_bytes = reply_bytes.saturating_sub(head_bytes);
         sealed_bytes.saturating_sub(sealed_bytes.div_ceil(RECORD_BYTES + TAG_BYTES) * TAG_BYTES)
     }
@@ -180,7 +179,7 @@ impl ReplyReader {
                 self.left_bytes -= plain.len();
                 self.body.unsplit(plain);
             } else {
-                let answer = binary::decode(&plain).ok().filter(Answer::is_well_formed);
+                let answer = Answer::from_bytes(&plain);
                 self.left_bytes = answer.as_ref().ok_or(SealError::Malformed)?.body_bytes();
                 self.answer = answer;
             }

@@ -8,6 +8,7 @@ mod content;
 mod disk;
 mod doubt;
 mod hints;
+mod maps;
 mod padded;
 mod replies;
 mod shared;
@@ -318,7 +319,7 @@ impl Archive {
         let (current, index) = (schedule.period_at(now), self.shared.index());
         // Any other client would be sent the document in use first, once we have it.
         let is_for_its_parents_holder = (index.parents.get(&item.target))
-            .is_some_and(|parent| item.form == Form::DeltaFrom(*parent));
+            .is_some_and(|parent| item.form.clients_base() == Some(*parent));
         // Nothing is published further ahead than the next period, unless a clock is wrong.
         let latest = index.parents.keys().next_back().max(Some(&index.published));
         let is_clock_sane = !index.is_clock_unchecked
@@ -461,6 +462,7 @@ impl Archive {
             recent,
             replies,
             builds_ahead,
+            maps,
             ..
         } = &mut *self.shared.index();
         let Some((&target, _)) = recent.last_key_value().filter(|_| *builds_ahead) else {
@@ -472,6 +474,10 @@ impl Archive {
             .chain([Form::Snapshot])
         {
             replies.expect(Item { target, form });
+            if maps.has(target) {
+                let form = form.of_map();
+                replies.expect(Item { target, form });
+            }
         }
         self.send(None);
     }

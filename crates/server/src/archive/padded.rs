@@ -98,6 +98,7 @@ impl Archive {
     fn alike(&self, item: Item, bases: RangeInclusive<u64>) -> Vec<Item> {
         let form = match item.form {
             Form::DeltaFrom(_) => Form::DeltaFrom,
+            Form::MapDeltaFrom(_) => Form::MapDeltaFrom,
             Form::AnnexFrom(Some(_)) => |base| Form::AnnexFrom(Some(base)),
             _ => return Vec::new(),
         };
@@ -119,7 +120,9 @@ impl Archive {
 /// What every server sends alike, and then this server's signatures. An annex has none.
 fn split(item: Item, delta: &Finished) -> (Bytes, Bytes) {
     let signatures = match item.form {
-        Form::DeltaFrom(_) => lanternway_codec::signatures_offset(&delta.bytes).ok(),
+        Form::DeltaFrom(_) | Form::MapDeltaFrom(_) => {
+            lanternway_codec::signatures_offset(&delta.bytes).ok()
+        }
         _ => None,
     };
     let at = signatures.unwrap_or(delta.bytes.len());

@@ -26,6 +26,9 @@ pub(crate) enum Form {
     /// This and the next are for clients, and leave out the annex.
     Snapshot,
     DeltaFrom(Period),
+    /// The same two, of the map.
+    MapSnapshot,
+    MapDeltaFrom(Period),
     /// For servers: a delta with its annex, or from no base a snapshot.
     WholeFrom(Option<Period>),
     AnnexFrom(Option<Period>),
@@ -111,13 +114,29 @@ impl Finished {
     }
 }
 
+impl Form {
+    /// Whether it is a client's snapshot.
+    pub(crate) fn is_snapshot(self) -> bool {
+        matches!(self, Self::Snapshot | Self::MapSnapshot)
+    }
+
+    /// Its base, if it is a client's delta.
+    pub(super) fn clients_base(self) -> Option<Period> {
+        match self {
+            Self::DeltaFrom(base) | Self::MapDeltaFrom(base) => Some(base),
+            _ => None,
+        }
+    }
+}
+
 impl Item {
     /// Smaller for the items that more clients want.
     fn rarity(self) -> u64 {
         match self.form {
-            Form::DeltaFrom(base) | Form::WholeFrom(Some(base)) | Form::AnnexFrom(Some(base)) => {
-                self.target.0.checked_sub(base.0).unwrap_or(u64::MAX)
-            }
+            Form::DeltaFrom(base)
+            | Form::MapDeltaFrom(base)
+            | Form::WholeFrom(Some(base))
+            | Form::AnnexFrom(Some(base)) => self.target.0.checked_sub(base.0).unwrap_or(u64::MAX),
             _ => 1,
         }
     }
@@ -201,7 +220,12 @@ impl Replies {
                     Content::Text(text, _) => text.memory_bytes(),
                 })
         };
-        let is_public = |form| !matches!(form, Form::DeltaFrom(_) | Form::AnnexFrom(Some(_)));
+        let is_public = |form| {
+            !matches!(
+                form,
+                Form::DeltaFrom(_) | Form::MapDeltaFrom(_) | Form::AnnexFrom(Some(_))
+            )
+        };
         let public = self.slots.iter().filter(|(item, _)| is_public(item.form));
         public.map(|(_, slot)| length(slot)).sum()
     }

@@ -12,6 +12,7 @@ use lanternway_net::Clock;
 use tokio::sync::watch;
 
 use super::disk::Disk;
+use super::maps::Maps;
 use super::replies::{Finished, Form, Item, Replies};
 use super::text::SpentFiles;
 use super::{ArchiveError, Hints, Text};
@@ -44,6 +45,7 @@ pub(super) struct Index {
     /// The latest period whose file was set aside as damaged in this run.
     pub(super) damaged: Option<Period>,
     pub(super) recent: BTreeMap<Period, Document>,
+    pub(super) maps: Maps,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
     pub(super) builds_ahead: bool,
@@ -87,7 +89,7 @@ impl Shared {
             let item = self.index().replies.next_to_build();
             if let Some(item) = item {
                 // Slow downloads ask for replaced snapshots, which are so built at most once a period.
-                self.drop_replies_but(Some(Form::Snapshot));
+                self.drop_replies_but(Form::is_snapshot);
                 self.build(item);
             }
             jobs = queue.try_iter().flatten().collect();
@@ -99,10 +101,10 @@ impl Shared {
 
     /// Keeps replies for the document in use and later ones, and each document's way to its parent.
     pub(super) fn drop_unwanted_replies(&self) {
-        self.drop_replies_but(None);
+        self.drop_replies_but(|_| false);
     }
 
-    fn drop_replies_but(&self, spared: Option<Form>) {
+    fn drop_replies_but(&self, is_spared: fn(Form) -> bool) {
         let mut index = self.index();
         let in_use = index.in_use(self.trust.network().schedule().period_at(self.clock.now()));
         let Index {
@@ -114,7 +116,7 @@ impl Shared {
         replies.retain(|Item { target, form }| match form {
             Form::WholeFrom(Some(child)) if target < child => parents.contains_key(&target),
             Form::Text | Form::AnnexText | Form::AnnexFrom(_) => recent.contains_key(&target),
-            _ if Some(form) == spared => true,
+            _ if is_spared(form) => true,
             _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
         });
     }
@@ -134,6 +136,9 @@ impl Shared {
                     let (body, digest) = self.read_lean(base)?;
                     encode_without_annex(Some((&body, digest)), &target).into()
                 }
+                Form::MapSnapshot | Form::MapDeltaFrom(_) => self
+                    .build_map(item.form.clients_base(), item.target)?
+                    .into(),
                 Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target).into(),
                 Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target).into(),
             };
@@ -157,7 +162,7 @@ impl Shared {
     pub(super) fn finish(&self, item: Item, finished: Option<Arc<Finished>>) {
         self.index().replies.finish(item, finished.clone());
         // Only a cache sends enough snapshots for the copy to pay.
-        if item.form == Form::Snapshot
+        if item.form.is_snapshot()
             && self.index().builds_ahead
             && let Some(finished) = finished
         {
@@ -166,7 +171,7 @@ impl Shared {
     }
 
     /// What a client holds of a document, and its digest. That is faster than [`read`](Self::read).
-    fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
+    pub(super) fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
         let in_memory = self.index().recent.get(&period).cloned();
         if let Some(document) = in_memory {
             return Some((document.body().lean().into(), document.digest()));
@@ -231,6 +236,7 @@ impl Index {
         {
             self.hints = Hints::new(document.body()).map(Arc::new);
         }
+        self.maps.add(&document);
         self.recent.insert(document.period(), document);
         if self.recent.len() > DOCUMENTS_IN_MEMORY {
             self.recent.pop_first();

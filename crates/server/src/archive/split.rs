@@ -34,11 +34,12 @@ impl Archive {
         let mut index = self.shared.index();
         index.parents.remove(&period);
         index.recent.remove(&period);
+        index.maps.remove(period);
         index.replies.retain(|Item { target, form }| {
             let base = match form {
-                Form::DeltaFrom(base) => Some(base),
+                Form::DeltaFrom(base) | Form::MapDeltaFrom(base) => Some(base),
                 Form::WholeFrom(base) | Form::AnnexFrom(base) => base,
-                Form::Snapshot | Form::Text | Form::AnnexText => None,
+                Form::Snapshot | Form::MapSnapshot | Form::Text | Form::AnnexText => None,
             };
             target != period && base != Some(period)
         });

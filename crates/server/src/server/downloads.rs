@@ -10,10 +10,10 @@ use bytes::Bytes;
 use headers::{Expires, HeaderMapExt as _};
 use http::header::{ACCEPT_RANGES, ALLOW, CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG};
 use http::request::Parts;
-use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
-use lanternway_format::{Period, Timestamp};
+use http::{HeaderMap, HeaderValue, Method, Response, StatusCode};
+use lanternway_format::{Form as Asked, Period};
 use lanternway_net::seal::{Hint, Outline};
-use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY, PERIOD_QUERY};
+use lanternway_net::wire;
 use prometheus::IntGauge;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -24,6 +24,7 @@ use super::conditions::{self, Selection};
 use super::old_texts::OldTexts;
 use super::progress::Progress;
 use super::roll::Roll;
+use super::routes::Download;
 use super::scheduler::{Class, Party};
 use super::uplink::Uplink;
 use super::workers::Workers;
@@ -49,28 +50,6 @@ pub(super) struct Downloads {
     old_texts: OldTexts,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Download {
-    TextInUse,
-    Outline,
-    Text(Period),
-    AnnexText(Period),
-    Update(Period),
-    Snapshot(Period),
-    /// The same by a query, as release 0.4 asks for it.
-    QueriedSnapshot(Period),
-    AnnexUpdate {
-        target: Period,
-        held: Period,
-    },
-    Next {
-        held: Period,
-        wait: bool,
-    },
-    Before(Period),
-    NoPeriod,
-}
-
 /// How long a proxy may keep a reply.
 #[derive(Clone, Copy)]
 enum Lifetime {
@@ -84,45 +63,6 @@ enum Lifetime {
 struct Asking<'a> {
     head: &'a Parts,
     party: Party,
-}
-
-impl Download {
-    /// `None` for a path that belongs to the host.
-    pub(super) fn parse(uri: &Uri) -> Option<Self> {
-        let path = uri.path();
-        if path == wire::DOCUMENT_PATH {
-            return Some(Self::TextInUse);
-        }
-        if path == wire::OUTLINE_PATH {
-            return Some(Self::Outline);
-        }
-        let (prefix, number) = path.split_at(path.rfind('/')? + 1);
-        let period = number.parse().ok().map(Period);
-        let download = match prefix {
-            wire::UPDATE_PREFIX => match uri.query().and_then(|it| it.strip_prefix(PERIOD_QUERY)) {
-                Some(target) if period == Some(Period(0)) => {
-                    target.parse().ok().map(Period).map(Self::QueriedSnapshot)
-                }
-                _ => period.map(Self::Update),
-            },
-            wire::SNAPSHOT_PREFIX => period.map(Self::Snapshot),
-            wire::NEXT_PREFIX => period.map(|held| Self::Next {
-                held,
-                wait: uri.query() != Some(NOW_QUERY),
-            }),
-            wire::ANNEX_PREFIX => period.map(Self::AnnexText),
-            _ if let Some(target) = prefix.strip_prefix(wire::ANNEX_UPDATE_PREFIX) => {
-                let target = target.trim_end_matches('/').parse().ok().map(Period);
-                target
-                    .zip(period)
-                    .map(|(target, held)| Self::AnnexUpdate { target, held })
-            }
-            BEFORE_PREFIX => period.map(Self::Before),
-            _ if prefix.strip_suffix('/') == Some(wire::DOCUMENT_PATH) => period.map(Self::Text),
-            _ => return None,
-        };
-        Some(download.unwrap_or(Self::NoPeriod))
-    }
 }
 
 impl Downloads {
@@ -167,25 +107,25 @@ impl Downloads {
                 ),
             },
             _ if !self.has_caught_up() => self.too_early(true),
-            Download::Update(held) => match self.update(held, self.archive.now()) {
+            Download::Update(held, form) => match self.update(held, form) {
                 Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
                 None => self.unchanged(),
             },
-            Download::Snapshot(target) => match self.snapshot(target) {
+            Download::Snapshot(target, form) => match self.snapshot(target, form) {
                 Some(item) if item.target == target => {
                     self.send(item, Lifetime::ForEver, request).await
                 }
                 _ => self.unchanged(),
             },
             // A proxy may leave the query out of its key, so only what the bare path gives may be kept.
-            Download::QueriedSnapshot(target) => match self.snapshot(target) {
+            Download::QueriedSnapshot(target) => match self.snapshot(target, Asked::List) {
                 Some(item) if item.target == target => {
                     self.send(item, Lifetime::WhileInUse, request).await
                 }
                 Some(item) => self.send(item, Lifetime::None, request).await,
                 None => self.unchanged(),
             },
-            Download::Outline => self.plain_outline(head).await,
+            Download::Outline(form) => self.plain_outline(head, form).await,
             Download::TextInUse => {
                 let (schedule, now) = (self.archive.schedule(), self.archive.now());
                 let Some(period) = self.archive.in_use(schedule.period_at(now)) else {
@@ -223,8 +163,12 @@ impl Downloads {
     }
 
     /// What a client that holds `held` is sent. Never an expired document, which it would refuse.
-    pub(super) fn update(&self, held: Period, now: Timestamp) -> Option<Item> {
-        let schedule = self.archive.schedule();
+    pub(super) fn update(&self, held: Period, form: Asked) -> Option<Item> {
+        Some(self.archive.in_form(self.lists_update(held)?, form))
+    }
+
+    fn lists_update(&self, held: Period) -> Option<Item> {
+        let (schedule, now) = (self.archive.schedule(), self.archive.now());
         let current = schedule.period_at(now);
         let item = self.archive.update(held, current)?;
         if now <= schedule.usable_until(item.target) {
@@ -239,17 +183,22 @@ impl Downloads {
         )
     }
 
-    /// The snapshot of `target` if that is served, and otherwise the one in use.
-    fn snapshot(&self, target: Period) -> Option<Item> {
-        let in_use = || self.update(Period(0), self.archive.now());
-        self.replaced_snapshot(target).or_else(in_use)
+    /// The snapshot of `target` if that is served, and otherwise the one in use. It has this very form, since
+    /// the asker may want only a range.
+    pub(super) fn snapshot(&self, target: Period, form: Asked) -> Option<Item> {
+        let item = (self.other_snapshot(target)).or_else(|| self.lists_update(Period(0)))?;
+        (form == Asked::List || self.archive.has_map(item.target))
+            .then(|| self.archive.in_form(item, form))
     }
 
     /// The snapshot of a list that is usable, though no longer the one in use. Without it a download
     /// would start again at the top of each period, and a slow one would never end.
-    pub(super) fn replaced_snapshot(&self, target: Period) -> Option<Item> {
+    /// Where maps end the next list's is served too, as no delta gives that to a client with a map.
+    fn other_snapshot(&self, target: Period) -> Option<Item> {
         let (schedule, now) = (self.archive.schedule(), self.archive.now());
-        let is_served = Some(target) < self.archive.in_use(schedule.period_at(now))
+        let in_use = self.archive.in_use(schedule.period_at(now))?;
+        let ends_maps = || self.archive.has_map(in_use) && !self.archive.has_map(target);
+        let is_served = (target < in_use || target > in_use && ends_maps())
             && self.archive.holds(target)
             && now <= schedule.usable_until(target);
         let form = Form::Snapshot;
@@ -271,8 +220,8 @@ impl Downloads {
     }
 
     /// It is never shed, since it is how a client learns of other caches.
-    async fn plain_outline(&self, head: &Parts) -> Response<Paced> {
-        let Some(item) = self.update(Period(0), self.archive.now()) else {
+    async fn plain_outline(&self, head: &Parts, form: Asked) -> Response<Paced> {
+        let Some(item) = self.update(Period(0), form) else {
             return self.unchanged();
         };
         let Some(snapshot) = self.archive.finished(item).await else {
@@ -392,7 +341,10 @@ impl Downloads {
         };
         let bytes = finished.content.slice(range.clone().unwrap_or(0..total));
         // A client that is sent a delta holds a list, and with it every cache's address.
-        let is_cold = matches!(item.form, Form::Snapshot | Form::WholeFrom(None));
+        let is_cold = matches!(
+            item.form,
+            Form::Snapshot | Form::MapSnapshot | Form::WholeFrom(None)
+        );
         let sent_bytes = if request.head.method == Method::HEAD {
             0
         } else {
@@ -440,12 +392,13 @@ impl Downloads {
             self.add_lifetime(&mut headers, item, lifetime);
         }
         match item.form {
-            Form::Snapshot | Form::WholeFrom(None) | Form::AnnexFrom(None) => {
+            Form::Snapshot | Form::MapSnapshot | Form::WholeFrom(None) | Form::AnnexFrom(None) => {
                 self.metrics.snapshots.inc()
             }
-            Form::DeltaFrom(_) | Form::WholeFrom(_) | Form::AnnexFrom(_) => {
-                self.metrics.deltas.inc()
-            }
+            Form::DeltaFrom(_)
+            | Form::MapDeltaFrom(_)
+            | Form::WholeFrom(_)
+            | Form::AnnexFrom(_) => self.metrics.deltas.inc(),
             Form::Text | Form::AnnexText => {
                 self.metrics.texts.inc();
                 headers.insert(CONTENT_TYPE, PLAIN_TEXT);
@@ -548,9 +501,10 @@ fn class_of(item: Item, sent_bytes: usize, party: Party) -> Class {
         Form::WholeFrom(Some(base)) if is_server && base < item.target => Class::Follow,
         // An authority that lost its disk needs this before it can vote.
         Form::WholeFrom(None) if matches!(party, Party::Fallback(_)) => Class::Follow,
-        Form::DeltaFrom(_) | Form::WholeFrom(Some(_)) | Form::AnnexFrom(Some(_)) => {
-            Class::of_delta(sent_bytes)
-        }
+        Form::DeltaFrom(_)
+        | Form::MapDeltaFrom(_)
+        | Form::WholeFrom(Some(_))
+        | Form::AnnexFrom(Some(_)) => Class::of_delta(sent_bytes),
         _ if sent_bytes <= wire::MAX_SMALL_RANGE_BYTES => Class::Small,
         _ => Class::Large,
     }

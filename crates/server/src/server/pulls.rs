@@ -254,8 +254,7 @@ impl<'a> Pulls<'a> {
         }
         let item = match opened {
             Some(opened) => sealed::item(downloads, &opened.ask),
-            None => (downloads.replaced_snapshot(Period(pull.period)))
-                .or_else(|| downloads.update(Period(0), archive.now())),
+            None => downloads.snapshot(Period(pull.period), pull.form),
         };
         let item = item.filter(|item| item.target.0 == pull.period);
         let item = item.ok_or(Verdict::Lacks)?;

@@ -218,7 +218,7 @@ pub(super) async fn reply_for_datagrams(
 /// in one bucket of lags get a delta, or none does.
 pub(super) fn item(downloads: &Downloads, ask: &Ask) -> Option<Item> {
     let body_for = |held| match ask.annex {
-        0 => downloads.update(Period(held), downloads.archive.now()),
+        0 => downloads.update(Period(held), ask.form),
         target => downloads.archive.annex(Period(target), Period(held)),
     };
     let item = body_for(ask.held)?;
@@ -244,7 +244,7 @@ fn bucket(ask: &Ask) -> RangeInclusive<Period> {
 /// The queue for a body of this length.
 pub(super) fn class(item: Item, length: usize) -> Class {
     match item.form {
-        Form::Snapshot => Class::Large,
+        Form::Snapshot | Form::MapSnapshot => Class::Large,
         _ => Class::of_delta(length),
     }
 }
@@ -267,7 +267,7 @@ async fn offer(downloads: &Downloads, ask: &Ask, is_short: impl Fn(usize) -> boo
     let Some(finished) = archive.finished(item).await else {
         return Offer::Word(busy(downloads));
     };
-    if item.form == Form::Snapshot {
+    if item.form.is_snapshot() {
         let outline = downloads.outline(item.target, &finished);
         return Offer::Word(AnswerKind::Outline(outline));
     }

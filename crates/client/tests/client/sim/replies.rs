@@ -73,10 +73,10 @@ impl Wire<'_> {
             _ if by_datagram && body.len() > FIRST_WINDOW_BYTES => Answer::TooLarge(head),
             _ if conduct == Conduct::Full => Answer::Busy(Vec::new()),
             Request::Range(..) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
-            Request::Range(_, range) if range.start >= body.len() as u64 => {
+            Request::Range(_, range, _) if range.start >= body.len() as u64 => {
                 return self.tell(at, id, Event::Failed(Offence::Status(416)));
             }
-            Request::Range(_, range) | Request::SealedRange { range, .. }
+            Request::Range(_, range, _) | Request::SealedRange { range, .. }
                 if !matches!(conduct, Conduct::Mirror | Conduct::Endless) =>
             {
                 let sent = range.start..range.end.min(body.len() as u64);
@@ -111,7 +111,9 @@ impl Wire<'_> {
     pub fn pull(&mut self, id: LinkId, subject: Subject, mut range: Range<u64>, is_first: bool) {
         let (number, at) = (self.links[&id].0, self.now + self.net.round_trip);
         let (held, wanted, request) = match subject {
-            Subject::Snapshot { period } => (0, period, Request::Range(period, range.clone())),
+            Subject::Snapshot { period, form } => {
+                (0, period, Request::Range(period, range.clone(), form))
+            }
             Subject::Delta { held, period } => (held, period, Request::Sealed(held, KEY)),
         };
         let is_deaf = |it: &Conduct| {

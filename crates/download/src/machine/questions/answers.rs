@@ -12,6 +12,7 @@ use crate::machine::message::{Answer, Event, Head, LinkId, Subject};
 use crate::machine::offers::Description;
 use crate::machine::roster::{SourceId, SourceState};
 use crate::machine::session::{Session, check_length};
+use crate::size_limit::counted_bytes;
 use crate::{Offence, Way};
 
 /// What a source's answer came to.
@@ -145,7 +146,7 @@ impl Questions {
             Answer::TooLarge(head) => (head, None, None),
             Answer::Body(head) => (head, None, Some(id)),
             Answer::Outline(outline) => {
-                let period = outline.period;
+                let (period, form) = (outline.period, outline.form);
                 if session.is_stale(Some(Period(period))) {
                     session.roster.keep_hints(source, &outline.hints);
                     // A few more questions cost far less than a snapshot that may be the wrong one.
@@ -154,7 +155,11 @@ impl Questions {
                     }
                 }
                 let head = head_of(period, outline.length, Duration::ZERO);
-                (head, Some((Subject::Snapshot { period }, outline)), None)
+                (
+                    head,
+                    Some((Subject::Snapshot { period, form }, outline)),
+                    None,
+                )
             }
             Answer::Blocks(mut outline, wait) => {
                 let held = Some(session.period_to_name(source)).filter(|held| *held > 0);
@@ -182,7 +187,8 @@ impl Questions {
             }
             _ => check_length(&head)?,
         }
-        session.handle_claim(source, head.length.unwrap_or(0));
+        let form = outline.as_ref().map(|(_, it)| it.form).unwrap_or_default();
+        session.handle_claim(source, counted_bytes(head.length.unwrap_or(0), form));
         if link.is_some() {
             self.open.remove(index);
         }

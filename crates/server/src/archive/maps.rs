@@ -1,0 +1,88 @@
+//! Which documents are served as maps, and the building of those replies.
+//!
+//! The signed header decides, so every server answers alike. A network that proves no keys builds nothing here.
+
+use std::collections::BTreeMap;
+
+use lanternway_codec::encode_map;
+use lanternway_format::parts::Map;
+use lanternway_format::{Document, Period, STALE_PERIODS, UnverifiedLean};
+
+use super::shared::{DOCUMENTS_IN_MEMORY, Shared};
+use super::{Archive, Form, Item};
+
+/// The periods whose maps are served, each with its map while that is in memory.
+#[derive(Default)]
+pub(super) struct Maps(BTreeMap<Period, Option<UnverifiedLean>>);
+
+impl Maps {
+    /// Notes a new document. An older one's snapshot is served for as long as its list is usable.
+    pub(super) fn add(&mut self, document: &Document) {
+        if document.body().proves_keys() {
+            self.0.entry(document.period()).or_default();
+        }
+        self.0.retain(|period, map| {
+            let age = document.period().0.saturating_sub(period.0) as usize;
+            map.take_if(|_| age >= DOCUMENTS_IN_MEMORY);
+            age <= DOCUMENTS_IN_MEMORY + STALE_PERIODS as usize
+        });
+    }
+
+    pub(super) fn remove(&mut self, period: Period) {
+        self.0.remove(&period);
+    }
+
+    pub(super) fn has(&self, period: Period) -> bool {
+        self.0.contains_key(&period)
+    }
+}
+
+impl Form {
+    /// The map's counterpart of a client's delta or snapshot.
+    pub(super) fn of_map(self) -> Self {
+        self.clients_base()
+            .map_or(Self::MapSnapshot, Self::MapDeltaFrom)
+    }
+}
+
+impl Archive {
+    pub(crate) fn has_map(&self, period: Period) -> bool {
+        self.shared.index().maps.has(period)
+    }
+
+    /// What is sent in place of a list's delta or snapshot to a client that asked for this form.
+    pub(crate) fn in_form(&self, item: Item, asked: lanternway_format::Form) -> Item {
+        let form = match asked {
+            lanternway_format::Form::List => item.form,
+            _ if self.has_map(item.target) => item.form.of_map(),
+            // The client lacks the keys that a list's delta builds on.
+            _ => Form::Snapshot,
+        };
+        Item { form, ..item }
+    }
+}
+
+impl Shared {
+    /// The delta of `target`'s map from that of `base`, or without one its snapshot.
+    pub(super) fn build_map(&self, base: Option<Period>, target: Period) -> Option<Vec<u8>> {
+        let map = self.map(target)?;
+        let Some(base) = base else {
+            return Some(encode_map(None, &map));
+        };
+        let (list, digest) = self.read_lean(base)?;
+        Some(encode_map(Some((&Map::of(&list), digest)), &map))
+    }
+
+    fn map(&self, period: Period) -> Option<UnverifiedLean> {
+        if let Some(map) = self.index().maps.0.get(&period)? {
+            return Some(map.clone());
+        }
+        let map = self.read(period).ok()??.to_lean().to_map();
+        match map {
+            Some(_) => self.index().maps.0.insert(period, map.clone()),
+            // Its `parts` line is false, so clients that ask again get the list.
+            None => self.index().maps.0.remove(&period),
+        };
+        map
+    }
+}
