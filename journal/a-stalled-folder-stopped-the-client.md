@@ -1,5 +1,7 @@
 # A stalled state folder stopped the whole client
 
+Overtaken: [a later entry](a-list-does-not-wait-for-a-stalled-folder.md) fixes what this one leaves open.
+
 Found by a model that tested the fixes to the client and the agent.
 
 ## How it showed

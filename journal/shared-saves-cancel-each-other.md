@@ -1,5 +1,7 @@
 # On a very slow disk, clients that share a folder cancel each other's saves
 
+Overtaken: [a later entry](a-list-does-not-wait-for-a-stalled-folder.md) fixes what this one leaves open.
+
 Found by a model that tested [the fix for a paused client](a-paused-client-overwrote-path-guards.md) on real processes. That fix caused it, and it is open.
 
 ## How it showed

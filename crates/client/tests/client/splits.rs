@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use lanternway_client::download::Offence;
 use lanternway_client::{Client, Via};
-use lanternway_format::testing::entry;
-use lanternway_format::{Document, Period};
+use lanternway_format::testing::{entry, signer};
+use lanternway_format::{Body, Document, Period};
 
 use crate::mock::Content;
 use crate::scripted::*;
@@ -202,4 +202,23 @@ async fn a_server_whose_delta_does_not_fit_the_annex_held_is_asked_for_the_whole
     let directory = client.directory().unwrap();
     let whole = client.with_annex(&directory, Some(&twin)).await;
     assert_eq!(whole.unwrap().id(), list.id());
+}
+
+/// `docs/promises.md` proves that no rule can do this.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "4 more are by revoked keys")]
+async fn a_client_whose_second_list_revoked_four_keys_takes_the_true_lists() {
+    let stage = Stage::new(HOUR, FALLBACKS);
+    let [true_one, twin] = twins(&stage, 96);
+    let mut revoking = Body::clone(child(&stage, &twin).body());
+    let mut forgers = stage.test.clone();
+    for (seat, key) in revoking.keys.iter_mut().enumerate().take(4) {
+        forgers.signers[seat] = signer(&forgers.identities[seat], 2, 2);
+        (key.revoked_below, key.certificate) = (2, forgers.signers[seat].certificate);
+    }
+    publish(&stage, &[&true_one, &stage.list(100, &[], 0..30)]);
+    let client = stage.client().holding(forgers.sign(revoking));
+    let refreshed = client.build().unwrap().refresh().await.unwrap();
+    let faults = Vec::from_iter(refreshed.report.faults.iter().map(ToString::to_string));
+    assert_eq!(refreshed.directory.period(), Period(100), "{faults:?}");
 }
