@@ -11,7 +11,7 @@ Both were run again on real processes, once for each version. `fsfreeze` stopped
 | Frozen: the list that was stored already | 4.0 | 0.5 |
 | Frozen: the next two | Never; 2.2, at the thaw | 0.0; 0.0 |
 | Slow: the first list | 31 and 38 | 18 and 20 |
-| Slow: the next three | BEFORE | 0.0 to 4.1 |
+| Slow: the next three | Never | 0.0 to 4.1 |
 
 ## Cause
 

@@ -235,3 +235,37 @@ fn is_as_signed(document: &UnverifiedLean) -> bool {
     let mut signatures = document.signatures().iter();
     signatures.any(|each| each.certificate.key.verify(&statement, &each.signature))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write as _;
+    use std::time::Duration;
+
+    use lanternway_format::testing::{TestNetwork, entry};
+
+    use super::*;
+
+    /// A pipe in the base's place pauses the save once it has chosen that base.
+    #[test]
+    fn a_list_whose_base_is_removed_during_its_save_is_stored_whole() {
+        let test = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
+        let list = |it| test.sign(test.body(Period(it), None, (0..500).map(entry).collect()));
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path().into()).unwrap();
+        let save = |period| store.save(&list(period).lean(), false).unwrap();
+        (1..3).for_each(save);
+        let base = folder.path().join("document-2.from-1");
+        let bytes = fs::read(&base).unwrap();
+        fs::remove_file(&base).unwrap();
+        let made = std::process::Command::new("mkfifo").arg(&base).status();
+        assert!(made.unwrap().success());
+        std::thread::scope(|threads| {
+            threads.spawn(|| save(3));
+            let mut pipe = File::create(&base).unwrap();
+            fs::remove_file(&base).unwrap();
+            pipe.write_all(&bytes).unwrap();
+        });
+        let loaded = store.load_period(Period(3), &test.trust()).unwrap();
+        assert_eq!(loaded, Some(list(3).lean()));
+    }
+}

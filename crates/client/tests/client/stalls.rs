@@ -1,7 +1,7 @@
 //! A state folder whose disk stalls, or whose lock another client keeps.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use lanternway_client::Period;
 
@@ -78,6 +78,29 @@ async fn a_stall_brings_no_guard_into_use_that_is_not_stored_and_its_end_sets_no
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_save_that_ends_late_does_not_bring_its_list_back() {
+    let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
+    let lists = [99, 100, 101].map(|period| stage.list(period, &[], 0..9));
+    let client = stage.client().state_dir(state.path());
+    let client = client.holding(lists[0].clone()).build().unwrap();
+    let base = stall_at(state.path().join("document-99"));
+    for list in &lists[1..] {
+        tokio::time::advance(stage.top_of(list.period().0).since(stage.now())).await;
+        stage.serve(10..11, &holding(&[list]), NO_QUEUE);
+        let refresher = client.clone();
+        tokio::spawn(async move { refresher.refresh().await });
+        pass_ten_minutes().await;
+    }
+    let guards = stall(state.path());
+    fs::write(base, "").unwrap();
+    // This blocks until the save of list 100 has ended, and the next has begun.
+    let next_save = fs::File::create(guards).unwrap();
+    assert_eq!(client.newest_period(), Some(Period(101)));
+    drop(next_save);
+    client.flush().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_with_no_list_and_no_guard_waits_for_its_folder() {
     let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
     let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
@@ -113,11 +136,14 @@ async fn pass_ten_minutes() {
     }
 }
 
-/// Puts a pipe in the place of the guards, and returns its path. Without a writer it blocks whoever opens it.
-fn stall(state: &Path) -> std::path::PathBuf {
-    let guards = state.join("guards");
-    let _ = fs::remove_file(&guards);
-    let made = std::process::Command::new("mkfifo").arg(&guards).status();
+fn stall(state: &Path) -> PathBuf {
+    stall_at(state.join("guards"))
+}
+
+/// Puts a pipe in the place of a file, and returns its path. Without a writer it blocks whoever opens it.
+fn stall_at(file: PathBuf) -> PathBuf {
+    let _ = fs::remove_file(&file);
+    let made = std::process::Command::new("mkfifo").arg(&file).status();
     assert!(made.unwrap().success());
-    guards
+    file
 }
