@@ -37,15 +37,21 @@ class Snapshot:
 parser = arguments(__doc__)
 parser.add_argument("--away", type=int, default=14, help="for how many documents the holders are down")
 parser.add_argument("--older", type=os.path.abspath, help="the program that two of the others run")
+parser.add_argument(
+    "--upgrade", type=os.path.abspath, help="the program that four run until the holders are due"
+)
+parser.add_argument("--wipe", action="store_true", help="four lose their disks just before the holders return")
 options = begin(parser)
 processes, network = Processes(options.program), Network(period_s=6)
 operators = Operators(processes, network, spare_periods=8)
 forgetters, holders, others = FOUNDERS[:3], FOUNDERS[3:6], FOUNDERS[6:]
+four = [forgetters[-1], *others]
+programs = dict.fromkeys(four, options.upgrade) if options.upgrade else dict.fromkeys(others[:2], options.older)
 
 
 def start(*names: str) -> None:
     for name in names:
-        processes.program = options.older if options.older and name in others[:2] else options.program
+        processes.program = programs.get(name) or options.program
         operators.start(name)
     processes.program = options.program
 
@@ -91,6 +97,12 @@ start(*forgetters, *others)
 operators.documents(options.away - 1)
 if len(unlisted()) < 3:
     broken("an upload was not forgotten")
+if options.upgrade or options.wipe:
+    programs.clear()
+    processes.stop(*four)
+    for name in four if options.wipe else []:
+        shutil.rmtree(f"{name}/data")
+    start(*four)
 start(*holders)
 operators.documents(2)
 verdict([f"the {upload} has a receipt, and is not listed" for upload in unlisted()])

@@ -101,7 +101,10 @@ impl Committer {
                 }
                 self.state.record().add_event(event, self.state.clock.now());
             }
-            Action::Store { .. } | Action::Probe { .. } | Action::Peers { .. } => {
+            Action::Store { .. }
+            | Action::Probe { .. }
+            | Action::Load(_)
+            | Action::Peers { .. } => {
                 unreachable!("taken by the driver or the store")
             }
         }

@@ -6,8 +6,9 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Epoch, Trust};
+use lanternway_format::{Epoch, Period, Trust};
 use lanternway_protocol::{Action, Event, Input, Node, Now};
+use lanternway_server::Archive;
 use tokio::runtime::Handle;
 
 use crate::{
@@ -29,6 +30,7 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 pub struct Driver {
     pub node: Box<dyn Node>,
     pub state: Arc<State>,
+    pub archive: Archive,
     pub links: Arc<Links>,
     pub prober: Arc<Prober>,
     pub prober_runtime: Handle,
@@ -131,6 +133,7 @@ impl Driver {
                         inbox.push(Source::Probes, vec![probed], None);
                     });
                 }
+                Action::Load(period) => self.load(period),
                 Action::Peers { trust, epoch } => self.set_members(trust, epoch),
                 // Clients are let in only once the documents before this event are served.
                 Action::Event(Event::CaughtUp | Event::Awaits { .. }) => ordered.push(action),
@@ -152,6 +155,16 @@ impl Driver {
             self.ordered.send(mem::take(ordered)).map_err(|_| Closed)?;
         }
         Ok(())
+    }
+
+    fn load(&self, period: Period) {
+        let (archive, inbox) = (self.archive.clone(), self.state.inbox.clone());
+        self.prober_runtime.spawn_blocking(move || {
+            // The archive fetches what is missing or damaged, and the protocol asks again.
+            if let Ok(Some(document)) = archive.load(period) {
+                inbox.push(Source::Local, vec![Input::Archived(document)], None);
+            }
+        });
     }
 
     fn take_event(&self, event: Event) {

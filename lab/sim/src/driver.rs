@@ -159,6 +159,13 @@ impl World<'_> {
                 }
                 self.facts.hosts[host].storage.synced.document = Some((*document).clone());
             }
+            // An archive fills its gaps from the other servers'.
+            Action::Load(period) => {
+                let found = self.checks.documents.all().find(|it| it.period() == period);
+                if let Some(document) = found.cloned() {
+                    self.give(host, Duration::ZERO, Input::Archived(document));
+                }
+            }
             Action::Peers { trust, epoch } => {
                 let members = trust.members_to_link(epoch);
                 self.link(

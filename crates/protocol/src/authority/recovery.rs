@@ -66,6 +66,7 @@ impl Authority {
         if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
+            self.reposter.start_again(cx, &self.held, &self.reserve);
         }
         // One with an empty folder is a founder only if no fallback has a document either.
         let is_founder = self.memory.recall() == Recall::Blank;
@@ -297,7 +298,7 @@ impl Authority {
         let question = (nonce, cx.newest_period());
         let uploads = match peer.named.take() {
             Some((nonce, newest, uploads)) if (nonce, newest) == question => uploads,
-            _ => self.held.for_catch_up(cx, seat, is_lost),
+            _ => (self.reposter).hand_on(self.held.for_catch_up(cx, seat, is_lost)),
         };
         if self.memory.recall() == Recall::Kept {
             peer.named = Some((nonce, cx.newest_period(), uploads.clone()));

@@ -4,16 +4,18 @@
 //! the first may be [renewed](super::reposter). So an authority notes each entry in the last document that can
 //! list it, before it votes on that document. Four honest authorities cast such a vote for every entry that is
 //! dropped, and they leave no quorum for a renewal. One that may have lost its note must refuse as if it had it.
+//!
+//! Notes follow from the documents alone. So one that was lost, or ran release 0.4, reads them back from its archive.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use lanternway_format::{Entry, Fingerprint, Height, Period, Profile, Standing};
+use lanternway_format::{Body, Entry, Fingerprint, Height, Period, Profile, Standing};
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
-use super::ledger::listed;
+use super::{ledger::listed, reserve::DOCUMENTS_KEPT};
 use crate::{
-    Stored,
+    Action, Stored,
     certified::Date,
     context::Context,
     effects::Effects,
@@ -26,6 +28,9 @@ const MAX_NOTES: usize = 100_000;
 pub(crate) struct Dropped {
     notes: BTreeSet<Note>,
     watch: Watch,
+    /// The period of the document to read back next, and when to ask for it.
+    unread: Period,
+    next_load: Duration,
 }
 
 /// A relay had been listed with this rank, by this document.
@@ -45,7 +50,7 @@ struct Place {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Watch {
-    /// When this disk began to take notes.
+    /// The earliest document that this disk has notes of.
     began: Place,
     /// Since when our seat has lost none.
     whole_since: Place,
@@ -76,25 +81,55 @@ impl Dropped {
                 effects.forget(record);
             }
         }
-        let mut dropped = Self { notes, watch };
+        let mut dropped = Self {
+            notes,
+            watch,
+            unread: watch.whole_since.period,
+            next_load: Duration::ZERO,
+        };
         dropped.handle_document(cx, effects);
         Ok(dropped)
     }
 
     /// Notes the entries that the next document may drop.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects) {
-        let is_due = |since| cx.height().next().since(since) >= Entry::IDLE_DOCUMENTS;
-        for entry in cx.newest_body().iter().flat_map(|body| &body.entries) {
-            if entry.idle_since.is_some_and(is_due) {
-                self.note(cx, effects, entry.id(), entry.profile.rank());
-            }
+        for note in cx.newest_body().into_iter().flat_map(Note::all_in) {
+            self.keep(effects, note);
         }
         self.keep_at_most(effects, MAX_NOTES);
     }
 
+    /// Asks for the latest document that we have no notes of. The archive may still be fetching it.
+    pub fn read_back(&mut self, cx: &Context, effects: &mut Effects) {
+        if self.unread > Period(0)
+            && cx.height().since(self.watch.whole_since.height) < DOCUMENTS_KEPT
+            && !cx.is_round_running()
+            && effects.every(&mut self.next_load, cx.timing.ping)
+        {
+            effects.act(Action::Load(self.unread));
+        }
+    }
+
+    /// Follows the parents, so that it skips no document, and takes none that was passed over.
+    pub fn handle_archived(&mut self, effects: &mut Effects, body: &Body) {
+        if body.period != self.unread {
+            return;
+        }
+        (self.unread, self.next_load) = (Period(0), Duration::ZERO);
+        if self.notes.len() + Note::all_in(body).count() <= MAX_NOTES {
+            Note::all_in(body).for_each(|note| self.keep(effects, note));
+            self.watch.began = self.watch.began.min(Place::of(body));
+            self.set_whole_since(effects, Place::of(body));
+            self.unread = body.parent.map_or(Period(0), |parent| parent.period);
+        }
+    }
+
     pub fn note(&mut self, cx: &Context, effects: &mut Effects, relay: Fingerprint, rank: u64) {
         let by = Place::newest(cx);
-        let note = Note { relay, rank, by };
+        self.keep(effects, Note { relay, rank, by });
+    }
+
+    fn keep(&mut self, effects: &mut Effects, note: Note) {
         if self.notes.insert(note) {
             effects.store(note.record(), &note);
         }
@@ -120,7 +155,7 @@ impl Dropped {
 
     fn set_whole_since(&mut self, effects: &mut Effects, place: Place) {
         if self.watch.whole_since != place {
-            self.watch.whole_since = place;
+            (self.watch.whole_since, self.unread) = (place, place.period);
             effects.store(WATCH, &self.watch);
         }
     }
@@ -144,7 +179,7 @@ impl Dropped {
             || listed(cx, profile).is_some_and(|entry| lived_at(entry.listed_since))
     }
 
-    /// Whether a certificate of this date had expired before this disk took notes, as under release 0.4.
+    /// Whether a certificate of this date had expired before the earliest document that we have notes of.
     pub fn began_after(&self, cx: &Context, date: Date) -> bool {
         is_expired(cx.counted_height(date), self.watch.began.height)
     }
@@ -152,14 +187,29 @@ impl Dropped {
 
 impl Place {
     fn newest(cx: &Context) -> Self {
+        cx.newest_body().map(Self::of).unwrap_or_default()
+    }
+
+    fn of(body: &Body) -> Self {
         Self {
-            height: cx.height(),
-            period: cx.newest_period(),
+            height: body.height,
+            period: body.period,
         }
     }
 }
 
 impl Note {
+    /// One for each entry that this document's child may drop.
+    fn all_in(body: &Body) -> impl Iterator<Item = Self> {
+        let is_due = move |since| body.height.next().since(since) >= Entry::IDLE_DOCUMENTS;
+        let due = (body.entries.iter()).filter(move |it| it.idle_since.is_some_and(is_due));
+        due.map(|entry| Self {
+            relay: entry.id(),
+            rank: entry.profile.rank(),
+            by: Place::of(body),
+        })
+    }
+
     fn record(&self) -> Record {
         let Self { relay, rank, by } = self;
         DROPPED.of(format_args!("{}-{relay}-{rank}", by.period))

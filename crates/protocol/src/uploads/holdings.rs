@@ -108,9 +108,10 @@ impl Holdings {
                     return Err(record.unreadable(BinaryError::Content));
                 };
                 let all: Vec<_> = certified.descriptors.iter().collect();
-                let name = |_: &[u8]| record.clone();
-                if (holdings.index(cx, effects, &certified, &all, ground, name)).is_none() {
-                    effects.forget(record);
+                let digests = all.iter().map(|each| each.digest()).collect();
+                match holdings.new_proof(cx, &certified, digests, ground) {
+                    Some(proof) => holdings.index(cx, effects, Proof { record, ..proof }, &all),
+                    None => effects.forget(record),
                 }
             }
         }
@@ -138,46 +139,51 @@ impl Holdings {
             }
         };
         let new: Vec<_> = descriptors.into_iter().filter(is_new).collect();
+        let digests = Vec::from_iter(new.iter().map(|each| each.digest()));
         if !new.is_empty() {
-            let kind = match ground {
-                Ground::Stamped(_) => STAMPED,
-                Ground::Fetched => FETCHED,
-            };
-            let record = |sealed: &[u8]| kind.of(Digest::of(sealed));
-            let Some(proof) = self.index(cx, effects, certified, &new, ground, record) else {
+            let carried = digests.iter().copied().collect();
+            let Some(proof) = self.new_proof(cx, certified, carried, ground) else {
                 return Vec::new();
             };
             effects.store_sealed(proof.record.clone(), proof.sealed.clone());
+            self.index(cx, effects, proof, &new);
         }
-        new.into_iter().map(SignedDescriptor::digest).collect()
+        digests
     }
 
     /// Returns nothing for a certificate that we can't prove to peers.
-    fn index(
-        &mut self,
+    pub(super) fn new_proof(
+        &self,
         cx: &Context,
-        effects: &mut Effects,
         certified: &Certified,
-        descriptors: &[&SignedDescriptor],
+        carried: BTreeSet<Digest>,
         ground: Ground,
-        record: impl FnOnce(&[u8]) -> Record,
-    ) -> Option<Arc<Proof>> {
+    ) -> Option<Proof> {
         let handovers = self.undone.needed_by(cx, certified)?;
-        let stamped_from = match ground {
-            Ground::Stamped(from) => Some(from),
-            Ground::Fetched => None,
+        let (kind, stamped_from) = match ground {
+            Ground::Stamped(from) => (STAMPED, Some(from)),
+            Ground::Fetched => (FETCHED, None),
         };
-        let digests = descriptors.iter().map(|each| each.digest()).collect();
-        let certificate = certified.certificate().clone().carrying(digests);
+        let certificate = certified.certificate().clone().carrying(carried);
         let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
-        let proof = Arc::new(Proof {
-            record: record(&sealed),
+        Some(Proof {
+            record: kind.of(Digest::of(&sealed)),
             date: certified.date,
             stamped_from,
             is_suspect: (certificate.seated_by(&handovers)).has_revoked_key(&cx.trust, &self.basis),
             sealed,
             handovers,
-        });
+        })
+    }
+
+    fn index(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        proof: Proof,
+        descriptors: &[&SignedDescriptor],
+    ) {
+        let proof = Arc::new(proof);
         // Two peers may give us the same bytes, and one record must have one proof.
         let proof = (self.proofs.entry(proof.record.clone()).or_insert(proof)).clone();
         for descriptor in descriptors {
@@ -213,7 +219,6 @@ impl Holdings {
                 self.unlisted.insert(digest);
             }
         }
-        Some(proof)
     }
 
     /// Drops what a new document has made needless, and what it has voided or made expire. What was stamped

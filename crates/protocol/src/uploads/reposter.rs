@@ -9,10 +9,11 @@
 //!   certificate stands in for the relays' signatures, which nobody keeps.
 //!
 //! Nothing here is stored. What is owed follows from the [`Holdings`], the [`Reserve`] and the newest document,
-//! so no refusal, outage or restart can end it.
+//! so no refusal, outage or restart can end it. Nor can a lost disk or seat, since a peer that catches up is given it too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -21,12 +22,12 @@ use lanternway_format::{
 };
 
 use super::{
-    Dropped, Holdings, Rate, Reserve, Stamper, origin::heading, receipts::Receipts,
-    stamper::may_stamp,
+    Dropped, Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Stamper, may_recover,
+    origin::heading, receipts::Receipts, stamper::may_stamp,
 };
 use crate::{
     Certified, Message,
-    certified::Basis,
+    certified::{Basis, Dated},
     context::Context,
     effects::Effects,
     message::{Batch, Certificate},
@@ -42,6 +43,8 @@ pub(crate) struct Reposter {
     next_turn: Duration,
     /// The descriptors that we have asked to renew since the newest document.
     asked: BTreeMap<Digest, Asked>,
+    /// What is owed, where a peer that catches up would take its certificate.
+    to_hand_on: BTreeMap<Dated, Arc<Proof>>,
 }
 
 /// A stamped certificate, and the relay and rank of each of its uploads that the newest document lacks.
@@ -63,10 +66,10 @@ struct Asked {
 }
 
 impl Reposter {
-    /// Finds all that is owed, at the start and after each document.
+    /// Finds all that is owed, at the start, after catching up and after each document.
     pub fn start_again(&mut self, cx: &Context, held: &Holdings, reserve: &Reserve) {
         let mut missing = Vec::from_iter(reserve.missing());
-        (self.queue, self.asked) = Default::default();
+        (self.queue, self.asked, self.to_hand_on) = Default::default();
         // What our votes still name stands in for the reserve's, as it does once it has been renewed.
         let named = highest_ranks(held.stamped_ranks());
         for each in &mut missing {
@@ -86,7 +89,7 @@ impl Reposter {
                 each.uploads.contains(&(relay, rank)) && best[&relay] == rank && !it.is_version_1()
             });
             if !owed.is_empty() {
-                self.queue.push(Post { certified, owed });
+                self.add(cx, held, Post { certified, owed });
             }
         }
         // A period may be too short for all, so each has an order of its own. A batch's later certificates
@@ -95,6 +98,31 @@ impl Reposter {
             let lot = Digest::of_value(&(cx.newest_period(), certified.batch));
             (lot, !certified.mask)
         });
+    }
+
+    fn add(&mut self, cx: &Context, held: &Holdings, post: Post) {
+        let (digests, date) = (post.owed.iter().map(|it| it.digest()), post.certified.date);
+        let ground = Ground::Stamped(RECOVERED);
+        let proof = held.new_proof(cx, &post.certified, digests.clone().collect(), ground);
+        if let Some(proof) = proof.filter(|it| !it.is_suspect && may_recover(cx, date)) {
+            let proof = Arc::new(proof);
+            let entry = |descriptor| (Dated { descriptor, date }, proof.clone());
+            self.to_hand_on.extend(digests.map(entry));
+        }
+        self.queue.push(post);
+    }
+
+    /// Adds what is owed to the uploads that we name for a peer that catches up. It may have been a holder.
+    pub fn hand_on(&self, mut named: Vec<Dated>) -> Vec<Dated> {
+        let known = BTreeSet::from_iter(&named);
+        let mut more = Vec::from_iter(self.to_hand_on.iter().filter(|it| !known.contains(it.0)));
+        more.sort_by_key(|(_, proof)| &proof.record);
+        named.extend(more.into_iter().map(|(upload, _)| *upload));
+        named
+    }
+
+    pub fn to_serve(&self, wanted: Dated) -> Option<&Arc<Proof>> {
+        self.to_hand_on.get(&wanted)
     }
 
     /// `next` is the next period that we vote in.

@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
-const DOCUMENTS_KEPT: u64 = 168;
+pub(super) const DOCUMENTS_KEPT: u64 = 168;
 
 /// The most that is kept for longer because it is still owed. That is 150,000 ordinary uploads in full batches.
 const MAX_OVERDUE_BYTES: usize = 32 << 20;

@@ -7,7 +7,7 @@ use lanternway_protocol::{Message, StoragePlace};
 use crate::{
     memory::{back_up, nine, restore},
     relays::*,
-    rig::twins::Nine,
+    rig::{PERIOD, twins::Nine},
 };
 
 const HOLDERS: [usize; 3] = [4, 5, 6];
@@ -126,6 +126,58 @@ fn holders_wait_through_restarts_for_peers_that_can_renew() {
     assert_listed_once_joined(&mut nine, HONEST, &uploads);
 }
 
+/// Restarts a host with what release 0.4 would have stored.
+fn upgrade(nine: &mut Nine, host: usize) {
+    (nine.hosts[host].stored).retain(|(_, key), _| key != "watch" && !key.starts_with("dropped-"));
+    nine.restart(host);
+}
+
+fn replace_disk(nine: &mut Nine, host: usize) {
+    nine.wipe(host);
+    nine.wait(PERIOD / 3);
+    assert_eq!(nine.hosts[host].awaited, None);
+}
+
+#[test]
+fn an_upload_that_expired_under_release_0_4_is_listed_after_the_upgrade() {
+    for upgraded in [&HONEST[..4], HONEST] {
+        let (mut nine, uploads) = forgotten_after(0);
+        nine.pass(EXPIRED);
+        nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+        nine.split(&[WITH_LIARS]);
+        nine.pass(1);
+        upgraded.iter().for_each(|host| upgrade(&mut nine, *host));
+        nine.is_lost = |_, _, _| false;
+        assert_listed_once_joined(&mut nine, WITH_LIARS, &uploads);
+    }
+}
+
+#[test]
+fn an_upload_that_expired_before_four_others_lost_their_disks_is_listed() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.pass(EXPIRED);
+    nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+    nine.split(&[WITH_LIARS]);
+    (0..4).for_each(|host| replace_disk(&mut nine, host));
+    nine.is_lost = |_, _, _| false;
+    assert_listed_once_joined(&mut nine, WITH_LIARS, &uploads);
+}
+
+#[test]
+fn holders_that_lose_their_disks_in_turn_before_they_can_post_get_it_back() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.pass(EXPIRED);
+    nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+    nine.split(&[WITH_LIARS]);
+    nine.wait_for_document();
+    for holder in HOLDERS {
+        replace_disk(&mut nine, holder);
+    }
+    nine.is_lost = |_, _, _| false;
+    // The last had it only from the other two, who had no document since they took it back.
+    assert_listed_once_joined(&mut nine, &[0, 1, 2, 3, 6, 9], &uploads);
+}
+
 #[test]
 fn a_later_upload_or_a_retirement_is_not_undone() {
     let (mut nine, _) = forgotten_after(0);
@@ -144,8 +196,7 @@ fn a_later_upload_or_a_retirement_is_not_undone() {
 }
 
 /// Nobody lies or forgets. The holders are away while it is listed, leaves and is dropped, and it answers probes.
-#[test]
-fn three_that_were_away_for_all_of_an_entrys_life_do_not_revive_it() {
+fn dropped_while_the_holders_are_away() -> (Nine, SignedDescriptor) {
     let mut nine = nine();
     let relay = descriptor(&nine, 2, |_| {});
     nine.receipt(0, &relay).unwrap();
@@ -153,8 +204,11 @@ fn three_that_were_away_for_all_of_an_entrys_life_do_not_revive_it() {
     nine.pass(1);
     nine.receipt(0, &farewell(&nine, 2, 2)).unwrap();
     nine.pass(Entry::IDLE_DOCUMENTS as u32 + 2);
-    (0..9).for_each(|host| nine.restart(host));
-    nine.split(&[ALL]);
+    (nine, relay)
+}
+
+#[track_caller]
+fn assert_stays_dropped(nine: &mut Nine, relay: SignedDescriptor) {
     nine.pass(2);
     nine.is_lost = |_, _, message| {
         assert!(!is_unknown_to_0_4(message), "they still ask");
@@ -162,7 +216,30 @@ fn three_that_were_away_for_all_of_an_entrys_life_do_not_revive_it() {
     };
     HOLDERS.into_iter().for_each(|host| nine.restart(host));
     nine.pass(2);
-    assert_eq!(listed(&nine, &[relay]), 0);
+    assert_eq!(listed(nine, &[relay]), 0);
+}
+
+#[test]
+fn three_that_were_away_for_all_of_an_entrys_life_do_not_revive_it() {
+    let (mut nine, relay) = dropped_while_the_holders_are_away();
+    (0..9).for_each(|host| nine.restart(host));
+    nine.split(&[ALL]);
+    assert_stays_dropped(&mut nine, relay);
+}
+
+/// All six that saw it dropped lose their notes, and take the holders' certificate as they catch up.
+#[test]
+fn nor_do_they_once_all_the_others_have_upgraded_or_lost_their_disks() {
+    for lose_notes in [upgrade, replace_disk] {
+        let (mut nine, relay) = dropped_while_the_holders_are_away();
+        nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+        nine.split(&[ALL]);
+        for host in [0, 1, 2, 3, 7, 8] {
+            lose_notes(&mut nine, host);
+        }
+        nine.is_lost = |_, _, _| false;
+        assert_stays_dropped(&mut nine, relay);
+    }
 }
 
 #[test]
