@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::ensure;
+use lanternway_format::Form;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ const MIN_REAL_SHARE: f64 = 1.0 / 500.0;
 pub struct Clients {
     /// How many refresh.
     pub count: u64,
+    /// Whether they hold the list or its map. With maps in any period, the network proves keys.
+    pub holds: Form,
     /// The share that holds only the network file.
     pub cold: f64,
     /// How far behind the others are. Shares are relative to each other.
@@ -145,6 +148,7 @@ impl Default for Clients {
         let bar = |periods, share| Behind { periods, share };
         Self {
             count: 0,
+            holds: Form::List,
             cold: 0.02,
             behind: vec![bar([1, 1], 0.90), bar([2, 12], 0.08)],
             start: Duration::ZERO,

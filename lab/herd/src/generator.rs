@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_format::{Period, UnverifiedLean};
+use lanternway_format::{Form, Period, UnverifiedLean};
 
 use crate::guards::{Dealer, Kept};
 use crate::library::Library;
@@ -21,7 +21,9 @@ const NAP: Duration = Duration::from_millis(1);
 #[derive(Clone)]
 pub struct Generator {
     setup: Arc<Setup>,
-    library: Arc<Library>,
+    lists: Arc<Library>,
+    /// Those lists' maps, once a wave has needed them.
+    maps: Arc<Library>,
     preloader: Arc<Preloader>,
     guards: Kept,
 }
@@ -39,10 +41,12 @@ impl Generator {
 
     /// Makes a generator. It connects to nothing yet.
     pub fn new(setup: Setup) -> Self {
-        let library = Arc::new(Library::new(setup.network.clone()));
+        let [lists, maps] =
+            [Form::List, Form::Map].map(|form| Arc::new(Library::new(setup.network.clone(), form)));
         Self {
-            preloader: Arc::new(Preloader::new(library.clone(), setup.honest_caches.clone())),
-            library,
+            preloader: Arc::new(Preloader::new(lists.clone(), setup.honest_caches.clone())),
+            lists,
+            maps,
             guards: Kept::default(),
             setup: Arc::new(setup),
         }
@@ -50,7 +54,7 @@ impl Generator {
 
     /// Gives it a document that it would otherwise fetch from a cache.
     pub fn add(&self, document: UnverifiedLean) -> anyhow::Result<()> {
-        self.library.add(document).map(drop)
+        self.lists.add(document).map(drop)
     }
 
     /// Runs this shard's clients of `period`, and returns when the last has finished or given up.
@@ -83,9 +87,12 @@ impl Generator {
         let schedule = setup.network.schedule();
         tokio::time::sleep_until(setup.instant(schedule.deadline(period.previous()))).await;
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
-        self.library.forget(oldest.previous(), period.previous());
+        for library in [&self.lists, &self.maps] {
+            library.forget(oldest.previous(), period.previous());
+        }
         let preloader = self.preloader.clone();
         preloader.fill(oldest, period).await?;
+        let (library, lists) = (self.library(clients.holds).await?, self.lists.clone());
 
         let lags = visits.iter().map(|visit| visit.behind);
         let lags: BTreeSet<_> = lags.chain([None, Some(1)]).collect();
@@ -93,27 +100,43 @@ impl Generator {
             questions: Questions::new(),
             dealer: Dealer::new(self.guards.clone(), setup, popularity),
             setup: setup.clone(),
-            library: self.library.clone(),
+            library: library.clone(),
             clients: clients.clone(),
             period,
             tally: Default::default(),
         };
         let cut = setup.instant(schedule.cut(period));
+        let rehearsed = library.clone();
         let rehearsal = tokio::spawn(async move {
             // Work takes no virtual time, so there is nothing to spare the wave.
             if is_simulated {
                 return Ok(());
             }
             tokio::time::sleep_until(cut).await;
-            preloader.rehearse(oldest, period).await
+            preloader.rehearse(rehearsed, oldest, period).await
         });
         let record = wave.run(visits).await;
         rehearsal.abort();
-        let library = self.library.clone();
-        let measure = move || floor::body_bytes(&library, period, lags);
-        Ok(WaveRecord {
-            body_bytes: tokio::task::spawn_blocking(measure).await?,
-            ..record?
-        })
+        let measure = move || {
+            anyhow::Ok(WaveRecord {
+                body_bytes: floor::body_bytes(&library, period, lags),
+                key_proof_bytes: (library.form == Form::Map)
+                    .then(|| lists.key_proof_bytes())
+                    .flatten(),
+                ..record?
+            })
+        };
+        tokio::task::spawn_blocking(measure).await?
+    }
+
+    /// The lists fetched so far, in this form.
+    async fn library(&self, form: Form) -> anyhow::Result<Arc<Library>> {
+        let (lists, maps) = (self.lists.clone(), self.maps.clone());
+        match form {
+            Form::List => Ok(lists),
+            Form::Map => {
+                tokio::task::spawn_blocking(move || maps.add_maps_of(&lists).map(|()| maps)).await?
+            }
+        }
     }
 }

@@ -36,6 +36,6 @@ pub use clients::{Arrival, Behind, Clients, SecondHerd, SharedAddresses, Speed};
 pub use generator::Generator;
 pub use histogram::Histogram;
 pub use path::Medium;
-pub use record::{Class, Refreshes, Via, WaveRecord};
+pub use record::{Class, Holding, Refreshes, Via, WaveRecord};
 pub use setup::Setup;
 pub use visit::Shard;

@@ -11,13 +11,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_codec::DecodeError;
 use lanternway_download::Caches;
-use lanternway_format::{Digest, LeanDocument, Network, Period, PublicKey, Trust, UnverifiedLean};
+use lanternway_format::{
+    Digest, Form, LeanDocument, Network, Period, PublicKey, Trust, UnverifiedLean,
+};
 
-use crate::Via;
 use crate::questions::processor_time;
+use crate::{Holding, Via};
 
 pub(crate) struct Library {
     pub network: Arc<Network>,
+    /// What its clients hold.
+    pub form: Form,
     /// What a client without a document knows of caches.
     pub fallbacks: Caches,
     contents: Mutex<Contents>,
@@ -44,17 +48,17 @@ pub(crate) struct Update {
     pub bytes: Bytes,
     base: Option<Period>,
     pub target: Arc<Held>,
-    /// The digest of the whole rebuilt file.
-    pub file: Digest,
+    pub held: Holding,
     /// The processor time that rebuilding and verifying it took.
     pub work: Duration,
 }
 
 impl Library {
-    pub fn new(network: Arc<Network>) -> Self {
+    pub fn new(network: Arc<Network>, form: Form) -> Self {
         Self {
             fallbacks: Caches::new(&network, None),
             network,
+            form,
             contents: Mutex::default(),
         }
     }
@@ -79,6 +83,21 @@ impl Library {
                 })
             });
         Ok(held.clone())
+    }
+
+    /// Keeps the map of each of these lists that it lacks.
+    pub fn add_maps_of(&self, lists: &Self) -> anyhow::Result<()> {
+        let mut missing = lists.contents().documents.clone();
+        missing.retain(|period, _| !self.contents().documents.contains_key(period));
+        let mut maps = missing.values().filter_map(|list| list.document.to_map());
+        maps.try_for_each(|map| self.add(UnverifiedLean::clone(&map)).map(drop))
+    }
+
+    /// The length of a relay's key proof for its newest list.
+    pub fn key_proof_bytes(&self) -> Option<u64> {
+        let tree = self.newest()?.document.body().key_tree();
+        // No leaf is deeper than the first.
+        Some(tree.prove(tree.keys().first()?.id)?.to_bytes().len() as u64)
     }
 
     /// The newest document of `period` or before.
@@ -143,13 +162,14 @@ impl Library {
         let from = lanternway_codec::peek(&bytes)?.base;
         let began = processor_time();
         let document = Held::apply(base, &bytes)?;
-        let (file, target) = (Digest::of(document.text()), self.add(document)?);
+        let target = self.add(document.clone())?;
+        let work = processor_time() - began;
         Ok(Arc::new(Update {
             bytes,
             base: from,
-            file,
+            held: Holding::of(&document),
             target,
-            work: processor_time() - began,
+            work,
         }))
     }
 
@@ -160,7 +180,7 @@ impl Library {
 
 impl Held {
     pub fn apply(base: Option<&Self>, update: &[u8]) -> Result<UnverifiedLean, DecodeError> {
-        lanternway_codec::decode_lean(base.map(|base| &*base.document), update)
+        lanternway_codec::decode_held_within(base.map(|base| &*base.document), update, usize::MAX)
     }
 
     pub fn period(&self) -> Period {

@@ -49,7 +49,7 @@ pub(crate) async fn run(
                 .map_or(&library.fallbacks, |held| &held.caches),
             base: comparer.base.as_deref().map(Held::period),
             newest: newest.as_deref().map(Held::period),
-            form: Default::default(),
+            form: library.form,
             held_bytes: 0,
             prefix: None,
             wanted: attempt.wanted,
@@ -71,7 +71,7 @@ pub(crate) async fn run(
             return Ending {
                 source: source.and_then(|cache| cache.socket_addr()),
                 period: update.target.period(),
-                file: update.file,
+                held: update.held.clone(),
                 via: update.via(),
                 skipped_work: update.work,
                 parts: report
@@ -114,7 +114,7 @@ pub(crate) async fn one_request(
         .skip(assignment.visit.number as usize % fallbacks.len())
     {
         let fetch = async {
-            let request = http::get(&wire::update_path(0));
+            let request = http::get(&wire::in_form(&wire::update_path(0), library.form));
             let reply = http::send(&assignment.path, &url.parse()?, request).await?;
             let bytes = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
             library.verify(None, bytes).map_err(anyhow::Error::msg)
@@ -132,7 +132,7 @@ pub(crate) async fn one_request(
             return Ending {
                 source: None,
                 period: update.target.period(),
-                file: update.file,
+                held: update.held.clone(),
                 via: Via::Snapshot,
                 skipped_work: update.work,
                 parts: vec![(Instant::now(), update.bytes.len() as u64)],

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lanternway_format::Period;
+use lanternway_format::{Form, Period};
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
 use lanternway_net::{Tcp, wire};
@@ -69,7 +69,12 @@ impl Preloader {
 
     /// Verifies the likely replies of `period` once it is published, so that doing so in the wave
     /// doesn't make the generator late. They are encoded here: fetching them would warm caches up.
-    pub async fn rehearse(self: Arc<Self>, oldest: Period, period: Period) -> anyhow::Result<()> {
+    pub async fn rehearse(
+        self: Arc<Self>,
+        library: Arc<Library>,
+        oldest: Period,
+        period: Period,
+    ) -> anyhow::Result<()> {
         let target = loop {
             match self.library.newest() {
                 Some(newest) if newest.period() >= period => break newest,
@@ -78,12 +83,18 @@ impl Preloader {
             tokio::time::sleep(self.library.network.schedule().length / 120).await;
         };
         let verify_each = move || {
+            if library.form == Form::Map {
+                library.add_maps_of(&self.library)?;
+            }
+            let target = library
+                .at_or_before(target.period())
+                .context("the list has no map")?;
             let bases = (oldest.0..period.0).rev().take(MAX_REHEARSED);
-            let bases = bases.filter_map(|old| self.library.at_or_before(Period(old)));
+            let bases = bases.filter_map(|old| library.at_or_before(Period(old)));
             for base in [None].into_iter().chain(bases.map(Some)) {
                 let held = base.as_ref().map(|base| &*base.document);
                 let bytes = lanternway_codec::encode_lean(held, &target.document);
-                let update = self.library.verify(base.as_deref(), bytes.into());
+                let update = library.verify(base.as_deref(), bytes.into());
                 update.map_err(anyhow::Error::msg)?;
             }
             Ok(())

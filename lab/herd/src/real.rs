@@ -4,14 +4,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_client::{Client, Refresh, RefreshError};
-use lanternway_format::Digest;
 use tokio::time::Instant;
 
-use crate::Via;
 use crate::assignment::Assignment;
 use crate::library::Library;
 use crate::meter::Metered;
 use crate::tally::{Effort, Ending};
+use crate::{Holding, Via};
 
 /// Follows the directory until a list of the assignment's period or a later one is in use.
 /// A client that is stopped starts again at once, and knows only what its state folder holds.
@@ -79,7 +78,7 @@ async fn follow(
     Ending {
         source,
         period: document.period(),
-        file: Digest::of(document.text()),
+        held: Holding::of(document),
         via,
         skipped_work: Duration::ZERO,
         parts: vec![(Instant::now(), useful_bytes)],

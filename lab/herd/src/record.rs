@@ -5,6 +5,8 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use lanternway_format::parts::Parts;
+use lanternway_format::{Digest, UnverifiedLean};
 use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
@@ -24,6 +26,8 @@ pub struct WaveRecord {
     pub goodput_bytes: Vec<u64>,
     /// The size of the body that a client needs, by how many periods it is behind; `None` is cold.
     pub body_bytes: Vec<(Option<u64>, u64)>,
+    /// For map clients, the length of a key proof. Each hop of each circuit brings one, from its relay.
+    pub key_proof_bytes: Option<u64>,
     /// Clients that hung up or read slowly on purpose. They have no wait.
     pub nuisances: u64,
     /// Requests that came to nothing, by cause.
@@ -58,12 +62,40 @@ pub struct Refreshes {
     pub source: Option<SocketAddr>,
     /// The document's period.
     pub period: u64,
-    /// The SHA-256 of the rebuilt file, signatures included, in hex.
-    pub file: String,
+    /// What they held.
+    #[serde(flatten)]
+    pub held: Holding,
     /// What it was rebuilt from.
     pub via: Via,
     /// How many clients.
     pub count: u64,
+}
+
+/// Names what a client holds, so that the checker can compare it with what was signed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holding {
+    /// The SHA-256 of the rebuilt file, signatures included. For a map it is the document's digest.
+    pub file: Digest,
+    /// For a map, the hashes of its header, its entries and its keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts: Option<[String; 3]>,
+}
+
+impl Holding {
+    /// It hashes what is held.
+    pub fn of(document: &UnverifiedLean) -> Self {
+        let Some(held) = document.map() else {
+            return Self {
+                file: Digest::of(document.text()),
+                parts: None,
+            };
+        };
+        let Parts { header, map, keys } = Parts::new(held, held.keys_root());
+        Self {
+            file: document.digest(),
+            parts: Some([header, map, keys].map(|hash| hash.to_string())),
+        }
+    }
 }
 
 /// What a document was rebuilt from.
@@ -89,21 +121,22 @@ impl WaveRecord {
         for (second, bytes) in other.goodput_bytes.iter().enumerate() {
             self.add_goodput(second, *bytes);
         }
+        self.key_proof_bytes = self.key_proof_bytes.max(other.key_proof_bytes);
         self.nuisances += other.nuisances;
         for (cause, count) in &other.faults {
             *self.faults.entry(cause.clone()).or_default() += count;
         }
         let mut counts = BTreeMap::new();
         for one in self.refreshes.drain(..).chain(other.refreshes.clone()) {
-            let key = (one.period, one.file, one.via, one.source);
+            let key = (one.period, one.held, one.via, one.source);
             *counts.entry(key).or_default() += one.count;
         }
         let grouped = counts.into_iter();
         self.refreshes.extend(
-            grouped.map(|((period, file, via, source), count)| Refreshes {
+            grouped.map(|((period, held, via, source), count)| Refreshes {
                 source,
                 period,
-                file,
+                held,
                 via,
                 count,
             }),

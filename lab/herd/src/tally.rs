@@ -6,20 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_download::{Fault, Offence, Report, Way};
-use lanternway_format::{Digest, Period};
+use lanternway_format::Period;
 
 use tokio::time::Instant;
 
 use crate::assignment::Assignment;
 use crate::meter::Meter;
 use crate::visit::Kind;
-use crate::{Refreshes, Via, WaveRecord};
+use crate::{Holding, Refreshes, Via, WaveRecord};
 
 /// The document that a client ended with.
 pub(crate) struct Ending {
     pub source: Option<SocketAddr>,
     pub period: Period,
-    pub file: Digest,
+    pub held: Holding,
     pub via: Via,
     /// The processor time that a real client would have spent on the reply, and this one did not.
     pub skipped_work: Duration,
@@ -96,7 +96,7 @@ impl Effort {
 #[derive(Default)]
 pub(crate) struct Tally {
     pub record: WaveRecord,
-    refreshes: HashMap<(Option<SocketAddr>, Period, Digest, Via), u64>,
+    refreshes: HashMap<(Option<SocketAddr>, Period, Holding, Via), u64>,
 }
 
 /// How long a client that finished had waited, and when its period began.
@@ -139,16 +139,16 @@ impl Tally {
         for (time, bytes) in ending.parts {
             record.add_goodput((time - top).as_secs() as usize, bytes);
         }
-        let key = (ending.source, ending.period, ending.file, ending.via);
+        let key = (ending.source, ending.period, ending.held, ending.via);
         *self.refreshes.entry(key).or_default() += 1;
     }
 
     pub fn into_record(mut self) -> WaveRecord {
         let refreshes = self.refreshes.into_iter();
-        let refreshes = refreshes.map(|((source, period, file, via), count)| Refreshes {
+        let refreshes = refreshes.map(|((source, period, held, via), count)| Refreshes {
             source,
             period: period.0,
-            file: file.to_string(),
+            held,
             via,
             count,
         });

@@ -117,11 +117,11 @@ impl Rig {
     }
 
     fn assert_all_hold_the_signed_file(&self, record: &WaveRecord, count: u64) {
-        let file = Digest::of(self.documents[3].text()).to_string();
+        let file = Digest::of(self.documents[3].text());
         let right = record
             .refreshes
             .iter()
-            .filter(|one| one.period == NOW.0 && one.file == file);
+            .filter(|one| one.period == NOW.0 && one.held.file == file);
         assert_eq!(right.map(|one| one.count).sum::<u64>(), count, "{record}");
     }
 }

@@ -209,7 +209,11 @@ impl Layout {
         if matches!(deployment, Deployment::Simulated) {
             seed_keys(dir, run, seed)?;
         }
-        for cache in Testnet::found(dir, &plan)?.caches() {
+        let testnet = Testnet::found(dir, &plan)?;
+        if scenario.proves_keys() {
+            testnet.require_key_proofs()?;
+        }
+        for cache in testnet.caches() {
             cache_key(cache)?;
             cache.sealing_key()?;
         }

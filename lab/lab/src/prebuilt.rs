@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
-use lanternway_format::testing::TestNetwork;
+use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, UnverifiedDocument};
 use lanternway_merge::{MERGE_VERSION, position_weights, round_weight};
 use lanternway_net::{Clock, system_time};
@@ -108,7 +108,10 @@ pub fn sign(
         body.position_weights = position_weights(&body.entries);
         body.merge_version = MERGE_VERSION;
         body.continue_log(parent.as_deref());
-        body.commit_to_parts();
+        match stage.scenario.proves_keys() {
+            true => testing::prove_keys(&mut body),
+            false => body.commit_to_parts(),
+        }
         let document = signing.sign(body);
         each(document.clone())?;
         (parent, period) = (Some(document), period.next());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use lanternway_files::config;
 use lanternway_format::{Digest, Nickname, Period, PublicKey, Timestamp};
-use lanternway_herd::{Histogram, Via, WaveRecord};
+use lanternway_herd::{Histogram, Holding, Via, WaveRecord};
 use lanternway_net::system_time;
 use lanternway_protocol::{View, Work};
 use serde::{Deserialize, Serialize};
@@ -90,14 +90,16 @@ pub enum Event {
     Refreshes {
         source: Option<String>,
         period: Period,
-        file: String,
+        #[serde(flatten)]
+        held: Holding,
         via: Via,
         count: u64,
     },
     /// Many `Refreshes` in one line, for a record's sake. A history has none.
     RefreshesBySource {
         period: Period,
-        file: String,
+        #[serde(flatten)]
+        held: Holding,
         via: Via,
         sources: Vec<(Option<String>, u64)>,
     },

@@ -322,3 +322,17 @@ fn slices_add_up_to_the_runs_of_their_seeds() {
             < 1.0
     );
 }
+
+#[test]
+fn map_clients_all_finish_on_a_fraction_of_the_bytes() {
+    let [list, map] = ["list", "map"].map(|form| {
+        herd_with(&[&format!("clients.holds='{form}'"), "clients.count=2000"])["periods"][0].clone()
+    });
+    for (class, times) in [("warm", 1.2), ("cold", 4.0)] {
+        let bytes = |period: &Value| period["waits"][class]["bytes_a_client"].as_f64().unwrap();
+        assert_eq!(map["waits"][class]["unfinished"], 0);
+        assert!(bytes(&map) * times < bytes(&list), "{map} {list}");
+    }
+    assert_eq!(map["failed_requests"]["wrong"], Value::Null);
+    assert!(map["key_proof_bytes"].as_u64() > Some(400) && list["key_proof_bytes"].is_null());
+}

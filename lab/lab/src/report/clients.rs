@@ -71,6 +71,9 @@ pub struct Outcome {
     pub failed_requests: BTreeMap<String, u64>,
     /// From a list published after its top until 99% of the clients that held an older one used it.
     pub late_list_s: Option<f64>,
+    /// What each hop of a map client's circuit sends it. No wait includes that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_proof_bytes: Option<u64>,
 }
 
 impl Outcome {
@@ -114,6 +117,7 @@ impl Outcome {
             waits: Waits::by_class(wave, floor.as_ref()),
             void: wave.lateness.quantile(0.99) > MAX_LATENESS_S,
             goodput,
+            key_proof_bytes: wave.key_proof_bytes,
             failed_requests: wave.faults.clone(),
             late_list_s: late.map(|late| running.quantile(0.99) - late.since(top).as_secs_f64()),
         })

@@ -101,7 +101,7 @@ impl History {
                     event:
                         Event::RefreshesBySource {
                             period,
-                            file,
+                            held,
                             via,
                             sources,
                         },
@@ -109,7 +109,7 @@ impl History {
                     let events = sources.into_iter().map(|(source, count)| Event::Refreshes {
                         source,
                         period,
-                        file: file.clone(),
+                        held: held.clone(),
                         via,
                         count,
                     });

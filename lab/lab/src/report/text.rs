@@ -256,6 +256,12 @@ pub(super) fn write_floors<'a>(
             Cell(goodput.map(|goodput| goodput.of_uplinks * 100.0)),
             Cell(clients.late_list_s)
         )?;
+        if let Some(bytes) = clients.key_proof_bytes {
+            writeln!(
+                f,
+                "     These clients hold maps. Each hop of a circuit then sends a key proof of {bytes} bytes."
+            )?;
+        }
         if clients.void {
             writeln!(
                 f,

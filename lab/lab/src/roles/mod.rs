@@ -152,14 +152,14 @@ async fn clients(stage: Arc<Stage>, shard: usize, medium: Medium) -> anyhow::Res
                     .find(|(address, _)| Some(*address) == each.source)
                     .map(|(_, name)| name.clone());
                 groups
-                    .entry((each.period, each.file, each.via))
+                    .entry((each.period, each.held, each.via))
                     .or_default()
                     .push((source, each.count));
             }
-            for ((period, file, via), sources) in groups {
+            for ((period, held, via), sources) in groups {
                 recorder.record(Event::RefreshesBySource {
                     period: Period(period),
-                    file,
+                    held,
                     via,
                     sources,
                 });

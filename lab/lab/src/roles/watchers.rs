@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::{Arc, Mutex};
 
 use lanternway_client::{Client, Directory, Refresh, RefreshError, Unusable, Via};
-use lanternway_format::{AgeError, Digest, Period, Timestamp};
+use lanternway_format::{AgeError, Period, Timestamp};
 use lanternway_net::system_time;
 use tokio::task::JoinSet;
 
@@ -126,7 +126,7 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
                 recorder.record(Event::Refreshes {
                     source: None,
                     period: counted,
-                    file: Digest::of(document.text()).to_string(),
+                    held: lanternway_herd::Holding::of(document),
                     via,
                     count: 1,
                 });

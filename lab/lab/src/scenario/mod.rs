@@ -234,6 +234,13 @@ impl Scenario {
         self.rounds.iter().any(|round| round.clients.is_shaped())
     }
 
+    /// Whether the network has the parameter that map clients need.
+    pub fn proves_keys(&self) -> bool {
+        self.rounds
+            .iter()
+            .any(|round| round.clients.holds == lanternway_format::Form::Map)
+    }
+
     /// How many load generators the largest wave needs.
     pub fn generators(&self) -> usize {
         self.generators
