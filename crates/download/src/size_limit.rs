@@ -18,10 +18,10 @@ const TEXT_PER_WIRE_BYTE: usize = 4;
 /// The most that a server is believed about when there is no other to ask: over 100,000 relays.
 const LONE_TEXT_BYTES: usize = 32 << 20;
 
-/// What an update's length counts for against [`SizeLimit::wire_bytes`]. A byte of a map's snapshot expands to
-/// four times as much as one of a list's.
+/// What an update's length counts for against [`SizeLimit::wire_bytes`]. A byte of a map's snapshot counts for
+/// up to ten when it is expanded, which is under three times [`TEXT_PER_WIRE_BYTE`].
 pub(crate) fn counted_bytes(wire_bytes: u64, form: Form) -> u64 {
-    wire_bytes.saturating_mul(if form == Form::Map { 4 } else { 1 })
+    wire_bytes.saturating_mul(if form == Form::Map { 3 } else { 1 })
 }
 
 /// What one download may read and expand, given what servers have claimed so far.

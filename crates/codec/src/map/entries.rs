@@ -16,7 +16,7 @@ use crate::{
     newcomers,
 };
 
-/// What a newcomer counts towards a decoder's limit, besides its policy and its extension. It has no keys and no
+/// What a newcomer counts towards a decoder's limit, besides any new policy and its extension. It has no keys and no
 /// text, so it takes about a third of the memory of a list's.
 const ENTRY_BYTES: usize = crate::ENTRY_BYTES / 3;
 /// How many of the base's entries the models learn from.
@@ -146,7 +146,7 @@ impl<'a> Models<'a> {
     /// If there are newcomers, the models first learn from an even sample of the base.
     fn new(base: &'a Map, newcomers: usize) -> Result<Self, DecodeError> {
         let mut models = Self {
-            fields: Fields::new(&base.body().entries),
+            fields: Fields::of_map(&base.body().entries),
             changes: Changes::new(),
             newcomers: newcomers::Model::new(Form::Map),
             skip: Number::NEW,

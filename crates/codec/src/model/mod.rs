@@ -75,6 +75,8 @@ pub(crate) struct Fields<'a> {
     family: Shared<'a, Option<Fingerprint>>,
     extension: Shared<'a, Extension>,
     policies: Policies,
+    /// Whether a policy counts towards the limit at each use, since each is written out as text.
+    repeats_policies: bool,
     has_family: Bit,
     new_families: usize,
     extension_length: Number,
@@ -95,11 +97,20 @@ impl<'a> Fields<'a> {
             family: Shared::with_base(base, |entry| &entry.family),
             extension: Shared::with_base(base, |entry| &entry.extension),
             policies: Policies::new(),
+            repeats_policies: true,
             has_family: Bit::NEW,
             new_families: 0,
             extension_length: Number::NEW,
             is_cache: Bit::NEW,
             has_onion_key: [Bit::NEW; 2],
+        }
+    }
+
+    /// The same for a map, whose entries share their policies in memory.
+    pub(crate) fn of_map(base: &'a [LeanEntry]) -> Self {
+        Self {
+            repeats_policies: false,
+            ..Self::new(base)
         }
     }
 
@@ -147,9 +158,15 @@ impl<'a> Fields<'a> {
         like: &ExitPolicy,
         new: &ExitPolicy,
     ) -> Result<ExitPolicy, DecodeError> {
-        let spell = |coder: &mut C, policy: &ExitPolicy| self.policies.code(coder, policy);
+        let mut counts = self.repeats_policies;
+        let spell = |coder: &mut C, policy: &ExitPolicy| {
+            counts = true;
+            self.policies.code(coder, policy)
+        };
         let policy = self.policy.code(coder, context, like, new, spell)?;
-        coder.spend(policy.as_str().len())?;
+        if counts {
+            coder.spend(policy.as_str().len())?;
+        }
         Ok(policy)
     }
 

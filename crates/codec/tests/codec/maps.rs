@@ -133,6 +133,24 @@ fn the_most_entries_are_rebuilt_and_one_more_is_refused() {
 }
 
 #[test]
+fn a_long_policy_counts_towards_the_limit_once_however_many_relays_have_it() {
+    let ports: Vec<_> = (10_000..10_160).map(|port: u16| port.to_string()).collect();
+    let policy = |first: usize| format!("accept:{first},{}", ports.join(","));
+    let alike = crowd(2000, &policy(1));
+    let distinct = edited(&alike, |body| {
+        for (entry, first) in body.entries.iter_mut().zip(1..) {
+            entry.profile.policy = policy(first).parse().unwrap();
+        }
+    });
+    let read = |map| decode_held_within(None, &encode_lean(None, &map), 1 << 20).map(drop);
+    assert_eq!(read(map(&alike)), Ok(()));
+    assert_eq!(
+        read(distinct.to_map().unwrap()),
+        Err(DecodeError::DocumentTooLarge)
+    );
+}
+
+#[test]
 fn an_unknown_flag_cannot_hide_other_known_ones() {
     let (_, list) = pair(3);
     let [signed, forged] = [Flags::empty(), Flags::GUARD].map(|hidden| {

@@ -4,7 +4,8 @@ use std::{borrow::Borrow, collections::HashMap, net::SocketAddrV4, sync::Arc};
 
 use super::EntryKeys;
 use crate::{
-    Fingerprint, Hash256, LeanBody, LeanEntry, MAX_ENTRIES, PublicKey, Role,
+    ExitPolicy, Extension, Fingerprint, Hash256, LeanBody, LeanEntry, MAX_ENTRIES, PublicKey, Role,
+    Word,
     text::{self, Hashed, Sink},
 };
 
@@ -175,17 +176,16 @@ pub(super) fn order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = usiz
 /// every address says whether it is present. Otherwise a cache could pass one map off as another, such as by
 /// giving relays the address `[::]:0`.
 pub(super) fn hash(entries: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>) -> Hash256 {
-    let (mut traits, mut families) = (HashMap::<Vec<u8>, u32>::new(), HashMap::new());
-    let (mut texts, mut leaves, mut spelled) = (List::default(), List::default(), Vec::new());
+    let (mut traits, mut families) = (HashMap::new(), HashMap::new());
+    // Entries share their policies. A text kept for each would let a short map fill the memory.
+    let (mut first_users, mut caches) = (Vec::new(), Vec::new());
     let (digest, _) = Hashed::of(|out| {
-        out.buffer().extend((entries.len() as u32).to_be_bytes());
+        put_length(entries.len(), out.buffer());
         for entry in entries {
             let entry = entry.borrow();
-            spelled.clear();
-            text::write_traits(entry, &mut spelled);
-            let traits = traits.get(&spelled).copied().unwrap_or_else(|| {
-                traits.insert(spelled.clone(), texts.count);
-                texts.push(&spelled)
+            let traits = *traits.entry(Traits::of(entry)).or_insert_with(|| {
+                first_users.push(entry.clone());
+                first_users.len() as u32 - 1
             });
             let next = families.len() as u32 + 1;
             let family = (entry.family).map_or(0, |name| *families.entry(name).or_insert(next));
@@ -195,15 +195,48 @@ pub(super) fn hash(entries: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>
                 out.extend(number.to_be_bytes());
             }
             if entry.role == Role::Cache {
-                leaves.push(&EntryKeys::of(entry).leaf().concat());
+                caches.push(entry.clone());
             }
         }
-        for list in [texts, leaves] {
-            out.buffer().extend(list.count.to_be_bytes());
-            out.buffer().extend(list.bytes);
-        }
+        put_strings(&first_users, text::write_traits, out);
+        put_strings(
+            &caches,
+            |cache, leaf| *leaf = EntryKeys::of(cache).leaf().concat(),
+            out,
+        );
     });
     Hash256(digest.0)
+}
+
+/// Two entries have the same text for their traits just if these are equal.
+#[derive(PartialEq, Eq, Hash)]
+struct Traits {
+    is_cache: bool,
+    flags: u8,
+    version: Word,
+    policy: ExitPolicy,
+    words: Extension,
+}
+
+impl Traits {
+    fn of(entry: &LeanEntry) -> Self {
+        Self {
+            is_cache: entry.role == Role::Cache,
+            flags: entry.flags.bits(),
+            version: entry.version.clone(),
+            policy: entry.policy.clone(),
+            words: without_lines(&entry.extension),
+        }
+    }
+}
+
+fn without_lines(extension: &Extension) -> Extension {
+    match extension.as_str().split_once('\n') {
+        Some((words, _)) => words
+            .parse()
+            .expect("an extension stays one without its lines"),
+        None => extension.clone(),
+    }
 }
 
 fn write_addresses(entry: &LeanEntry, out: &mut Vec<u8>) {
@@ -219,19 +252,21 @@ fn write_addresses(entry: &LeanEntry, out: &mut Vec<u8>) {
     }
 }
 
-/// Strings, each after its length.
-#[derive(Default)]
-struct List {
-    count: u32,
-    bytes: Vec<u8>,
+/// Writes a list with a string for each entry.
+fn put_strings(
+    entries: &[LeanEntry],
+    spell: impl Fn(&LeanEntry, &mut Vec<u8>),
+    out: &mut impl Sink,
+) {
+    put_length(entries.len(), out.buffer());
+    let mut string = Vec::new();
+    for entry in entries {
+        spell(entry, &mut string);
+        put_length(string.len(), out.buffer());
+        out.buffer().append(&mut string);
+    }
 }
 
-impl List {
-    /// Returns the string's index.
-    fn push(&mut self, string: &[u8]) -> u32 {
-        self.bytes.extend((string.len() as u32).to_be_bytes());
-        self.bytes.extend_from_slice(string);
-        self.count += 1;
-        self.count - 1
-    }
+fn put_length(length: usize, out: &mut Vec<u8>) {
+    out.extend((length as u32).to_be_bytes());
 }
