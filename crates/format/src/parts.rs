@@ -102,6 +102,15 @@ impl LeanBody {
         KeyTree::new(keys.collect())
     }
 
+    /// What that tree has of one of its entries.
+    pub fn keys_of(&self, entry: &LeanEntry) -> EntryKeys {
+        let mut keys = EntryKeys::of(entry);
+        if self.entries.last().is_some_and(|last| last.id == entry.id) {
+            keys.lines = take_line(&keys.lines).0.into();
+        }
+        keys
+    }
+
     /// That tree's root, without the memory for the tree.
     fn keys_root(&self) -> Hash256 {
         let mut tree = merkle::Frontier::default();

@@ -344,6 +344,7 @@ pub struct UnverifiedLean {
     line_bounds: Arc<[usize]>,
     digest: Digest,
     map: Option<Arc<HeldMap>>,
+    map_text: Arc<OnceLock<Bytes>>,
 }
 
 impl UnverifiedLean {
@@ -387,18 +388,19 @@ impl UnverifiedLean {
             line_bounds,
             digest,
             map: None,
+            map_text: Arc::default(),
         }
     }
 
-    /// A document of which only the map is held. In place of its text it has one line, which no reader accepts.
+    /// A document of which only the map is held. Its text is the map's, and its lengths are the whole list's.
     pub fn from_map(map: HeldMap, signatures: Vec<Endorsement>) -> Self {
-        let text = Bytes::from_static(b"only the map of this list is held\n");
         Self {
             body: map.body().clone(),
             annex: Some(Digest::default()),
             signatures,
-            body_bytes: text.len(),
-            text,
+            body_bytes: map.midstate().body_bytes(),
+            text: Bytes::new(),
+            map_text: Arc::default(),
             line_bounds: Arc::default(),
             digest: map.digest(),
             map: Some(Arc::new(map)),
@@ -418,6 +420,14 @@ impl UnverifiedLean {
         }
     }
 
+    /// The same, for one who takes a map's text too.
+    pub fn parse_held(text: &[u8]) -> Result<Self, ParseError> {
+        match Self::parse(text) {
+            Err(ParseError::IsMap) => text::map::parse(text),
+            parsed => parsed,
+        }
+    }
+
     /// Joins it with the text of its annex. A document of format 1 needs none.
     pub fn with_annex(&self, annex: &[u8]) -> Result<UnverifiedDocument, ParseError> {
         match self.annex {
@@ -432,6 +442,9 @@ impl UnverifiedLean {
     /// The same body with other signature lines.
     #[must_use]
     pub fn with_signatures(&self, signatures: Vec<Endorsement>) -> Self {
+        if let Some(map) = self.map() {
+            return Self::from_map(map.clone(), signatures);
+        }
         let mut lines = Vec::new();
         text::render_signatures(&signatures, &mut lines);
         let text = [&self.text[..self.body_bytes], &lines].concat().into();
@@ -444,6 +457,14 @@ impl UnverifiedLean {
 
     /// The whole file: the body, then the signature lines.
     pub fn text(&self) -> &Bytes {
-        &self.text
+        let Some(map) = self.map() else {
+            return &self.text;
+        };
+        self.map_text.get_or_init(|| {
+            let mut text = Vec::new();
+            text::map::write_body(map, &mut text);
+            text::render_signatures(&self.signatures, &mut text);
+            text.into()
+        })
     }
 }

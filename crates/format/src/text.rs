@@ -5,6 +5,7 @@
 pub(crate) mod annex;
 mod entry_line;
 mod header;
+pub(crate) mod map;
 mod sink;
 pub(crate) mod v1;
 
@@ -21,7 +22,7 @@ pub(crate) use self::{
     sink::{Hashed, Sink},
 };
 use crate::{
-    Body, Digest, Endorsement, FieldError, Format, LeanBody, LeanEntry, Role, UnknownLine,
+    Body, Digest, Endorsement, FieldError, Form, Format, LeanBody, LeanEntry, Role, UnknownLine,
     UnverifiedLean,
     limits::{MAX_DOCUMENT_BYTES, MAX_ENTRIES, MAX_LINE_BYTES, MAX_OTHER_LINES},
 };
@@ -50,6 +51,10 @@ pub enum ParseError {
     Spelling { line: usize },
     #[error("the annex is not the one that the document names")]
     OtherAnnex,
+    #[error("it is only a map, which lacks the relays' ids and keys")]
+    IsMap,
+    #[error(transparent)]
+    Map(#[from] crate::parts::MapError),
 }
 
 /// Writes all of a document but its signatures.
@@ -135,11 +140,20 @@ pub(crate) fn format_of(bytes: &[u8]) -> Result<Format, ParseError> {
         Some(1) => Ok(Format::V1),
         Some(2) => Ok(Format::V2),
         Some(newer @ 3..) => Err(ParseError::NewerFormat(newer)),
+        _ if map::is_map(bytes) => Err(ParseError::IsMap),
         _ => Err(ParseError::NotADocument),
     }
 }
 
 pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
+    let mut reader = read(bytes, Form::List)?;
+    LeanEntry::name_families(&mut reader.body.entries);
+    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures, None);
+    check_spelling(bytes, document.text())?;
+    Ok(document)
+}
+
+fn read(bytes: &[u8], form: Form) -> Result<Reader, ParseError> {
     let mut reader = Reader {
         body: Body::default().with_entries(Vec::new()),
         annex: Digest::default(),
@@ -156,6 +170,7 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
         let entries = &reader.body.entries;
         if let [.., before, last] = &entries[..]
             && before.id >= last.id
+            && form == Form::List
         {
             return Err(ParseError::Spelling { line });
         }
@@ -168,10 +183,7 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
             return Err(ParseError::TooLarge);
         }
     }
-    LeanEntry::name_families(&mut reader.body.entries);
-    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures, None);
-    check_spelling(bytes, document.text())?;
-    Ok(document)
+    Ok(reader)
 }
 
 /// Adds the unknown lines that come next to an entry's extension. It is parsed once, with all of

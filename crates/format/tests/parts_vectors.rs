@@ -5,7 +5,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use lanternway_format::{
-    Body, Document, Entry, Flags, Period, Role,
+    Body, Document, Entry, Flags, ParseError, Period, Role, UnverifiedLean,
     parts::{Map, Midstate, Parts},
     testing::{self, TestNetwork},
 };
@@ -91,6 +91,7 @@ fn this_release_writes_the_committed_vectors() {
         ("parts-parent.txt.annex", parent.annex_text()),
         ("parts.txt", document.to_text()),
         ("parts.txt.annex", document.annex_text()),
+        ("parts-map.txt", document.to_map().unwrap().text().to_vec()),
         ("parts.toml", steps(&document).into()),
         ("false-parts.txt", text(false_parts)),
         ("false-log.txt", text(false_log)),
@@ -101,5 +102,44 @@ fn this_release_writes_the_committed_vectors() {
             fs::write(&path, &bytes).unwrap();
         }
         assert!(fs::read(path).unwrap() == bytes, "{name} has changed");
+    }
+}
+
+const MAP: &str = include_str!("../../../verifier/vectors/parts-map.txt");
+
+#[test]
+fn a_maps_text_reads_as_the_map_of_its_list() {
+    let list = include_bytes!("../../../verifier/vectors/parts.txt");
+    let [list, map] = [list, MAP.as_bytes()].map(|it| UnverifiedLean::parse_held(it).unwrap());
+    assert_eq!((&map, map.body_bytes()), (&list, list.body_bytes()));
+    assert_eq!(map.map(), list.to_map().unwrap().map());
+    assert_eq!(
+        UnverifiedLean::parse(MAP.as_bytes()),
+        Err(ParseError::IsMap)
+    );
+}
+
+#[test]
+fn no_byte_of_a_maps_text_can_change_under_its_digest() {
+    let map = UnverifiedLean::parse_held(MAP.as_bytes());
+    for at in 0..MAP.len() {
+        let mut changed = MAP.as_bytes().to_vec();
+        changed[at] ^= 1;
+        assert_ne!(UnverifiedLean::parse_held(&changed), map, "byte {at}");
+        assert_ne!(
+            UnverifiedLean::parse_held(&changed[..at]),
+            map,
+            "cut at {at}"
+        );
+    }
+}
+
+#[test]
+fn a_map_that_an_editor_saved_is_refused_by_name() {
+    for saved in [format!("\u{feff}{MAP}"), MAP.replace('\n', "\r\n")] {
+        assert_eq!(
+            UnverifiedLean::parse_held(saved.as_bytes()),
+            Err(ParseError::Resaved)
+        );
     }
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// What a relay proves of itself: all of its entry that the map lacks.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct EntryKeys {
     /// As listed.
     pub id: Fingerprint,

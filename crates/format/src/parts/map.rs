@@ -1,6 +1,11 @@
 //! The map: all that choosing a path or a cache needs, which is every field but relays' ids and keys.
 
-use std::{borrow::Borrow, collections::HashMap, net::SocketAddrV4, sync::Arc};
+use std::{
+    borrow::Borrow,
+    collections::HashMap,
+    net::{SocketAddr, SocketAddrV4},
+    sync::Arc,
+};
 
 use super::EntryKeys;
 use crate::{
@@ -11,6 +16,12 @@ use crate::{
 
 /// How every stand-in id starts. It is spelled `unknown+`.
 const STAND_IN: [u8; 6] = [0xba, 0x79, 0x27, 0xa3, 0x09, 0xfe];
+
+/// The onion key of every relay in a map. Nobody has its secret, so a router that asks for no proof gets no
+/// circuit. With zeros, anyone could answer it.
+const NO_KEY: PublicKey = PublicKey(*b"no key: ask this relay for proof");
+/// A stand-in ends with a rank of so many bits.
+const RANK_BITS: u32 = 24;
 
 /// A document's header and entries, without what relays prove themselves.
 ///
@@ -120,6 +131,19 @@ impl Map {
         Some(caches.fold(among_relays, |at, it| at + usize::from(it.position <= at)))
     }
 
+    /// The relays whose [first address](LeanEntry::address) is this one.
+    pub fn relays_at(&self, address: SocketAddr) -> impl Iterator<Item = &LeanEntry> {
+        let ipv4 = match address {
+            SocketAddr::V4(address) => Some(address),
+            SocketAddr::V6(_) => None,
+        };
+        let (first, last) = (stand_in(ipv4, 0), stand_in(ipv4, (1 << RANK_BITS) - 1));
+        let entries = &self.body.entries;
+        (entries[entries.partition_point(|entry| entry.id < first)..].iter())
+            .take_while(move |entry| entry.id <= last)
+            .filter(move |entry| entry.role == Role::Relay && entry.address() == Some(address))
+    }
+
     /// The SHA-256 of its bytes.
     pub fn hash(&self) -> Hash256 {
         hash(self.entries())
@@ -127,20 +151,15 @@ impl Map {
 }
 
 impl LeanEntry {
-    /// Whether this is a relay of a [`Map`]. Its onion key is then zero, and its id is a stand-in that means
+    /// Whether this is a relay of a [`Map`]. Its onion key is then nobody's, and its id is a stand-in that means
     /// nothing outside that one document. Its [`KeyProof`](super::KeyProof) has both.
     pub fn lacks_keys(&self) -> bool {
-        self.role == Role::Relay
-            && self.id.0.starts_with(&STAND_IN)
-            && self.onion_key == PublicKey::default()
+        self.role == Role::Relay && self.id.0.starts_with(&STAND_IN) && self.onion_key == NO_KEY
     }
 
     /// `rank` counts the earlier entries with the same IPv4 address and port, or with none.
     fn drop_keys(&mut self, rank: u32) {
-        let number = u128::from(address_number(self.ipv4)) << 24 | u128::from(rank);
-        self.id = Fingerprint(number.to_be_bytes());
-        self.id.0[..STAND_IN.len()].copy_from_slice(&STAND_IN);
-        self.onion_key = PublicKey::default();
+        (self.id, self.onion_key) = (stand_in(self.ipv4, rank), NO_KEY);
         let (_, lines) = self.extension.words_and_lines();
         if !lines.is_empty() {
             let text = self.extension.as_str();
@@ -148,6 +167,13 @@ impl LeanEntry {
                 .expect("an extension stays one without its lines");
         }
     }
+}
+
+fn stand_in(ipv4: Option<SocketAddrV4>, rank: u32) -> Fingerprint {
+    let number = u128::from(address_number(ipv4)) << RANK_BITS | u128::from(rank);
+    let mut id = Fingerprint(number.to_be_bytes());
+    id.0[..STAND_IN.len()].copy_from_slice(&STAND_IN);
+    id
 }
 
 /// One number for an IPv4 address and its port, in map order.

@@ -2,8 +2,8 @@
 
 use sha2::block_api::compress256;
 
-use super::Parts;
-use crate::{Digest, UnverifiedLean};
+use super::{KEYWORD, Parts};
+use crate::{Digest, Hash256, UnverifiedLean};
 
 const BLOCK_BYTES: usize = 64;
 
@@ -36,6 +36,12 @@ impl Midstate {
             state,
             rest: rest.into(),
         })
+    }
+
+    /// The length of the body that starts so.
+    pub fn body_bytes(&self) -> usize {
+        let line = format!("\n{KEYWORD} {}\n", Hash256::default());
+        (self.start_bytes as usize).saturating_add(line.len())
     }
 
     /// The digest of the body that starts so and ends with these parts. Signatures on it vouch for them.
