@@ -38,11 +38,15 @@ def sized(items: list[bytes]) -> list[bytes]:
     return [len(item).to_bytes(4) + item for item in items]
 
 
+def in_map_order(entries: list[str]) -> list[str]:
+    return sorted(entries, key=lambda entry: [address(word) for word in entry.split(" ")[3:5]])
+
+
 def split(entries: list[str]) -> tuple[bytes, list[bytes]]:
-    """The map's bytes and the key tree's leaves, given each entry's lines in the document's order."""
+    """The map's bytes and the key tree's leaves, given each entry's lines in map order."""
     records, leaves, cache_leaves = [], [], []
     families, traits = {"-": 0}, dict[bytes, int]()
-    for entry in sorted(entries, key=lambda entry: [address(word) for word in entry.split(" ")[3:5]]):
+    for entry in entries:
         line = entry.split("\n")[0]
         role, name, key, ipv4, ipv6, flags, weight, version, policy, family, *words = line.split(" ")
         kind = traits.setdefault(" ".join([role, flags, version, policy, *words]).encode(), len(traits))
@@ -58,15 +62,19 @@ def parts(start: str) -> list[bytes]:
     """HEADER, MAP and KEYS, given a body up to the line feed before its `parts` line."""
     header, *entries = re.split(r"\n(?=relay |cache )", start)
     header = re.sub(r"(?m)^(votes|annex) \w+", r"\1 " + "0" * 64, header) + "\n"
-    the_map, leaves = split(entries)
+    the_map, leaves = split(in_map_order(entries))
     return [sha256(header.encode()).digest(), sha256(the_map).digest(), tree_root(leaves)]
+
+
+def parts_line(hashes: list[bytes]) -> str:
+    return "parts " + spell(sha256(b"".join([b"lanternway parts v1\n", *hashes])).digest())
 
 
 def check_parts(body: str) -> None:
     start, last = body[:-1].rsplit("\n", 1)
     if last.split(" ")[0] != "parts":
         return
-    if last != "parts " + spell(sha256(b"".join([b"lanternway parts v1\n", *parts(start)])).digest()):
+    if last != parts_line(parts(start)):
         raise ValueError("false parts line")
 
 

@@ -1,4 +1,4 @@
-"""Verifies a Lanternway document by the six steps of docs/formats/document.md."""
+"""Verifies a Lanternway document, or its map, by the six steps of docs/formats/document.md."""
 
 import argparse
 import re
@@ -16,6 +16,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from commitments import check_frontier, check_log, check_parts
+from maps import FIRST_WORD, read_map
 
 UNITS = {
     "nanos nsec ns": Fraction(1, 10**9),
@@ -47,10 +48,14 @@ def has_small_order(point: bytes) -> bool:
     return int.from_bytes(point, "little") % 2**255 % PRIME in SMALL_ORDER_YS
 
 
-def check(purpose: str, key: str, network: bytes, period: int, subject: str, signature: str) -> None:
+def hashed(text: str) -> bytes:
+    return sha256(text.encode()).digest()
+
+
+def check(purpose: str, key: str, network: bytes, period: int, digest: bytes, signature: str) -> None:
     raw = b64decode(signature + "==")
     require(b64encode(raw).decode() == signature + "==", f"misspelt {purpose} signature")
-    label, digest = f"lanternway {purpose} v1\n".encode(), sha256(subject.encode()).digest()
+    label = f"lanternway {purpose} v1\n".encode()
     public = b64decode(key + "=")
     require(b64encode(public).decode() == key + "=", f"misspelt {purpose} key")
     message = label + network + period.to_bytes(8) + digest
@@ -118,10 +123,13 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
     identity = sha256(founding.encode()).digest()
 
     text = document.decode("ascii")
-    require(text.startswith(("lanternway-directory 1\n", "lanternway-directory 2\n")), "not a document")
+    starts = "lanternway-directory 1\n", "lanternway-directory 2\n", FIRST_WORD + " "
+    require(text.startswith(starts), "not a document")
     require(text.endswith("\n"), "cut short")
     body, *signed = re.split(r"(?m)^(?=signature )", text)
-    lines = [line.split(" ") for line in body.split("\n")]
+    held = read_map(body) if body.startswith(FIRST_WORD) else None
+    digest = held.digest() if held else hashed(body)
+    lines = [line.split(" ") for line in (held.header if held else body).split("\n")]
     require(signed, "0 signatures count")
     header = {line[0]: line[1:] for line in lines}
     require(header["network"] == [identity.hex()], "another network's")
@@ -140,7 +148,9 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
         require_seats(approvers, len(seats))
         require(len(approvers) >= quorum, "too few approvals")
         for seat, approval in zip(approvers, words[8::2], strict=True):
-            check("handover", seats[int(seat)][1], identity, last, " ".join(words[:7]), approval)
+            check(
+                "handover", seats[int(seat)][1], identity, last, hashed(" ".join(words[:7])), approval
+            )
         seats[int(words[2])] = (words[3], words[4])
         require(all(len(set(column)) == len(seats) for column in zip(*seats, strict=True)), "two seats")
 
@@ -149,17 +159,25 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
     require(all(len(words) == 8 for words in signatures), "bad signature line")
     require_seats([words[0] for words in signatures], len(seats))
     for seat, *certificate, endorsement, signature in signatures:
-        check("key-certificate", seats[int(seat)][1], bytes(32), 0, " ".join(certificate), endorsement)
+        check(
+            "key-certificate",
+            seats[int(seat)][1],
+            bytes(32),
+            0,
+            hashed(" ".join(certificate)),
+            endorsement,
+        )
         for word, bits in zip(certificate[1:], (32, 32, 64, 64), strict=True):
             require(word == str(int(word) % 2**bits), "misspelt or oversized number")
         require(int(certificate[3]) < end and start < int(certificate[4]), "key not certified")
-        check("document", certificate[0], identity, period, body, signature)
+        check("document", certificate[0], identity, period, digest, signature)
     count = sum(int(words[2]) >= floors.get(words[0], 0) for words in signatures)
     require(count >= quorum, f"{count} signatures count, and {quorum} are needed")
-    check_parts(body)
+    if not held:
+        check_parts(body)
     require(now >= start, "not valid yet")
     require(now <= end + 3 * length, "expired")
-    return period, sha256(body.encode()).hexdigest()
+    return period, digest.hex()
 
 
 def verify_annex(document: bytes, annex: bytes) -> None:
@@ -184,6 +202,7 @@ if __name__ == "__main__":
     parser.add_argument("--at", type=datetime.fromisoformat, default=datetime.now(UTC))
     parser.add_argument("--annex", type=Path)
     parser.add_argument("--parent", type=Path, help="check the log against this file and PARENT.annex")
+    parser.add_argument("--proof", nargs=2, metavar=("POSITION", "FILE"), help="check it against a map")
     parser.add_argument("document", type=Path)
     options = parser.parse_args()
     try:
@@ -195,6 +214,11 @@ if __name__ == "__main__":
         if options.parent:
             parent_annex = Path(f"{options.parent}.annex").read_bytes()
             verify_parent(document, options.parent.read_bytes(), parent_annex)
-        print("valid: period", *verdict)
+        proved: tuple[str, ...] = ()
+        if options.proof:
+            require(document.startswith(FIRST_WORD.encode()), "a proof is checked against a map")
+            held = read_map(re.split(r"(?m)^signature ", document.decode())[0])
+            proved = held.check_proof(int(options.proof[0]), Path(options.proof[1]).read_bytes())
+        print("valid: period", *verdict, *proved)
     except (ValueError, LookupError, OverflowError, OSError) as error:
         sys.exit(f"refused: {error}")

@@ -4,21 +4,26 @@ from .catalogue import Catalogue
 from .events import Refreshes, Use
 from .findings import Finding
 from .history import History
+from .maps import Maps
 
 
 def check_bytes(history: History, catalogue: Catalogue) -> Finding:
     finding = Finding("exact-bytes", needs="refreshes by delta")
+    maps = Maps(history, catalogue)
     for refreshes in history.all(Refreshes):
         source, period = refreshes.source, refreshes.period
+        is_map = refreshes.parts is not None
         # A dishonest source may show the lab one file and a client another.
         of_source = catalogue.files(source, period) if source and history.is_honest(source) else set()
+        of_source = set() if is_map else of_source
         is_past_the_end = period > max(history.periods, default=period)
-        if is_past_the_end and not of_source and not catalogue.has(refreshes.file):
+        if is_past_the_end and not of_source and not (maps if is_map else catalogue).has(refreshes.file):
             finding.count("not judged, as the lab had stopped asking", refreshes.count)
             continue
         finding.count(f"refreshes by {refreshes.via}", refreshes.count)
         finding.count("compared with their own source", refreshes.count if of_source else 0)
-        flaw = catalogue.flaw(refreshes.file, period)
+        finding.count("maps", refreshes.count if is_map else 0)
+        flaw = maps.flaw(refreshes) if is_map else catalogue.flaw(refreshes.file, period)
         if not flaw and of_source and refreshes.file not in of_source:
             flaw = "that source served other bytes"
         if flaw:

@@ -77,6 +77,8 @@ class Refreshes(Event):
     file: str
     via: str
     count: int
+    # Only for a map, whose `file` is the digest of the list's body.
+    parts: list[str] | None = None
 
 
 @dataclass(slots=True)
