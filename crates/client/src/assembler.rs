@@ -4,11 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_codec::{DecodeError, decode_lean_within};
-use lanternway_format::{DocumentId, LeanDocument, Period, Trust};
+use lanternway_codec::{DecodeError, decode_held_within};
+use lanternway_format::{DocumentId, Form, LeanDocument, Period, Trust};
 use serde::Serialize;
 
 use crate::Client;
+use crate::holding::OnlyMap;
 use lanternway_download::{Outsized, Receiver, Rejection};
 
 /// No sound network has signed a document further ahead of the true time than this.
@@ -33,6 +34,9 @@ pub(crate) struct Assembler<'a> {
     pub client: &'a Client,
     pub trust: Trust,
     pub base: Option<LeanDocument>,
+    pub may_ask_for_map: bool,
+    /// Whether that brought a map to a client of whole lists, which must then ask again.
+    pub needs_whole: bool,
     pub newest: Option<Period>,
     /// The list in use, if that is what a client that holds the next one is after.
     pub parent: Option<DocumentId>,
@@ -68,7 +72,7 @@ impl Receiver for Assembler<'_> {
         self.was_misfit = false;
         let from = lanternway_codec::peek(&update)?.base;
         let via = from.map_or(Via::Snapshot, |_| Via::Delta);
-        let decoded = decode_lean_within(self.base.as_deref(), &update, limit_bytes);
+        let decoded = decode_held_within(self.base.as_deref(), &update, limit_bytes);
         // No base accounts for a broken frame.
         self.was_misfit = decoded.is_err()
             && (self.base.as_ref()).is_some_and(|base| Some(base.period()) == from)
@@ -82,6 +86,10 @@ impl Receiver for Assembler<'_> {
             true => Trust::new(self.trust.network().clone()).verify(document)?,
             false => self.trust.verify(document)?,
         };
+        let may_be_map = self.may_ask_for_map && document.body().proves_keys();
+        if document.form() == Form::Map && !may_be_map {
+            return Err(OnlyMap.into());
+        }
         let period = document.period();
         if Some(period) <= self.newest || self.is_premature(period) {
             return Ok(period);
@@ -91,6 +99,10 @@ impl Receiver for Assembler<'_> {
             self.doubted = self.doubted.max(Some(period));
             return Ok(period);
         }
+        let Some(document) = self.client.0.settings.holding.keep(document) else {
+            self.needs_whole = true;
+            return Ok(period);
+        };
         if self.must_wait(&document) {
             self.premature.push((document, via));
             return Ok(period);

@@ -7,6 +7,8 @@ use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
 use crate::clock::Clock;
+use crate::holding::Holding;
+use crate::pins::Pins;
 use crate::store::Store;
 use crate::{Client, Progress, Reach};
 use lanternway_download::Policy;
@@ -27,6 +29,9 @@ pub(crate) struct Settings {
     pub policy: Policy,
     pub clock: Clock,
     pub checks_clock: bool,
+    pub is_relay: bool,
+    pub holding: Holding,
+    pub pins: Pins,
     pub store: Option<Store>,
     pub only: Option<Endpoint>,
     pub first: Option<Endpoint>,
@@ -41,6 +46,9 @@ impl Builder {
             policy: Policy::DIRECT,
             clock: Clock::new(Arc::new(system_time)),
             checks_clock: false,
+            is_relay: false,
+            holding: Holding::default(),
+            pins: Pins::default(),
             store: None,
             only: None,
             first: None,
@@ -114,6 +122,25 @@ impl Builder {
         self
     }
 
+    /// Holds each list whole, also where relays [prove their keys](crate::Directory::proves_keys).
+    ///
+    /// That gives the signed text, the annex and every relay's id. It is off because no path needs them there, and
+    /// a new client would fetch about nine times the bytes. Turn it on in a program that shows or serves lists.
+    /// See `journal/the-map-client.md`.
+    pub fn whole_lists(mut self) -> Self {
+        self.settings.holding.is_whole = true;
+        self
+    }
+
+    /// Holds [whole lists](Self::whole_lists), and fetches each before most clients do if relays prove their keys.
+    ///
+    /// A relay so has its proof before a client asks for it. It is off because it spreads the downloads over a
+    /// quarter of the time. Turn it on only in a relay's agent. See `journal/key-proofs.md`.
+    pub fn for_relay(mut self) -> Self {
+        self.settings.is_relay = true;
+        self.whole_lists()
+    }
+
     /// Starts with this document, such as one shipped with the program, unless the state folder
     /// has a newer one. It names caches, and for 168 periods it is a base for deltas.
     ///
@@ -135,6 +162,10 @@ impl Builder {
     pub fn build(mut self) -> Result<Client, FileError> {
         let trust = Trust::new(self.settings.network.clone());
         self.settings.store = self.state_dir.map(Store::open).transpose()?;
+        if let Some(store) = &self.settings.store {
+            // Each save tries again, and reports the failure.
+            let _ = store.load_pins(&self.settings.pins);
+        }
         Client::new(self.settings, trust, self.holding, self.reach)
     }
 }

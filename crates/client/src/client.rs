@@ -73,7 +73,7 @@ impl Client {
     }
 
     pub(crate) fn new(
-        settings: Settings,
+        mut settings: Settings,
         mut trust: Trust,
         given: Option<LeanDocument>,
         reach: Reach,
@@ -100,8 +100,11 @@ impl Client {
         for stored in lists.current.iter().chain(&lists.next) {
             (settings.clock).handle_verified(settings.network.schedule(), stored.period());
             trust.learn(stored);
+            memory.path_guards.locate(stored.body());
             saved.periods.push(stored.period());
         }
+        (settings.holding).keep_stored(&mut lists, &mut earlier_base, settings.clock.now());
+        let given = given.and_then(|given| settings.holding.keep(given));
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
         }
@@ -203,8 +206,16 @@ impl Client {
         guards: &PathGuards,
         reach: &Reach,
     ) -> Directory {
-        let Settings { network, clock, .. } = &self.0.settings;
+        let Settings {
+            network,
+            clock,
+            holding,
+            pins,
+            ..
+        } = &self.0.settings;
         Directory {
+            choices: holding.map_of(document),
+            pins: pins.clone(),
             document: document.clone(),
             network: network.clone(),
             clock: clock.clone(),

@@ -1,13 +1,15 @@
 //! The list in use.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lanternway_format::{Advice, AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period};
 
-use crate::Reach;
 use crate::clock::Clock;
 use crate::path_guards::PathGuards;
+use crate::pins::Pins;
+use crate::{Hop, Reach};
 
 /// A verified list. Every use checks its age, so one that is kept too long refuses to serve.
 ///
@@ -15,6 +17,9 @@ use crate::path_guards::PathGuards;
 #[derive(Clone)]
 pub struct Directory {
     pub(crate) document: LeanDocument,
+    /// What relays are chosen from: the map if they prove their keys, so that all clients choose and check alike.
+    pub(crate) choices: LeanDocument,
+    pub(crate) pins: Pins,
     pub(crate) network: Arc<Network>,
     pub(crate) clock: Clock,
     pub(crate) guards: PathGuards,
@@ -38,7 +43,14 @@ impl Directory {
         (advice != Advice::Recommended).then_some(advice)
     }
 
-    /// The whole signed document.
+    /// Whether each hop must [prove its key](crate::Target). The relays given here then
+    /// [lack their keys](LeanEntry::lacks_keys), and their ids are stand-ins that hold only for this list.
+    pub fn proves_keys(&self) -> bool {
+        self.document.body().proves_keys()
+    }
+
+    /// The signed document. Where relays prove their keys it is only the map, unless the client holds
+    /// [whole lists](crate::Builder::whole_lists).
     pub fn document(&self) -> Result<&LeanDocument, AgeError> {
         self.network
             .schedule()
@@ -48,16 +60,39 @@ impl Directory {
 
     /// The relays that paths may use: those that are `Running` and `Valid`.
     pub fn relays(&self) -> Result<impl Iterator<Item = &LeanEntry>, AgeError> {
-        Ok(self
-            .document()?
-            .body()
-            .relays()
-            .filter(|relay| relay.is_usable()))
+        self.document()?;
+        Ok((self.choices.body().relays()).filter(|relay| relay.is_usable()))
     }
 
     /// The relay with this id, if paths may use it. An identity key's is `key.id()`.
     pub fn relay(&self, id: Fingerprint) -> Result<Option<&LeanEntry>, AgeError> {
         Ok(self.relays()?.find(|relay| relay.id == id))
+    }
+
+    /// The relay whose [first address](LeanEntry::address) is this one, if paths may use it.
+    pub fn relay_at(&self, address: SocketAddr) -> Result<Option<&LeanEntry>, AgeError> {
+        self.document()?;
+        Ok(self.listed_at(address).filter(|relay| relay.is_usable()))
+    }
+
+    /// Anyone can claim an address, and an old identity stays listed for a time. Neither is `Running`.
+    pub(crate) fn listed_at(&self, address: SocketAddr) -> Option<&LeanEntry> {
+        let merit = |it: &&LeanEntry| (self.admits(Hop::Guard, it), it.is_usable(), it.weight);
+        match self.choices.map() {
+            Some(map) => map.relays_at(address).max_by_key(merit),
+            None => (self.choices.body().relays())
+                .filter(|relay| relay.address() == Some(address))
+                .max_by_key(merit),
+        }
+    }
+
+    /// What this list says of a relay that may be from another.
+    pub(crate) fn listed(&self, relay: &LeanEntry) -> Option<&LeanEntry> {
+        let by_id = self.choices.body().find(relay.id);
+        if self.choices.map().is_none() && !relay.lacks_keys() {
+            return by_id;
+        }
+        (by_id.filter(|listed| *listed == relay)).or_else(|| self.listed_at(relay.address()?))
     }
 }
 

@@ -3,16 +3,18 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::{DocumentId, LeanDocument, Period, Timestamp};
 
 use crate::{Client, Directory, Refresh, RefreshError, Via};
 use lanternway_download::Offence;
-use lanternway_download::pace::{self, Retries};
+use lanternway_download::pace::{self, Miss, Retries};
 
 /// Timers stand still while a machine sleeps and ignore a clock that is set, so look this often.
 const MAX_SLEEP: Duration = Duration::from_secs(5);
 /// How often the same trouble is logged again.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
+/// A relay that must prove its key takes this share of a client's waits for a list.
+const RELAY_HASTE: f64 = 0.25;
 
 impl Client {
     /// Keeps the client current for as long as the future is polled, and logs its troubles.
@@ -107,6 +109,14 @@ impl Client {
                 in_use.is_some(),
                 crate::random::random(),
             );
+            // Servers that don't answer may be swamped, and haste would add to that.
+            let retry = match miss {
+                Miss::Unanswered => retry,
+                _ => {
+                    let due = schedule.deadline(attempt.wanted).max(now).min(retry);
+                    due + retry.since(due).mul_f64(self.haste())
+                }
+            };
             let retry = in_use.map_or(retry, |period| {
                 retry.min(pace::retry_after_expiry(
                     &schedule,
@@ -144,6 +154,32 @@ impl Client {
         }
     }
 
+    /// The list in use and the next one, as far as they are held, and whatever their age. It is for a relay, which
+    /// must be ready for clients with any clock. Choose paths only from a [`directory`](Self::directory).
+    pub fn lists(&self) -> Vec<LeanDocument> {
+        let shown = self.held().shown.clone();
+        shown.current.into_iter().chain(shown.next).collect()
+    }
+
+    /// Waits until the last of those is another than `newest`.
+    pub async fn lists_changed(&self, newest: Option<DocumentId>) {
+        loop {
+            let gained = self.0.gained.notified();
+            if self.held().shown.newest().map(|list| list.id()) != newest {
+                return;
+            }
+            gained.await;
+        }
+    }
+
+    fn haste(&self) -> f64 {
+        let proves_keys = (self.held().lists.newest()).is_some_and(|it| it.body().proves_keys());
+        match self.0.settings.is_relay && proves_keys {
+            true => RELAY_HASTE,
+            false => 1.0,
+        }
+    }
+
     /// Waits until there is something to ask for.
     async fn wait_for_fetch_ahead(&self) {
         let schedule = self.schedule();
@@ -158,7 +194,7 @@ impl Client {
         self.sleep_until(pace::fetch_ahead_at(
             schedule,
             newest.next(),
-            crate::random::random(),
+            crate::random::random::<f64>() * self.haste(),
         ))
         .await;
     }

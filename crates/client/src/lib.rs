@@ -19,17 +19,20 @@ mod directory;
 mod error;
 mod follow;
 mod future;
+mod holding;
 mod lists;
 mod memory;
 mod network;
 mod path;
 mod path_guards;
+mod pins;
 mod reach;
 mod refresh;
 mod saving;
 mod settlement;
 mod split;
 mod store;
+mod target;
 mod waiting;
 
 use lanternway_download::random;
@@ -42,6 +45,7 @@ pub use clock::WrongClock;
 pub use directory::Directory;
 pub use error::{NoList, RefreshError, Unusable};
 pub use lanternway_files::config::FileError;
+pub use lanternway_format::parts::EntryKeys;
 pub use lanternway_format::{self as format, Fingerprint, LeanEntry, Period};
 pub use lanternway_net::{
     Binding, Connecting, Endpoint, EndpointError, Host, ProxyError, Socks5, Stream, Tcp, Transport,
@@ -51,6 +55,7 @@ pub use path::{ChoiceError, Hop, Path, Route};
 pub use reach::{Family, Reach};
 pub use refresh::{Progress, Refresh};
 pub use split::Split;
+pub use target::{ProofError, Target};
 
 /// How a download is set up, and its account of what happened.
 pub mod download {

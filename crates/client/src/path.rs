@@ -142,7 +142,7 @@ impl Directory {
     ) -> Result<Path<'a>, ChoiceError> {
         self.document()?;
         // The entry may be from an earlier list, and only this one says what the relay is now.
-        let listed = self.document.body().find(guard.id);
+        let listed = self.listed(guard);
         let guard = listed.filter(|relay| self.admits(Hop::Guard, relay));
         self.complete(guard.ok_or(ChoiceError::NoGuard)?, Route::to(port))
     }
@@ -194,7 +194,7 @@ impl Directory {
         let fits = |relay: &&LeanEntry| {
             self.admits(hop, relay) && others.iter().all(|other| self.fits(hop, relay, other))
         };
-        self.document.body().entries.iter().filter(fits).collect()
+        self.choices.body().entries.iter().filter(fits).collect()
     }
 
     pub(crate) fn admits(&self, hop: Hop, relay: &LeanEntry) -> bool {

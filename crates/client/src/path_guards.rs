@@ -6,11 +6,14 @@
 //! All of a client's guards are drawn and stored before any is needed. A guard learns nothing until
 //! a path starts there, and a client that is cut off from the first few can't be made to draw others,
 //! however often it restarts.
+//!
+//! A map has no ids, so there a guard is the relay at its address, and its key proof must show its id. It is never
+//! followed by its place in a delta: a cache chooses which old entry becomes which new one.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{Fingerprint, LeanEntry};
+use lanternway_format::{Fingerprint, LeanBody, LeanEntry};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +28,16 @@ const MAX_KEPT: usize = 4 * MAX_TRIED;
 /// A guard is kept for this many periods, or up to twice as many: three to six months of hours.
 const MIN_LIFETIME_PERIODS: u64 = 2160;
 
+/// How an alias starts. The rest is random.
+const ALIAS: &[u8; 10] = b"by address";
+
 /// In the order in which they were drawn, which is the order in which they are used.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PathGuards(Vec<Guard>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Guard {
+    /// Its own, or an alias if it was drawn from a map.
     id: Fingerprint,
     /// The period of the list that it leaves with.
     until: u64,
@@ -39,12 +46,43 @@ struct Guard {
     addresses: Arc<[SocketAddr]>,
 }
 
+impl Guard {
+    fn find<'a>(&self, directory: &'a Directory) -> Option<&'a LeanEntry> {
+        match (directory.choices.map(), directory.pins.id_of(self.id)) {
+            (None, Some(id)) => directory.choices.body().find(id),
+            _ => directory.listed_at(*self.addresses.first()?),
+        }
+    }
+}
+
+/// Whether this only names a guard within one client.
+pub(crate) fn is_alias(name: Fingerprint) -> bool {
+    name.0.starts_with(ALIAS)
+}
+
+fn new_alias(rng: &mut impl RngExt) -> Fingerprint {
+    let mut alias = Fingerprint(rng.random());
+    alias.0[..ALIAS.len()].copy_from_slice(ALIAS);
+    alias
+}
+
 /// Where guards were last listed.
 pub(crate) type Addresses = Vec<(Fingerprint, Arc<[SocketAddr]>)>;
 
 impl PathGuards {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Each guard's id or alias.
+    pub fn names(&self) -> impl Iterator<Item = Fingerprint> {
+        self.0.iter().map(|guard| guard.id)
+    }
+
+    /// Those of the guards that this entry stands for. An address may have had two in turn.
+    pub fn names_of(&self, directory: &Directory, relay: &LeanEntry) -> Vec<Fingerprint> {
+        let is_it = |guard: &&Guard| guard.find(directory) == Some(relay);
+        self.0.iter().filter(is_it).map(|guard| guard.id).collect()
     }
 
     pub fn addresses(&self) -> Addresses {
@@ -61,31 +99,46 @@ impl PathGuards {
         }
     }
 
+    /// Notes where a whole list has the guards whose addresses aren't stored, as those of release 0.3 aren't.
+    pub fn locate(&mut self, list: &LeanBody) {
+        for guard in self.0.iter_mut().filter(|it| it.addresses.is_empty()) {
+            guard.addresses = (list.find(guard.id).iter().flat_map(|it| it.addresses())).collect();
+        }
+    }
+
     /// Drops the guards whose time is up, and draws new ones for the places that are free.
     pub fn replenish(&mut self, directory: &Directory, rng: &mut impl RngExt) {
         let period = directory.period().0;
         let after = |periods| period.saturating_add(periods);
         let lifetimes = MIN_LIFETIME_PERIODS..2 * MIN_LIFETIME_PERIODS;
         let were_first: Vec<_> = self.usable(directory).take(FIRST_GUARDS).collect();
-        self.0.retain(|guard| guard.until > period);
+        // An alias without an address names nothing.
+        let is_lost = |guard: &Guard| is_alias(guard.id) && guard.addresses.is_empty();
+        (self.0).retain(|guard| guard.until > period && !is_lost(guard));
         let usable: Vec<_> = self.usable(directory).collect();
-        let moved_up = |id| {
+        let moved_up = |relay| {
             let mut first = usable.iter().take(FIRST_GUARDS);
-            first.any(|relay| relay.id == id && !were_first.contains(relay))
+            first.any(|it| *it == relay) && !were_first.contains(&relay)
         };
+        let has_ids = directory.choices.map().is_none();
         for guard in &mut self.0 {
-            if let Some(relay) = directory.document.body().find(guard.id) {
+            let listed = guard.find(directory);
+            if let Some(relay) = listed {
                 guard.addresses = relay.addresses().collect();
+                if has_ids && relay.is_usable() {
+                    guard.id = relay.id;
+                }
             }
             // A later date was drawn from a list of the far future.
             guard.until = guard.until.min(after(lifetimes.end));
             // A spare starts a new lifetime, or it would soon follow the guard that it replaces.
-            if moved_up(guard.id) {
+            if listed.is_some_and(moved_up) {
                 guard.until = after(rng.random_range(lifetimes.clone()));
             }
         }
-        // One that left before its addresses were stored may have been within reach.
-        let unknown = self.0.iter().filter(|guard| guard.addresses.is_empty());
+        // One that left before its addresses were stored may have been within reach. No map can bring it back,
+        // though, and a client that had lost the file of addresses would have no guard for months.
+        let unknown = (self.0.iter()).filter(|guard| has_ids && guard.addresses.is_empty());
         let free = MAX_TRIED.saturating_sub(self.places(directory).count() + unknown.count());
         let free = free.min(MAX_KEPT.saturating_sub(self.0.len()));
         if free == 0 {
@@ -99,7 +152,7 @@ impl PathGuards {
             candidates.retain(|other| directory.fits(Hop::Guard, other, relay));
             let until = after(rng.random_range(lifetimes.clone()));
             self.0.push(Guard {
-                id: relay.id,
+                id: if has_ids { relay.id } else { new_alias(rng) },
                 until,
                 addresses: relay.addresses().collect(),
             });
@@ -114,11 +167,14 @@ impl PathGuards {
     /// The guards that may be tried. One that has left the list holds its place, as `None`, if it was
     /// within reach.
     fn places<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = Option<&'a LeanEntry>> {
-        let (body, reach) = (directory.document.body(), &directory.reach);
-        let within_reach = self.0.iter().filter_map(|guard| match body.find(guard.id) {
-            Some(relay) => reach.includes(relay).then_some(Some(relay)),
-            None => (guard.addresses.iter().any(|it| reach.allows(*it))).then_some(None),
-        });
+        let reach = &directory.reach;
+        let within_reach = self
+            .0
+            .iter()
+            .filter_map(|guard| match guard.find(directory) {
+                Some(relay) => reach.includes(relay).then_some(Some(relay)),
+                None => (guard.addresses.iter().any(|it| reach.allows(*it))).then_some(None),
+            });
         within_reach.take(MAX_TRIED)
     }
 }

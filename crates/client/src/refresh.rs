@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AgeError, DocumentId, Period, STALE_PERIODS};
+use lanternway_format::{AgeError, AnyDocument, DocumentId, Period, STALE_PERIODS};
 use tokio::time::Instant;
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
@@ -150,11 +150,14 @@ impl Client {
         let guards_before = self.held().memory.directory_guards.clone();
         let mut guards = guards_before.clone();
         let prefix = self.held().prefix.clone();
+        let newest = newest.max(settings.holding.passed());
         let job = Job {
+            form: base.as_ref().map(|base| base.form()).unwrap_or_default(),
+            starts_with_map: settings.holding.starts_with_map(),
             prefix: prefix.as_ref(),
             newest,
             present: self.schedule().period_at(self.now()),
-            held_bytes: self.held().lists.newest().map_or(0, |it| it.text().len()),
+            held_bytes: self.held().lists.newest().map_or(0, |it| it.text_bytes()),
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
             policy: &settings.policy,
@@ -170,6 +173,8 @@ impl Client {
             client: self,
             trust,
             base,
+            may_ask_for_map: job.starts_with_map,
+            needs_whole: false,
             newest,
             parent,
             wanted: attempt.wanted,
@@ -215,6 +220,10 @@ impl Client {
                 guards.join(stored);
             }
             *stored = guards;
+        }
+        if assembler.needs_whole {
+            let (via, later) = Box::pin(self.download_from_base(attempt)).await;
+            return (via.max(assembler.via), joined(report, later));
         }
         if assembler.doubted > assembler.newest {
             (report.held, report.corroborated) = (assembler.newest, false);

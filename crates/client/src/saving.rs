@@ -107,6 +107,8 @@ impl Client {
         let (splits, times_gone_on) = (held.splits.kept.clone(), held.saves.times_gone_on);
         drop(held);
 
+        let pinned = (store.zip(stored.as_ref().ok()))
+            .map(|(store, stored)| store.save_pins(&self.0.settings.pins, stored));
         if let Some(newest) = self.list_to_draw_from(&lists, guarded) {
             let directory = self.directory_of(newest, &path_guards, &reach);
             path_guards.replenish(&directory, &mut crate::random::rng());
@@ -122,7 +124,8 @@ impl Client {
             saved.write(store, lock, stored.map(drop), &memory, &lists, &trust)?;
             kept?;
             let in_use = lists.current_period();
-            Ok(in_use.map_or(Ok(()), |it| prune(store, it, saved.memory.base))?)
+            in_use.map_or(Ok(()), |it| prune(store, it, saved.memory.base))?;
+            pinned.unwrap_or(Ok(()))
         });
 
         let mut held = self.held();

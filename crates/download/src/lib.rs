@@ -46,6 +46,8 @@ pub struct Job<'a> {
     /// What to ask for. One who asks for the map may still be sent the list's snapshot: the document may have no
     /// map, or the server may be of release 0.4. The [`Receiver`] must pass the codec's errors on as they are.
     pub form: Form,
+    /// Whether a request that names no period is for the map all the same. Its form would otherwise tell of the base.
+    pub starts_with_map: bool,
     /// The newest period held. It is after `base` if it came stale, on the word of too few.
     pub newest: Option<Period>,
     /// The length of that list's text, which sets the [`SizeLimit`].
@@ -91,6 +93,7 @@ impl<'a> Job<'a> {
             caches,
             base: held,
             form: Form::List,
+            starts_with_map: false,
             newest: held,
             held_bytes: 0,
             prefix: None,

@@ -12,6 +12,7 @@
 #define LANTERNWAY_H
 
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 
 #ifdef __cplusplus
@@ -39,7 +40,9 @@ char *lanternway_wait(const lanternway_client *client, uint64_t after_period, ui
 
 /* Chooses a path to a destination port, from the first of the client's guards. unreachable is NULL,
  * or the ids of guards to pass over, with spaces between them.
- * Gives JSON: either error, or guard, middle and exit, each with id, onion_key and addresses. */
+ * Gives JSON: either error, or guard, middle and exit, each with id, onion_key, addresses, period,
+ * needs_proof and target. If needs_proof is true, onion_key is null, and id is a stand-in that is good
+ * only for unreachable, in that period. lanternway_keys then gives both. */
 char *lanternway_path(const lanternway_client *client, const char *unreachable, uint16_t port);
 
 /* The same. needs is NULL, or some of these words with spaces between them:
@@ -47,12 +50,19 @@ char *lanternway_path(const lanternway_client *client, const char *unreachable, 
  *   ipv4, ipv6  the destination has only an address of that family, so the exit needs one too */
 char *lanternway_path_with(const lanternway_client *client, const char *unreachable, uint16_t port, const char *needs);
 
+/* Checks the key proof that a hop sent for its period. target is that string of the hop; keep it on this
+ * machine. If the hop needs no proof, none is read, and proof may be NULL.
+ * Gives JSON: either error, which is a failed connection, or the id and the onion_key that the hop must
+ * authenticate with. Ask for the proof in every handshake. */
+char *lanternway_keys(const lanternway_client *client, const char *target, const uint8_t *proof, size_t proof_length);
+
 /* Says what this program can connect to, so that paths start at such a guard: address families and
  * ports, such as "ipv6 80 443". With no family both are allowed, with no port all are, and NULL allows
  * everything again. Gives NULL, or why the text was refused. */
 char *lanternway_set_reach(const lanternway_client *client, const char *reach);
 
-/* The signed text of the list in use, or NULL if there is none. */
+/* The signed text of the list in use, or NULL if there is none. Where relays prove their keys, it is the
+ * text of the map, which has the same header. */
 char *lanternway_document(const lanternway_client *client);
 
 /* The signed text of the list of this period in the status's splits, or NULL if there is none. */

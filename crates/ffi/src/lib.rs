@@ -13,7 +13,7 @@ use std::ptr::{null, null_mut};
 use std::time::Duration;
 
 use lanternway_client::Period;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use session::Failure;
 pub use session::Session;
@@ -67,8 +67,27 @@ pub unsafe extern "C" fn lanternway_path_with(
     // SAFETY: each is null or a C string that outlives this call.
     let (unreachable, needs) = unsafe { (borrow(unreachable), borrow(needs)) };
     let path = || client.path(unreachable?, port, needs?);
-    let reply = contained(path).unwrap_or_else(|cause| json!({ "error": cause.to_string() }));
-    give(reply.to_string())
+    answer(path)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_keys(
+    client: &Session,
+    target: *const c_char,
+    proof: *const u8,
+    proof_length: usize,
+) -> *mut c_char {
+    // SAFETY: it is null or a C string that outlives this call.
+    let target = unsafe { borrow(target) };
+    // SAFETY: it has that many bytes unless it is null.
+    let proof =
+        (!proof.is_null()).then(|| unsafe { std::slice::from_raw_parts(proof, proof_length) });
+    answer(|| {
+        client.keys(
+            target?.ok_or("the target is NULL")?,
+            proof.unwrap_or_default(),
+        )
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -111,6 +130,11 @@ pub unsafe extern "C" fn lanternway_free(text: *mut c_char) {
         // SAFETY: it came from `give`, and is freed once.
         drop(unsafe { CString::from_raw(text) });
     }
+}
+
+fn answer(work: impl FnOnce() -> Result<Value, Failure>) -> *mut c_char {
+    let reply = contained(work).unwrap_or_else(|cause| json!({ "error": cause.to_string() }));
+    give(reply.to_string())
 }
 
 /// A panic that reached the host would abort it.

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use lanternway_client::download::Policy;
+use lanternway_client::format::binary;
 use lanternway_client::{
     Client, Directory, Family, Fingerprint, LeanEntry, Network, Period, Progress, Reach, Route,
-    Socks5, Split,
+    Socks5, Split, Target,
 };
 use serde_json::{Value, json};
 
@@ -137,11 +138,29 @@ impl Session {
         }
         let directory = self.client()?.directory()?;
         let path = directory.path_for(route)?;
-        let hop = |relay: &LeanEntry| {
-            let addresses: Vec<_> = relay.addresses().collect();
-            json!({ "id": relay.id, "onion_key": relay.onion_key, "addresses": addresses })
+        let hop = |relay: &LeanEntry, target: Target| {
+            json!({
+                "id": relay.id,
+                "onion_key": (!target.needs_proof()).then_some(relay.onion_key),
+                "addresses": target.addresses(),
+                "period": target.period(),
+                "needs_proof": target.needs_proof(),
+                "target": hex::encode(binary::encode(&target)),
+            })
         };
-        Ok(json!({ "guard": hop(path.guard), "middle": hop(path.middle), "exit": hop(path.exit) }))
+        let [guard, middle, exit] = directory.targets(path);
+        Ok(json!({
+            "guard": hop(path.guard, guard),
+            "middle": hop(path.middle, middle),
+            "exit": hop(path.exit, exit),
+        }))
+    }
+
+    pub(crate) fn keys(&self, target: &str, proof: &[u8]) -> Result<Value, Failure> {
+        let target = (hex::decode(target).ok()).and_then(|bytes| binary::decode(&bytes).ok());
+        let target = target.ok_or("the target is not one that a path gave")?;
+        let keys = self.client()?.keys_of(&target, proof)?;
+        Ok(json!({ "id": keys.id, "onion_key": keys.onion_key }))
     }
 
     pub(crate) fn set_reach(&self, text: Option<&str>) -> Result<(), Failure> {

@@ -1,6 +1,7 @@
 //! The documents from which the agent learns of its listing.
 
 use std::convert::Infallible;
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use crate::RelayError;
+use crate::proofs::Prover;
 
 const SET_IT_RIGHT: &str = "set it right, since authorities refuse a date that is two hours off";
 
@@ -60,6 +62,7 @@ impl Documents {
         let lead = clock_lead.clone();
         let mut builder = Client::builder(network)
             .checking_clock()
+            .for_relay()
             .clock(move || system_time() - *lead.get());
         if let Some(dir) = dir {
             builder = builder.state_dir(dir);
@@ -147,6 +150,27 @@ impl Documents {
         tokio::select! {
             never = following => never,
             never = annexes => never,
+        }
+    }
+
+    /// Gives `prover` each list as soon as it has come, which is before clients switch to it.
+    pub async fn keep_proved(&self, mut prover: Prover) -> Infallible {
+        loop {
+            let lists = self.client.lists();
+            let newest = lists.last().map(|list| list.id());
+            let update = move || {
+                prover.update(&lists);
+                prover
+            };
+            // A large list takes long enough to delay the answers to probes.
+            prover = match tokio::task::spawn_blocking(update).await {
+                Ok(prover) => prover,
+                Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                Err(_) => std::future::pending().await, // The runtime is shutting down.
+            };
+            // A folder that couldn't be written is tried again.
+            let retry = self.client.network().schedule().length / 8;
+            let _ = timeout(retry, self.client.lists_changed(newest)).await;
         }
     }
 

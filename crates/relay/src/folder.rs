@@ -42,6 +42,10 @@ impl Folder {
         self.dir.join("documents")
     }
 
+    pub fn proofs(&self) -> PathBuf {
+        self.dir.join("proofs")
+    }
+
     /// Holds the id of a key that is known to be retired. The systemd units don't start while it exists.
     pub fn retired_file(&self) -> PathBuf {
         self.dir.join("retired")

@@ -11,10 +11,12 @@ mod farewell;
 mod folder;
 mod key_watch;
 pub mod keys;
+mod proofs;
 mod relay;
 mod settings;
 
 pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
+pub use proofs::KeyProofs;
 pub use relay::{Outcome, Relay};
 pub use settings::Settings;

@@ -26,7 +26,8 @@ use crate::documents::Documents;
 use crate::farewell::Known;
 use crate::folder::Folder;
 use crate::key_watch::{await_other_identity, follow_onion_key};
-use crate::{RelayError, Settings, keys, read_evidence};
+use crate::proofs::Prover;
+use crate::{KeyProofs, RelayError, Settings, keys, read_evidence};
 
 /// One relay's folder and key.
 pub struct Relay {
@@ -37,6 +38,7 @@ pub struct Relay {
     may_create: bool,
     documents: OnceLock<Documents>,
     authority: Option<Word>,
+    proofs: KeyProofs,
 }
 
 /// An upload that has its receipt.
@@ -88,12 +90,18 @@ impl Relay {
             network,
             folder,
             authority: None,
+            proofs: KeyProofs::default(),
         })
     }
 
     /// Its name in the document.
     pub fn id(&self) -> Fingerprint {
         self.key.public().id()
+    }
+
+    /// What the router must send clients where relays prove their keys. [`stay_listed`](Self::stay_listed) fills it.
+    pub fn key_proofs(&self) -> KeyProofs {
+        self.proofs.clone()
     }
 
     /// Uploads to this authority first. One that the network file lacks may have come by a hand-over.
@@ -251,8 +259,10 @@ impl Relay {
         let probes = agent.responder().serve(listener);
         let (onion_key, log) = (|| self.onion_key(settings), agent.probe_log());
         let period = self.network.schedule().length;
+        let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
         tokio::select! {
             never = probes => match never {},
+            never = self.documents()?.keep_proved(prover) => match never {},
             never = self.documents()?.follow() => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_onion_key(onion_key, &description, &log, period) => match never {},

@@ -44,6 +44,7 @@ pub(crate) async fn run(
             assignment.now(),
         );
         let job = Job {
+            starts_with_map: false,
             caches: newest
                 .as_ref()
                 .map_or(&library.fallbacks, |held| &held.caches),

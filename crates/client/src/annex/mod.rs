@@ -41,6 +41,11 @@ impl Client {
         base: Option<&Document>,
     ) -> Result<Document, AnnexError> {
         let document = directory.document().map_err(AnnexError::of_age)?;
+        if document.map().is_some() {
+            let fault =
+                "none was asked, as only the map is held; build the client with `whole_lists`";
+            return Err(AnnexError::of(fault));
+        }
         if let Some(base) = base.filter(|base| base.id() == document.id()) {
             return Ok(base.clone());
         }

@@ -26,7 +26,7 @@ pub(super) fn read(files: &[PathBuf]) -> Result<UnverifiedLean, Box<dyn Error>> 
         (Ok(mut chain), _) => records::read(&chain.head, &mut chain.records),
         (Err(error), [file]) if error.kind() == ErrorKind::InvalidData => {
             let text = config::read_bytes(file, MAX_DOCUMENT_BYTES as u64);
-            Ok(UnverifiedLean::parse(&text.map_err(|it| it.cause)?)?)
+            Ok(UnverifiedLean::parse_held(&text.map_err(|it| it.cause)?)?)
         }
         (Err(error), _) => Err(error.into()),
     }

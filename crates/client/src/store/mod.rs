@@ -12,6 +12,7 @@ mod chain;
 mod changes;
 mod documents;
 mod names;
+mod pins;
 mod records;
 mod splits;
 

@@ -20,7 +20,7 @@ impl Store {
         for (is_confirmed, period) in self.stored_splits() {
             let path = self.split_path(period, is_confirmed);
             if let Ok(text) = config::read_bytes(&path, MAX_DOCUMENT_BYTES as u64)
-                && let Ok(document) = UnverifiedLean::parse(&text)
+                && let Ok(document) = UnverifiedLean::parse_held(&text)
                 && let Ok(document) = trust.verify(document)
             {
                 splits.keep(document, is_confirmed);

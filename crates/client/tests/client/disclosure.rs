@@ -45,7 +45,7 @@ async fn a_plain_request_says_only_what_is_held_or_a_range_of_the_outline() {
     let last = Outline::of(100, &world.up_to(100)(0).1.unwrap()).length - 1;
     let expected = [
         format!("GET /v1/update/99 HTTP/1.1\r\n{tail}"),
-        format!("GET /v1/outline HTTP/1.1\r\n{tail}"),
+        format!("GET /v1/map/outline HTTP/1.1\r\n{tail}"),
         format!("GET /v1/snapshot/100 HTTP/1.1\r\nrange: bytes=0-{last}\r\n{tail}"),
     ];
     assert_eq!(

@@ -91,7 +91,14 @@ fn introduce(stage: &Stage, claim: &Claim, content: Content) {
             match opened(key(NEW)) {
                 // It learns that a snapshot is wanted, as a mirror does, and nothing of the list or the clock.
                 Some(question) => {
-                    assert_eq!(question.ask, Ask::update(0).padded(0, 0, Extent::ALL))
+                    let form = lanternway_format::Form::Map;
+                    assert_eq!(
+                        question.ask,
+                        Ask {
+                            form,
+                            ..Ask::update(0).padded(0, 0, Extent::ALL)
+                        }
+                    )
                 }
                 None if call.range().is_some() => {}
                 None => {

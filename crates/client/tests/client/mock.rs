@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use lanternway_format::Digest;
+use lanternway_format::{Digest, Form};
 use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -40,6 +40,8 @@ pub enum Conduct {
 #[derive(Clone)]
 pub struct Cache {
     pub content: Content,
+    /// What it answers to a request for a map, if that differs.
+    pub maps: Option<Content>,
     pub conduct: Conduct,
     pub hints: Vec<SocketAddr>,
     /// What it answers to a request for an annex, whichever that is.
@@ -54,6 +56,7 @@ impl Cache {
     pub fn new(content: &Content, conduct: Conduct) -> Self {
         Self {
             content: content.clone(),
+            maps: None,
             conduct,
             hints: Vec::new(),
             annex: None,
@@ -106,7 +109,7 @@ impl Cache {
             let head = format!("HTTP/1.1 200 -\r\ncontent-length: {}\r\n\r\n", annex.len());
             return stream.write_all(&[head.as_bytes(), annex].concat()).await;
         }
-        let wants_outline = request.contains(wire::OUTLINE_PATH);
+        let wants_outline = request.contains(&wire::in_form(wire::OUTLINE_PATH, form(&request)));
         let Some(held) = held(&request).or(wants_outline.then_some(0)) else {
             return Ok(());
         };
@@ -115,7 +118,8 @@ impl Cache {
             .unwrap()
             .push((request.clone(), Instant::now()));
         sleep(round_trip).await;
-        let (period, update) = (self.content)(held);
+        let maps = self.maps.as_ref().filter(|_| form(&request) == Form::Map);
+        let (period, update) = maps.unwrap_or(&self.content)(held);
         let update = update.map(|update| match self.conduct {
             Conduct::Dawdling => vec![0; 2 << 20].into(),
             _ => update,
@@ -286,9 +290,14 @@ async fn throttle(
 
 /// The period that a plain request for an update names as held.
 pub fn held(head: &str) -> Option<u64> {
-    if head.contains(wire::SNAPSHOT_PREFIX) {
+    if head.contains(&wire::in_form(wire::SNAPSHOT_PREFIX, form(head))) {
         return Some(0);
     }
-    let (_, rest) = head.split_once(wire::UPDATE_PREFIX)?;
+    let (_, rest) = head.split_once(&wire::in_form(wire::UPDATE_PREFIX, form(head)))?;
     Some(rest.split([' ', '?']).next()?.parse().unwrap())
+}
+
+/// What a plain request asks for.
+pub fn form(head: &str) -> Form {
+    (head.split(' ').nth(1).and_then(wire::list_path_of)).map_or(Form::List, |_| Form::Map)
 }

@@ -100,7 +100,11 @@ fn a_period_costs_a_small_part_of_the_list_and_the_folder_stays_bounded() {
 #[test]
 fn maps_are_stored_as_changes_too_and_apart_from_whole_lists() {
     let folder = Folder::new();
-    let lists = [100, 101, 102].map(|period| folder.list(period, 8000));
+    let lists = [100, 101, 102].map(|period| {
+        let mut body = Body::clone(folder.list(period, 8000).body());
+        lanternway_format::testing::prove_keys(&mut body);
+        folder.stage.test.sign(body)
+    });
     for map in lists.iter().map(|list| list.lean().to_map().unwrap()) {
         let client = || folder.client_in(map.period().0);
         client().holding(map.clone()).build().unwrap();

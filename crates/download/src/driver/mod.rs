@@ -56,6 +56,7 @@ pub async fn run_observed(
         start,
         wanted: job.wanted,
         form: job.form,
+        starts_with_map: job.starts_with_map,
         news: Mutex::default(),
         puller: Mutex::default(),
         answer_bytes: 0.into(),
@@ -302,6 +303,7 @@ struct Mailbox {
     start: Instant,
     wanted: Period,
     form: Form,
+    starts_with_map: bool,
     news: Mutex<Vec<(LinkId, News)>>,
     puller: Mutex<Puller<LinkId>>,
     /// What came ahead of updates' bodies. The download paces itself by the bodies alone.
@@ -310,6 +312,13 @@ struct Mailbox {
 }
 
 impl Mailbox {
+    fn form_from(&self, held: u64) -> Form {
+        match held {
+            0 if self.starts_with_map => Form::Map,
+            _ => self.form,
+        }
+    }
+
     fn take(&self) -> Vec<(LinkId, News)> {
         std::mem::take(&mut self.news.lock().unwrap_or_else(PoisonError::into_inner))
     }
@@ -326,7 +335,7 @@ impl Mailbox {
         // A snapshot isn't padded, and the lag would only show the client's clock.
         let wanted = if held == 0 { 0 } else { self.wanted.0 };
         Ask {
-            form: self.form,
+            form: self.form_from(held),
             ..Ask::update(held).padded(wanted, parts, range)
         }
     }

@@ -22,11 +22,11 @@ pub(super) async fn exchange(
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let (path, form) = match request {
-        Request::Outline => (wire::OUTLINE_PATH.to_owned(), outbox.mailbox.form),
-        Request::Plain(held) => (wire::update_path(held), outbox.mailbox.form),
+        Request::Outline => (wire::OUTLINE_PATH.to_owned(), outbox.mailbox.form_from(0)),
+        Request::Plain(held) => (wire::update_path(held), outbox.mailbox.form_from(held)),
         // Another period may have begun since the outline was given.
         Request::Range(period, _, form) => (wire::snapshot_path(period), form),
-        _ => (wire::update_path(0), outbox.mailbox.form),
+        _ => (wire::update_path(0), outbox.mailbox.form_from(0)),
     };
     let result = get(
         stream,

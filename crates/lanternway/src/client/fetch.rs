@@ -42,6 +42,11 @@ pub struct Options {
     // 2,197. Turn it on to show relays to people. See journal/a-document-and-its-annex.md.
     #[arg(long, requires = "out")]
     annex: bool,
+    /// Hold only the map if the network's relays prove their keys, as the libraries do
+    // A new client then fetches about a ninth of the bytes. It is off because programs that read `--out`
+    // expect relays' ids and keys. Turn it on for one that checks key proofs. See journal/the-map-client.md.
+    #[arg(long, conflicts_with = "annex")]
+    map: bool,
     /// Connect through this SOCKS5 proxy, which also resolves host names: HOST:PORT, or
     /// socks5h://USER:PASSWORD@HOST:PORT
     // A proxy hides the client's address from servers, a gain that wasn't measured. It is off
@@ -117,6 +122,9 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     }
     let refresh = refresh?;
     refresh.log();
+    if options.map && !refresh.directory.proves_keys() {
+        tracing::warn!("this network's relays don't prove their keys, so the whole list is held");
+    }
     // Write the list first. Otherwise a server could keep an old list in the file by withholding the annex.
     let delivered = deliver(&refresh.directory, out.as_ref()).await?;
     let annex = match (&out, &delivered) {
@@ -319,6 +327,9 @@ impl Options {
     fn client(&self) -> anyhow::Result<Client> {
         let mut builder =
             Client::builder(lanternway_files::read_network(&self.network)?).state_dir(&self.state);
+        if !self.map {
+            builder = builder.whole_lists();
+        }
         if let Some(server) = &self.from {
             builder = builder.only(server.clone());
         }

@@ -58,5 +58,5 @@ fn annex_beside(document: &Path) -> PathBuf {
 
 fn read_document(path: &Path) -> anyhow::Result<UnverifiedLean> {
     let text = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)?;
-    UnverifiedLean::parse(&text).with_context(|| path.display().to_string())
+    UnverifiedLean::parse_held(&text).with_context(|| path.display().to_string())
 }

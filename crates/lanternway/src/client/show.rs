@@ -133,6 +133,10 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         };
         return output.report(&listing, &listing);
     };
+    anyhow::ensure!(
+        document.lean.form() == later.lean.form(),
+        "one is a map, whose relays have no ids, and the other a whole list; compare two of a kind"
+    );
     let entries = compare_entries(&document, &later);
     let [old, new] = Header::pair(&document.lean, &later.lean);
     let difference = Difference {

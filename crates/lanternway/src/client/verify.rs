@@ -35,6 +35,11 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             options.file.display()
         )
     })?;
+    anyhow::ensure!(
+        document.map().is_none() || document.body().proves_keys(),
+        "{}: it is only a map, and its relays don't prove their keys",
+        refusal()
+    );
     let now = options.at.unwrap_or_else(system_time);
     let schedule = trust.network().schedule();
     schedule

@@ -5,8 +5,9 @@ use std::fmt;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Contact, Digest, Entry, ExitPolicy, Fingerprint, Height, KeyRecord, LeanDocument, LeanEntry,
-    Nickname, Period, PositionWeights, PublicKey, Role, Seat, Standing, UnverifiedLean, Word,
+    Contact, Digest, Entry, ExitPolicy, Fingerprint, Form, Height, KeyRecord, LeanDocument,
+    LeanEntry, Nickname, Period, PositionWeights, PublicKey, Role, Seat, Standing, UnverifiedLean,
+    Word,
 };
 use serde::Serialize;
 
@@ -19,6 +20,7 @@ pub struct Summary {
     relays: usize,
     valid_until: String,
     stale: bool,
+    form: Form,
 }
 
 /// All of a document but its entries.
@@ -79,6 +81,7 @@ impl Summary {
             relays: document.body().relays().count(),
             valid_until: document.body().valid_until.to_string(),
             stale,
+            form: document.form(),
         }
     }
 }
@@ -183,9 +186,14 @@ impl fmt::Display for Summary {
             ..
         } = self;
         let stale = if self.stale { " (stale)" } else { "" };
+        let form = if self.form == Form::Map {
+            "the map of "
+        } else {
+            ""
+        };
         write!(
             f,
-            "period {period}{stale}: {relays} relays, {signatures} signatures, digest {digest:.16}"
+            "period {period}{stale}: {form}{relays} relays, {signatures} signatures, digest {digest:.16}"
         )
     }
 }

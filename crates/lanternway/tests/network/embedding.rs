@@ -144,7 +144,7 @@ fn play(scene: &str) {
 }
 
 /// Builds one of the library's test programs in `folder`.
-fn compile(name: &str, folder: &Path) -> PathBuf {
+pub fn compile(name: &str, folder: &Path) -> PathBuf {
     let compiled = Command::new("cc")
         .args([
             "-Wall",

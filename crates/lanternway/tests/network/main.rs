@@ -16,6 +16,7 @@ mod net;
 mod real_relay;
 mod relays;
 mod rival_chain;
+mod router;
 mod sealing_keys;
 #[path = "../support/mod.rs"]
 mod support;

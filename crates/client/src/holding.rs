@@ -1,0 +1,88 @@
+//! How much of each list a client asks for and holds. The signed header decides, and never a server.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
+
+use lanternway_format::{Form, LeanDocument, Period, Timestamp};
+
+use crate::lists::Lists;
+
+/// The list in use, and the next.
+const MAPS_KEPT: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct Holding {
+    /// Whether the program wants more than paths.
+    pub is_whole: bool,
+    /// Whether a client of whole lists has learnt that it would be given a map.
+    has_met_map: AtomicBool,
+    /// The period before that of the map which another client had in use in the same state folder.
+    passed: Option<Period>,
+    /// The latest that were made of whole lists, since each takes milliseconds.
+    maps: Mutex<VecDeque<LeanDocument>>,
+}
+
+/// A signed map that is of no use to this client.
+#[derive(Debug, thiserror::Error)]
+#[error("it is only a map, and the whole list is needed")]
+pub(crate) struct OnlyMap;
+
+impl Holding {
+    /// Whether to ask for the map when no base is named. A server answers that with the whole list,
+    /// unless relays prove their keys.
+    ///
+    /// So a new client needs no round trip to find that out. One that wants whole lists asks the same at first,
+    /// or servers could tell it from the others in every network.
+    pub fn starts_with_map(&self) -> bool {
+        !self.has_met_map.load(Ordering::Relaxed)
+    }
+
+    /// What is held of a document, in whichever form it came. `None` if it is too little.
+    pub fn keep(&self, document: LeanDocument) -> Option<LeanDocument> {
+        let proves_keys = document.body().proves_keys();
+        (self.has_met_map).fetch_or(self.is_whole && proves_keys, Ordering::Relaxed);
+        match proves_keys && !self.is_whole {
+            true => document.to_map().or(Some(document)),
+            false => (document.form() == Form::List).then_some(document),
+        }
+    }
+
+    /// The same for what the state folder has. A map that is dropped still shuts out the lists before it.
+    pub fn keep_stored(
+        &mut self,
+        lists: &mut Lists,
+        base: &mut Option<LeanDocument>,
+        now: Timestamp,
+    ) {
+        for place in [base, &mut lists.current, &mut lists.next] {
+            let Some(stored) = place.take() else { continue };
+            let (period, has_begun) = (stored.period(), stored.body().valid_after <= now);
+            *place = self.keep(stored);
+            if place.is_none() && has_begun {
+                self.passed = period.0.checked_sub(1).map(Period).max(self.passed);
+            }
+        }
+    }
+
+    /// No list of this period or an earlier one is to be taken.
+    pub fn passed(&self) -> Option<Period> {
+        self.passed
+    }
+
+    /// The document's map if its relays prove their keys, and otherwise the document.
+    pub fn map_of(&self, document: &LeanDocument) -> LeanDocument {
+        if document.map().is_some() || !document.body().proves_keys() {
+            return document.clone();
+        }
+        let maps = || self.maps.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(map) = maps().iter().find(|map| map.id() == document.id()) {
+            return map.clone();
+        }
+        let map = document.to_map().unwrap_or_else(|| document.clone());
+        let mut maps = maps();
+        maps.push_front(map.clone());
+        maps.truncate(MAPS_KEPT);
+        map
+    }
+}

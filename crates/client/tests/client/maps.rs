@@ -1,0 +1,209 @@
+//! Which form of each list a client asks for and holds.
+
+use std::sync::Arc;
+
+use lanternway_client::{Builder, Client, Via};
+use lanternway_codec::encode_lean;
+use lanternway_format::testing::{self, entry};
+use lanternway_format::{Form, LeanDocument, Period};
+
+use crate::mock::{Cache, Conduct::Honest, Content, Links, address};
+use crate::world::World;
+
+/// One cache, and a network whose relays prove their keys in some periods.
+struct Stage {
+    world: World,
+    links: Links,
+    cache: Cache,
+}
+
+type Periods = fn(u64) -> bool;
+
+fn list(world: &World, period: u64, proving: Periods) -> LeanDocument {
+    let entries = (0..30).map(|n| entry(period as u32 + n)).collect();
+    let mut body = world.test.body(Period(period), None, entries);
+    match (proving(period), period) {
+        (true, _) => testing::prove_keys(&mut body),
+        // After an order back to merge version 4.
+        (false, 105..) => {}
+        (false, _) => body.commit_to_parts(),
+    }
+    world.test.sign(body).lean()
+}
+
+fn content(world: &World, proving: Periods, asked: Form) -> Content {
+    let world = world.clone();
+    Arc::new(move |held| {
+        let period = world.test.network.schedule().period_at(world.now()).0;
+        let target = list(&world, period, proving);
+        let base = (held > 0).then(|| list(&world, held, proving));
+        let update = (held < period).then(|| match asked {
+            Form::List => encode_lean(base.as_deref(), &target),
+            Form::Map if proving(period) => encode_lean(base.as_deref(), &target.to_map().unwrap()),
+            Form::Map => encode_lean(None, &target),
+        });
+        (period, update.map(Into::into))
+    })
+}
+
+fn always(list: &LeanDocument) -> Content {
+    let (period, snapshot) = (list.period().0, encode_lean(None, list));
+    Arc::new(move |_| (period, Some(snapshot.clone().into())))
+}
+
+impl Stage {
+    fn new(proving: Periods) -> Self {
+        let (world, links) = (World::new([address(0)]), Links::default());
+        let cache = Cache {
+            maps: Some(content(&world, proving, Form::Map)),
+            ..Cache::new(&content(&world, proving, Form::List), Honest)
+        };
+        let cache = links.put(0, cache);
+        Self {
+            world,
+            links,
+            cache,
+        }
+    }
+
+    fn client(&self) -> Builder {
+        (self.world.client().transport(self.links.clone())).only(address(0).into())
+    }
+
+    /// What was asked for, how the list came, and what is held of it.
+    async fn refresh(&self, client: &Client, period: u64) -> (Vec<Form>, Via, Form) {
+        self.world.sleep_until(self.world.top_of(period)).await;
+        self.cache.requests.lock().unwrap().clear();
+        let refresh = client.refresh().await.unwrap();
+        assert!(refresh.report.faults.is_empty() && refresh.unsaved.is_none());
+        let held = refresh.directory.document().unwrap();
+        assert_eq!(held.period(), Period(period));
+        let requests = self.cache.requests.lock().unwrap();
+        let mut asked = Vec::from_iter(requests.iter().map(|(head, _)| crate::mock::form(head)));
+        asked.dedup();
+        (asked, refresh.via, held.form())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_client_asks_only_for_the_map() {
+    let stage = Stage::new(|_| true);
+    let client = stage.client().build().unwrap();
+    assert_eq!(
+        stage.refresh(&client, 100).await,
+        (vec![Form::Map], Via::Snapshot, Form::Map)
+    );
+    let refusal = client.with_annex(&client.directory().unwrap(), None).await;
+    assert!(refusal.unwrap_err().to_string().contains("`whole_lists`"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_follows_the_parameter_on_and_off_with_or_without_restarts() {
+    use {Form::*, Via::*};
+    for restarts in [false, true] {
+        let (stage, folder) = (
+            Stage::new(|it| matches!(it, 101 | 102 | 104)),
+            tempfile::tempdir().unwrap(),
+        );
+        let start = || stage.client().state_dir(folder.path()).build().unwrap();
+        let mut client = start();
+        for (period, asked, via, held) in [
+            (100, Map, Snapshot, List),
+            (101, List, Delta, Map),
+            (102, Map, Delta, Map),
+            (103, Map, Snapshot, List),
+            (104, List, Delta, Map),
+            (105, Map, Snapshot, List),
+            (106, List, Delta, List),
+        ] {
+            client = if restarts { start() } else { client };
+            let outcome = stage.refresh(&client, period).await;
+            assert_eq!(
+                (outcome.0[0], outcome.1, outcome.2),
+                (asked, via, held),
+                "{period}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_whole_lists_asks_like_any_other_until_relays_prove_their_keys() {
+    let stage = Stage::new(|period| period > 100);
+    let start = || stage.client().whole_lists().build().unwrap();
+    let usual = stage.refresh(&stage.client().build().unwrap(), 100).await;
+    assert_eq!(stage.refresh(&start(), 100).await, usual);
+    let client = start();
+    assert_eq!(
+        stage.refresh(&client, 101).await,
+        (vec![Form::Map, Form::List], Via::Snapshot, Form::List)
+    );
+    assert_eq!(
+        stage.refresh(&client, 102).await,
+        (vec![Form::List], Via::Delta, Form::List)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_sends_the_whole_list_leaves_no_mark() {
+    let stage = Stage::new(|_| true);
+    let (client, whole) = (
+        stage.client().build().unwrap(),
+        list(&stage.world, 100, |_| true),
+    );
+    stage.links.put(0, Cache::new(&always(&whole), Honest));
+    let directory = client.refresh().await.unwrap().directory;
+    assert_eq!(
+        directory.document().unwrap().text(),
+        whole.to_map().unwrap().text()
+    );
+    stage.links.put(0, stage.cache.clone());
+    assert_eq!(
+        stage.refresh(&client, 101).await,
+        (vec![Form::Map], Via::Delta, Form::Map)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_signed_map_is_refused_where_keys_are_needed() {
+    let stage = Stage::new(|_| false);
+    let cases: [(Periods, _); 2] = [
+        (|_| false, stage.client()),
+        (|_| true, stage.client().whole_lists()),
+    ];
+    for (proving, builder) in cases {
+        let map = list(&stage.world, 100, proving).to_map().unwrap();
+        stage.links.put(0, Cache::new(&always(&map), Honest));
+        let refusal = builder.build().unwrap().refresh().await.unwrap_err();
+        assert!(refusal.to_string().contains("only a map"), "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_whole_lists_takes_over_a_map_clients_folder_and_never_steps_back() {
+    let (stage, folder) = (Stage::new(|_| true), tempfile::tempdir().unwrap());
+    let builder = || stage.client().state_dir(folder.path());
+    let whole = || builder().whole_lists().build().unwrap();
+    stage.refresh(&builder().build().unwrap(), 100).await;
+
+    stage.links.put(
+        0,
+        Cache::new(&always(&list(&stage.world, 99, |_| true)), Honest),
+    );
+    assert!(whole().refresh().await.is_err());
+
+    stage.links.put(0, stage.cache.clone());
+    assert_eq!(
+        stage.refresh(&whole(), 100).await,
+        (vec![Form::List], Via::Snapshot, Form::List)
+    );
+    assert_eq!(
+        stage.refresh(&whole(), 101).await,
+        (vec![Form::List], Via::Delta, Form::List)
+    );
+    let client = builder().build().unwrap();
+    assert_eq!(
+        stage.refresh(&client, 102).await,
+        (vec![Form::Map], Via::Delta, Form::Map)
+    );
+}

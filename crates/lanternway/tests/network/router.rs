@@ -1,0 +1,255 @@
+//! The example router and the C library on `up --key-proofs`, with real agents.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use curve25519_dalek::MontgomeryPoint;
+use lanternway_client::{ChoiceError, Client, Network, ProofError, Target};
+use lanternway_files::config;
+use lanternway_format::{Flags, Form};
+use lanternway_router::{BrokenHop, Relay};
+use lanternway_testnet::Process;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+use crate::net::await_some;
+use crate::support::{command, succeed};
+
+/// A client's 16 guards, and a whole path besides.
+const RELAYS: usize = 19;
+
+struct Routed {
+    client: Client,
+    echo: SocketAddr,
+    runtime: Runtime,
+    up: Process,
+    _agents: Vec<Process>,
+    folder: tempfile::TempDir,
+}
+
+impl Routed {
+    fn start() -> Self {
+        let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let dir = folder.path();
+        let mut up = command(
+            dir,
+            "up --key-proofs --dir net --period 3s --relays 0 --caches 1 --clients 0",
+        );
+        up.stdout(Stdio::null())
+            .stderr(File::create(dir.join("log")).unwrap());
+        let up = Process::spawn(up).unwrap();
+        await_some("nodes.json", || {
+            fs::metadata(dir.join("net/nodes.json")).ok()
+        });
+        let agents = Vec::from_iter((0..RELAYS).map(|_| runtime.block_on(start_relay(dir))));
+
+        let network = Network::load(&dir.join("net/network.toml")).unwrap();
+        let client = Client::builder(network)
+            .state_dir(dir.join("state"))
+            .build()
+            .unwrap();
+        runtime.spawn(client.clone().follow());
+        await_some("a map in which every relay is a guard", || {
+            let directory = client.directory().ok().filter(|it| it.proves_keys())?;
+            let guards = directory
+                .relays()
+                .ok()?
+                .filter(|it| it.flags.contains(Flags::GUARD));
+            (guards.count() == RELAYS).then_some(())
+        });
+        let echo = runtime.block_on(start_echo());
+        Self {
+            client,
+            echo,
+            runtime,
+            up,
+            _agents: agents,
+            folder,
+        }
+    }
+
+    /// Sends a megabyte there and back, and returns the guard that it went through.
+    fn carry(&self) -> SocketAddr {
+        let (hops, tunnel) = await_some("a circuit", || self.connect().ok());
+        assert!(hops.iter().all(Target::needs_proof));
+        let sent = Vec::from_iter((0..1 << 20).map(|_| rand::random::<u8>()));
+        let ((mut from, mut to), mut received) = (tokio::io::split(tunnel), Vec::new());
+        let send = async {
+            to.write_all(&sent).await?;
+            to.shutdown().await
+        };
+        let both = async { tokio::try_join!(send, from.read_to_end(&mut received)) };
+        self.runtime.block_on(both).unwrap();
+        assert!(sent == received);
+        hops[0].addresses()[0]
+    }
+
+    fn connect(&self) -> anyhow::Result<([Target; 3], lanternway_router::Tunnel)> {
+        (self.runtime).block_on(lanternway_router::connect(&self.client, self.echo, |_| {}))
+    }
+
+    /// A path that works, whose hop of this index is the client's first guard.
+    fn working_path(&self, index: usize) -> [Target; 3] {
+        await_some("a circuit", || {
+            let directory = self.client.directory().ok()?;
+            let mut path = directory.path(self.echo.port()).ok()?;
+            let mut relays = [path.guard, path.middle, path.exit];
+            relays.swap(0, index);
+            [path.guard, path.middle, path.exit] = relays;
+            Some(directory.targets(path)).filter(|hops| self.build(hops).is_ok())
+        })
+    }
+
+    fn build(&self, hops: &[Target; 3]) -> Result<(), BrokenHop> {
+        let built = lanternway_router::build(&self.client, hops, self.echo);
+        self.runtime.block_on(built).map(drop)
+    }
+
+    fn files(&self, router: SocketAddr) -> Files {
+        Files(self.folder.path().join(router.port().to_string()))
+    }
+}
+
+impl Drop for Routed {
+    fn drop(&mut self) {
+        self.up.terminate();
+        await_some("up to stop", || self.up.exit_status());
+    }
+}
+
+/// An agent's folder. Its router reads it through links, which a test can replace.
+struct Files(PathBuf);
+
+impl Files {
+    fn of_router(&self) -> Relay {
+        Relay {
+            onion_key: self.0.with_extension("key"),
+            proofs: self.0.with_extension("proofs"),
+        }
+    }
+
+    fn be_honest(&self) {
+        let Relay { onion_key, proofs } = self.of_router();
+        let _ = (fs::remove_file(&onion_key), fs::remove_dir_all(&proofs));
+        symlink(self.0.join("onion.key"), onion_key).unwrap();
+        symlink(self.0.join("proofs"), proofs).unwrap();
+    }
+
+    fn withhold_proofs(&self) {
+        fs::remove_dir_all(self.of_router().proofs).unwrap();
+    }
+
+    fn use_another_key(&self) -> [u8; 32] {
+        let path = self.of_router().onion_key;
+        fs::remove_file(&path).unwrap();
+        MontgomeryPoint::mul_base_clamped(config::read_or_create_key(&path).unwrap().expose_seed())
+            .0
+    }
+
+    fn forge_proof(&self, hop: &Target) {
+        let path = self.of_router().proofs.join(hop.period().to_string());
+        let mut proof = fs::read(&path).unwrap();
+        proof[16..48].copy_from_slice(&self.use_another_key());
+        self.withhold_proofs();
+        fs::create_dir(self.of_router().proofs).unwrap();
+        fs::write(path, proof).unwrap();
+    }
+}
+
+async fn start_relay(dir: &Path) -> Process {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let files = Files(dir.join(address.port().to_string()));
+    files.be_honest();
+    tokio::spawn(lanternway_router::serve(listener, files.of_router()));
+    let line = format!(
+        "relay --network net/network.toml --dir {} --address {address} --listen 127.0.0.1:0 --probe-port \
+         --exit-policy accept:1-65535 --log-level error",
+        address.port()
+    );
+    let mut agent = command(dir, &line);
+    agent.stdout(Stdio::null());
+    Process::spawn(agent).unwrap()
+}
+
+async fn start_echo() -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let (mut from, mut to) = stream.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
+        }
+    });
+    address
+}
+
+#[test]
+fn only_relays_that_prove_their_keys_get_circuits_and_no_other_causes_a_new_guard() {
+    let net = Routed::start();
+    let stored_guards = || fs::read(net.folder.path().join("state/guard-addresses")).unwrap();
+    let drawn = stored_guards();
+    net.carry();
+    let directory = net.client.directory().unwrap();
+    assert_eq!(directory.document().unwrap().form(), Form::Map);
+
+    for index in 0..3 {
+        let hops = net.working_path(index);
+        let files = net.files(hops[index].addresses()[0]);
+        let refusal = || {
+            let broken = net.build(&hops).unwrap_err();
+            files.be_honest();
+            assert_eq!(broken.index, index);
+            broken.cause
+        };
+        files.use_another_key();
+        assert!(refusal().to_string().contains("another key"));
+        files.forge_proof(&hops[index]);
+        assert!(matches!(refusal().downcast(), Ok(ProofError::False(_))));
+        files.withhold_proofs();
+        assert!(matches!(refusal().downcast(), Ok(ProofError::Missing(_))));
+    }
+
+    for number in 0..16 {
+        let guard = net.files(net.carry());
+        match number % 2 {
+            0 => guard.withhold_proofs(),
+            _ => _ = guard.use_another_key(),
+        }
+    }
+    // Guards are drawn with each new list.
+    (net.runtime).block_on(net.client.directory_after(net.client.newest_period()));
+    let refusal = net.connect().map(drop).unwrap_err();
+    assert_eq!(refusal.downcast_ref(), Some(&ChoiceError::NoGuard));
+    assert!(stored_guards() == drawn);
+}
+
+#[test]
+fn c_checks_the_agents_proofs_and_fetch_holds_a_map_only_if_told_to() {
+    let net = Routed::start();
+    let dir = net.folder.path();
+    let network = fs::read_to_string(dir.join("net/network.toml")).unwrap();
+    let mut program = Command::new(crate::embedding::compile("proofs", dir));
+    assert!(
+        program
+            .arg(network)
+            .current_dir(dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    for (form, option) in [("map", "--map"), ("list", ""), ("map", "--map")] {
+        let fetched = succeed(
+            dir,
+            &format!("fetch --network net/network.toml --state s --out out {option}"),
+        );
+        let verified = succeed(dir, "verify --network net/network.toml out");
+        assert_eq!([&fetched["form"], &verified["form"]], [form; 2]);
+        assert_eq!(fetched["digest"], verified["digest"]);
+    }
+}

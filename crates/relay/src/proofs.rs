@@ -1,0 +1,196 @@
+//! The proofs by which a relay shows each client its key.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fs, io};
+
+use lanternway_files::Draft;
+use lanternway_files::config::{self, FileError};
+use lanternway_format::parts::KeyProof;
+use lanternway_format::{DocumentId, Fingerprint, LeanDocument, Period, STALE_PERIODS};
+use tracing::{info, warn};
+
+/// Far above the longest proof.
+const MAX_PROOF_BYTES: u64 = 1 << 16;
+/// Before the newest list come the one in use, the stale ones, and one more for clients whose clocks are slow.
+const EARLIER_PERIODS_KEPT: u64 = STALE_PERIODS as u64 + 2;
+
+/// A relay's key proofs, which its running agent keeps current. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct KeyProofs(Arc<Mutex<BTreeMap<Period, Arc<[u8]>>>>);
+
+impl KeyProofs {
+    /// What to send a client that names this period. There is none if that list doesn't have the relay or asks for
+    /// no proofs, or if the agent never held it.
+    pub fn get(&self, period: Period) -> Option<Arc<[u8]>> {
+        self.lock().get(&period).cloned()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Period, Arc<[u8]>>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+/// Makes the proofs, and keeps each in a folder, as a file named by its period.
+pub(crate) struct Prover {
+    id: Fingerprint,
+    dir: PathBuf,
+    proofs: KeyProofs,
+    proved: Vec<DocumentId>,
+}
+
+impl Prover {
+    /// Takes up the folder's proofs, since their lists may still be in use and can't be fetched again.
+    pub fn open(id: Fingerprint, dir: PathBuf, proofs: KeyProofs) -> Self {
+        Draft::remove_all(&dir);
+        let own = |(period, path): (Period, PathBuf)| {
+            let bytes = config::read_bytes(&path, MAX_PROOF_BYTES).ok()?;
+            let is_own = KeyProof::from_bytes(&bytes).is_ok() && bytes.starts_with(&id.0);
+            is_own.then(|| (period, bytes.into()))
+        };
+        proofs.lock().extend(files(&dir).filter_map(own));
+        Self {
+            id,
+            dir,
+            proofs,
+            proved: Vec::new(),
+        }
+    }
+
+    /// Goes by the lists that the agent holds now, the older first. It blocks.
+    pub fn update(&mut self, lists: &[LeanDocument]) {
+        let Some(newest) = lists.last().map(|list| list.period()) else {
+            return;
+        };
+        for list in lists.iter().filter(|it| !self.proved.contains(&it.id())) {
+            self.prove(list);
+        }
+        self.proved = lists.iter().map(|list| list.id()).collect();
+        // Later ones were of lists that have since been given up.
+        let kept = Period(newest.0.saturating_sub(EARLIER_PERIODS_KEPT))..=newest;
+        (self.proofs.lock()).retain(|period, _| kept.contains(period));
+        if let Err(error) = self.write() {
+            warn!(
+                "a key proof is not saved, so a router that reads the folder gets no circuits: {error}"
+            );
+        }
+    }
+
+    fn prove(&self, list: &LeanDocument) {
+        let tree = list.body().proves_keys().then(|| list.body().key_tree());
+        let (proof, period) = (tree.and_then(|tree| tree.prove(self.id)), list.period());
+        let mut proofs = self.proofs.lock();
+        if proof.is_some() && proofs.is_empty() {
+            info!(
+                "from period {period}, clients use this relay only if its router sends them the key proofs in {}",
+                self.dir.display()
+            );
+        }
+        proofs.remove(&period);
+        proofs.extend(proof.map(|proof| (period, proof.to_bytes().into())));
+    }
+
+    /// Makes the folder hold just these proofs, whatever has become of it. The newest matters most.
+    fn write(&self) -> Result<(), FileError> {
+        let proofs = self.proofs.lock().clone();
+        let mut outdated = files(&self.dir).filter(|(period, _)| !proofs.contains_key(period));
+        let removed = outdated.try_for_each(|(_, path)| fs::remove_file(path));
+        let in_folder = |error: io::Error| FileError::new(&self.dir, error);
+        for (period, proof) in proofs.iter().rev() {
+            let path = self.dir.join(period.to_string());
+            if !config::read_bytes(&path, MAX_PROOF_BYTES).is_ok_and(|it| *it == **proof) {
+                fs::create_dir_all(&self.dir).map_err(in_folder)?;
+                config::write_atomically(&path, proof)?;
+            }
+        }
+        removed.map_err(in_folder)
+    }
+}
+
+fn files(dir: &Path) -> impl Iterator<Item = (Period, PathBuf)> {
+    let named =
+        |it: fs::DirEntry| Some((Period(it.file_name().to_str()?.parse().ok()?), it.path()));
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter_map(named)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lanternway_format::Timestamp;
+    use lanternway_format::testing::{self, TestNetwork};
+
+    use super::*;
+
+    /// Relay 0 has position 0, among as many relays as the period's number.
+    fn list(period: u32, proves_keys: bool) -> LeanDocument {
+        let test = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
+        let entries = (0..period).map(testing::entry).collect();
+        let mut body = test.body(Period(period.into()), None, entries);
+        if proves_keys {
+            testing::prove_keys(&mut body);
+        }
+        test.sign(body).lean()
+    }
+
+    fn open(relay: u32, folder: &Path) -> Prover {
+        let id = testing::entry(relay).id();
+        Prover::open(id, folder.join("proofs"), KeyProofs::default())
+    }
+
+    /// Those in memory, which must be those in the folder.
+    fn periods(prover: &Prover) -> Vec<u64> {
+        let read = |(period, path)| (period, fs::read(path).unwrap().into());
+        let stored = BTreeMap::from_iter(files(&prover.dir).map(read));
+        assert_eq!(stored, *prover.proofs.lock());
+        stored.keys().map(|period| period.0).collect()
+    }
+
+    #[test]
+    fn every_usable_list_and_the_next_have_a_good_proof_across_restarts() {
+        let folder = tempfile::tempdir().unwrap();
+        for period in 1..9 {
+            open(0, folder.path()).update(&[list(period, true), list(period + 1, true)]);
+        }
+        let prover = open(0, folder.path());
+        assert_eq!(periods(&prover), [4, 5, 6, 7, 8, 9]);
+        for period in 4..10 {
+            let proof = prover.proofs.get(Period(period.into())).unwrap();
+            let map = list(period, true).to_map().unwrap();
+            let proof = KeyProof::from_bytes(&proof).unwrap();
+            let keys = proof.verify(map.map().unwrap().keys_root(), 0, period as usize);
+            assert_eq!(keys.unwrap().onion_key, testing::entry(0).profile.onion_key);
+        }
+    }
+
+    #[test]
+    fn a_network_without_the_parameter_leaves_no_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        open(0, folder.path()).update(&[list(1, false)]);
+        assert!(!folder.path().join("proofs").exists());
+    }
+
+    #[test]
+    fn proofs_of_a_list_that_was_given_up_or_of_another_identity_are_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut prover = open(0, folder.path());
+        prover.update(&[list(90, true)]);
+        prover.update(&[list(2, true)]);
+        assert_eq!(periods(&prover), [2]);
+        let mut other = open(1, folder.path());
+        other.update(&[list(3, true)]);
+        assert_eq!(periods(&other), [3]);
+    }
+
+    #[test]
+    fn a_folder_that_was_removed_is_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut prover = open(0, folder.path());
+        prover.update(&[list(2, true), list(3, true)]);
+        fs::remove_dir_all(&prover.dir).unwrap();
+        prover.update(&[list(3, true)]);
+        assert_eq!(periods(&prover), [2, 3]);
+    }
+}

@@ -1,0 +1,96 @@
+//! The example's command.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use clap::Parser;
+use lanternway_client::{Client, Network};
+use lanternway_router::{BrokenHop, Relay};
+use tokio::io::{self, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+/// An example of a router that carries key proofs. It keeps to loopback, and hides nobody
+#[derive(Parser)]
+enum Command {
+    /// Carry circuits, beside a running `lanternway relay`
+    #[command(
+        after_help = "Example:\n  lanternway-router relay --listen 127.0.0.1:9001 --onion-key a/onion.key --proofs a/proofs"
+    )]
+    Relay {
+        /// The address that the agent announces
+        #[arg(long, value_name = "ADDR")]
+        listen: SocketAddr,
+        #[command(flatten)]
+        relay: Relay,
+    },
+    /// Join standard input and output to a destination, through three relays
+    #[command(
+        after_help = "Example:\n  lanternway-router connect --network demo/network.toml --state state 127.0.0.1:8080"
+    )]
+    Connect {
+        /// The network file
+        #[arg(long, value_name = "FILE")]
+        network: PathBuf,
+        /// The folder that keeps the map and the guards
+        #[arg(long, value_name = "DIR")]
+        state: PathBuf,
+        /// An address and a port
+        destination: SocketAddr,
+    },
+}
+
+fn main() -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(async {
+        match Command::parse() {
+            Command::Relay { listen, relay } => serve(listen, relay).await,
+            Command::Connect {
+                network,
+                state,
+                destination,
+            } => connect(&network, &state, destination).await,
+        }
+    });
+    // A read of standard input can't be cancelled.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(listen: SocketAddr, relay: Relay) -> anyhow::Result<()> {
+    // It would let the outside reach every service on this machine's loopback.
+    anyhow::ensure!(
+        listen.ip().is_loopback(),
+        "--listen {listen} is not a loopback address"
+    );
+    lanternway_files::config::read_key(&relay.onion_key)?;
+    match lanternway_router::serve(TcpListener::bind(listen).await?, relay).await? {}
+}
+
+async fn connect(network: &Path, state: &Path, destination: SocketAddr) -> anyhow::Result<()> {
+    let client = Client::builder(Network::load(network)?)
+        .state_dir(state)
+        .build()?;
+    client.refresh().await?;
+    let report = |it: &BrokenHop| eprintln!("no circuit through {}: {:#}", it.address, it.cause);
+    let (hops, tunnel) = lanternway_router::connect(&client, destination, report).await?;
+    let keys = if hops[0].needs_proof() {
+        "proved"
+    } else {
+        "listed"
+    };
+    let [guard, middle, exit] = hops.each_ref().map(|hop| hop.addresses()[0]);
+    eprintln!(
+        "period {}, {keys} keys: {guard}, {middle}, {exit}",
+        hops[0].period()
+    );
+
+    let (mut from_circuit, mut to_circuit) = io::split(tunnel);
+    tokio::spawn(async move {
+        io::copy(&mut io::stdin(), &mut to_circuit).await?;
+        to_circuit.shutdown().await
+    });
+    io::copy(&mut from_circuit, &mut io::stdout()).await?;
+    Ok(())
+}
