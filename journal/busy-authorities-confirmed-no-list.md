@@ -1,5 +1,7 @@
 # Busy authorities confirmed no list
 
+Only authorities of release 0.4 are still asked in this way. The others [sign a testimony](one-authority-is-enough-for-a-receipt.md), which ends the costs below.
+
 ## The problem
 
 An agent takes a receipt once [six authorities confirm its list](six-authorities-confirm-the-list-for-a-receipt.md). Those requests queue with clients' downloads, as an upload doesn't, and get 503 when that queue is 30 ms long.

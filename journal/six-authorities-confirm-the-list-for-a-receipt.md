@@ -1,5 +1,7 @@
 # Six authorities confirm the list that a receipt is judged by
 
+Only authorities of release 0.4 are still asked in this way. The others [sign a testimony](one-authority-is-enough-for-a-receipt.md), which ends the costs below.
+
 ## The problem
 
 Only a list tells an agent that a key is revoked. [An earlier fix](a-relay-with-no-list-counts-a-revoked-stamp.md#what-remains) made it wait for a recent one, and left three cases that were known from reading.

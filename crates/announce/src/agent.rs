@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Descriptor, Document, Network, Period, Receipt, Schedule, SignedDescriptor, Standing,
-    Timestamp, Trust, Word,
+    Descriptor, Document, Network, Period, Schedule, SignedDescriptor, Standing, Timestamp, Trust,
+    Word,
 };
 use lanternway_net::{SentFrom, Tcp, Transport, system_time};
 use tokio::sync::watch;
@@ -381,7 +381,7 @@ impl Agent {
                     break;
                 }
             };
-            if let Err(error) = self.vouch_for(&acknowledgement.receipt, newest).await {
+            if let Err(error) = self.vouch_for(&acknowledgement, newest).await {
                 (self.note_failure)(&acknowledgement.authority, &error);
                 failures.push((acknowledgement.authority, error));
                 continue;
@@ -399,9 +399,14 @@ impl Agent {
     /// Checks a receipt again, by a list that the authorities confirm.
     async fn vouch_for(
         &mut self,
-        receipt: &Receipt,
+        Acknowledgement {
+            authority, receipt, ..
+        }: &Acknowledgement,
         newest: &impl Fn() -> Option<Document>,
     ) -> Result<Period, UploadError> {
+        let committee = self.trust.committee().clone();
+        let origin = (committee.members().iter().find(|it| it.name == *authority))
+            .expect("only members are asked");
         let learn_from_owner = |trust: &mut Trust| {
             let owners = self.owners_trust.as_ref().map(|get| get());
             if let Some(owners) = owners.filter(|it| it.newest_period() > trust.newest_period()) {
@@ -411,7 +416,15 @@ impl Agent {
                 trust.learn_at(&document, system_time());
             }
         };
-        match vouching::catch_up(&*self.transport, &mut self.trust, receipt, learn_from_owner).await
+        let transport = &*self.transport;
+        match vouching::catch_up(
+            transport,
+            &mut self.trust,
+            receipt,
+            origin,
+            learn_from_owner,
+        )
+        .await
         {
             true => upload::check(&self.trust, receipt, &self.signed),
             false => Err(UploadError::Unchecked),

@@ -1,30 +1,25 @@
 //! What one authority says about the list that the agent holds.
 
+mod release_0_4;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{Member, Period, PublicKey, Sealing, Timestamp, Trust};
-use lanternway_net::http::{self, Request, Response, StatusCode, header};
-use lanternway_net::seal::{Answer, AnswerKind, Ask, MAX_ANSWER_BYTES, Question};
-use lanternway_net::{Backoff, Endpoint, Transport, wire};
+use lanternway_format::{
+    Digest, Member, Period, Receipt, Sealing, Seat, Testimony, Timestamp, Trust,
+};
+use lanternway_net::http::{self, Response, StatusCode};
+use lanternway_net::{Transport, wire};
 use tokio::time::{sleep, timeout};
 
 use crate::published::TIMEOUT;
 
-/// No document follows this period, so the answer to a question that names it is only a head.
-const LAST_PERIOD: u64 = u64::MAX;
-
-/// How much of a document's end is read: its last signature, and failing that all of them.
-const TAIL_BYTES: [usize; 2] = [128, 12 << 10];
-
 /// Long enough for a new document to reach every authority, and for a burst of clients to pass.
 const SECOND_TRY: Duration = Duration::from_millis(500);
 
-/// A little longer than a server's queue of short replies.
-const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(60);
-
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Testimony {
+pub(crate) enum Stance {
     /// It holds that very list, and no later one that can be final.
     Confirms,
     /// It goes by another, of this period. Zero means that it has none.
@@ -33,42 +28,112 @@ pub(crate) enum Testimony {
 
 /// An authority that is asked about the newest list of `trust`.
 pub(crate) struct Witness<'a> {
-    pub transport: &'a dyn Transport,
-    pub trust: &'a Trust,
+    transport: &'a dyn Transport,
+    trust: &'a Trust,
+    receipt: &'a Receipt,
+    seat: Seat,
     pub member: &'a Member,
-    pub sealing: Sealing,
-    /// Whether the receipt has a stamp in its name.
-    pub has_stamped: bool,
+    sealing: Sealing,
+    was_reached: AtomicBool,
 }
 
-impl Witness<'_> {
+impl<'a> Witness<'a> {
+    /// One for each member of the committee.
+    pub fn all(transport: &'a dyn Transport, trust: &'a Trust, receipt: &'a Receipt) -> Vec<Self> {
+        let witness = |(seat, (member, sealing))| Self {
+            transport,
+            trust,
+            receipt,
+            seat,
+            member,
+            sealing,
+            was_reached: AtomicBool::new(false),
+        };
+        let seats = trust.committee().seats();
+        seats.zip(trust.sealings()).map(witness).collect()
+    }
+
     /// Asks it, and once more if it failed or was behind.
-    pub async fn hear(&self) -> Option<Testimony> {
-        let server = self.member.url.parse().ok()?;
-        let first = timeout(TIMEOUT, self.ask(&server)).await.ok()?;
+    pub async fn hear(&self) -> Option<Stance> {
+        self.twice(|| self.ask()).await
+    }
+
+    /// The same, by way of another authority. That one is the path, so only a signed answer counts.
+    pub async fn hear_through(&self, origin: &Member) -> Option<Stance> {
+        self.twice(|| async {
+            let nonce = Digest(rand::random());
+            let path = wire::testimony_path(&nonce, Some(&self.member.identity));
+            self.read(self.get(origin, &path).await?.body(), &nonce)
+        })
+        .await
+    }
+
+    /// Whether any reply has come from its own address, even one that says nothing of a list.
+    pub fn was_reached(&self) -> bool {
+        self.was_reached.load(Relaxed)
+    }
+
+    async fn twice<F: Future<Output = Option<Stance>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> Option<Stance> {
+        let first = timeout(TIMEOUT, ask()).await.ok()?;
         match first {
-            Some(Testimony::Confirms) => first,
-            Some(Testimony::Names(period)) if period >= self.trust.newest_period() => first,
+            Some(Stance::Confirms) => first,
+            Some(Stance::Names(period)) if period >= self.trust.newest_period() => first,
             _ => {
                 sleep(SECOND_TRY).await;
-                let second = timeout(TIMEOUT, self.ask(&server)).await;
-                second.ok().flatten().or(first)
+                timeout(TIMEOUT, ask()).await.ok().flatten().or(first)
             }
         }
     }
 
-    async fn ask(&self, server: &Endpoint) -> Option<Testimony> {
-        let held = self.trust.newest_period();
-        let (newest, clock) = self.newest_period(server).await?;
-        // A list is published before it is in use, and only one that is cut after that makes it final.
-        let is_current = newest == held
-            || newest == held.next() && self.period_in_use(server).await == Some(held);
-        if is_current && (held == Period(0) || self.has_same_list(server).await?) {
-            // One that is cut off knows of no later list either. A stamper has asked five peers for theirs.
-            let would_know = self.has_stamped || clock.is_none_or(|it| self.is_timely(it));
-            return would_know.then_some(Testimony::Confirms);
+    async fn ask(&self) -> Option<Stance> {
+        let nonce = Digest(rand::random());
+        let path = wire::testimony_path(&nonce, None);
+        let reply = self.get(self.member, &path).await?;
+        self.was_reached.store(true, Relaxed);
+        match reply.status() {
+            StatusCode::NOT_FOUND => self.ask_as_client(&self.member.url.parse().ok()?).await,
+            _ => self.read(reply.body(), &nonce),
         }
-        Some(Testimony::Names(newest))
+    }
+
+    /// The caller sets the time limit, so that silence isn't taken for a failure and waited out twice.
+    async fn get(&self, authority: &Member, path: &str) -> Option<Response<Bytes>> {
+        let server = authority.url.parse().ok()?;
+        let (request, limit_bytes) = (http::get(path), Testimony::MAX_BYTES);
+        let reply = http::exchange(self.transport, &server, request, limit_bytes, Duration::MAX);
+        reply.await.ok()
+    }
+
+    fn read(&self, answer: &[u8], nonce: &Digest) -> Option<Stance> {
+        // A batch is dated with the period after the round that is open.
+        let round = self.receipt.batch.period.previous();
+        let said = Testimony::verify(answer, self.trust, self.seat, nonce, round)?;
+        let newest = said.newest.map_or(Period(0), |it| it.period);
+        // A list is published before it is in use, and only one that is cut after that makes it final.
+        let is_next = newest == self.trust.newest_period().next();
+        let current = said.in_use.filter(|_| is_next).or(said.newest);
+        match current == self.trust.newest() {
+            true => self.confirmation(Some(Timestamp::from_secs(said.now_s))),
+            false => Some(Stance::Names(newest)),
+        }
+    }
+
+    /// What it is worth that it holds our list, at this time by its clock.
+    ///
+    /// One that is cut off knows of no later list either. A stamper has asked five peers for theirs.
+    fn confirmation(&self, clock: Option<Timestamp>) -> Option<Stance> {
+        let would_know = self.has_stamped() || clock.is_none_or(|it| self.is_timely(it));
+        would_know.then_some(Stance::Confirms)
+    }
+
+    fn has_stamped(&self) -> bool {
+        let committee = self.trust.committee_at(self.receipt.batch.epoch);
+        let mut stampers =
+            (self.receipt.stamps.iter()).filter_map(|it| committee?.member(it.endorsement.seat));
+        stampers.any(|it| it.identity == self.member.identity)
     }
 
     /// Whether by this clock our list can have been signed, and none that makes a later one final.
@@ -77,94 +142,5 @@ impl Witness<'_> {
         // It gives whole seconds, and its peers may be ahead by the skew.
         let latest = clock + Duration::from_secs(1) + schedule.skew();
         (schedule.cut(held)..schedule.cut(held.next().next())).contains(&latest)
-    }
-
-    /// Also gives its clock, if that comes under seal.
-    async fn newest_period(&self, server: &Endpoint) -> Option<(Period, Option<Timestamp>)> {
-        match self.sealing {
-            Sealing::To(key) => match self.sealed(server, &key, LAST_PERIOD).await? {
-                Answer {
-                    now_s,
-                    kind: AnswerKind::Unchanged { newest },
-                } => Some((Period(newest), Some(Timestamp::from_secs(now_s)))),
-                _ => None,
-            },
-            Sealing::Plain => {
-                let path = format!("{}?{}", wire::next_path(LAST_PERIOD), wire::NOW_QUERY);
-                let reply = self.exchange(server, http::get(&path), 0).await?;
-                let named = wire::number(reply.headers(), &wire::PERIOD).map(Period);
-                // Or the path could take away the list that shows a revocation.
-                Some((named.filter(|it| *it >= self.trust.newest_period())?, None))
-            }
-            Sealing::Unknown => None,
-        }
-    }
-
-    /// The period of the snapshot that it offers to a new client.
-    async fn period_in_use(&self, server: &Endpoint) -> Option<Period> {
-        let Sealing::To(key) = self.sealing else {
-            return None;
-        };
-        match self.sealed(server, &key, 0).await?.kind {
-            AnswerKind::Outline(outline) => Some(Period(outline.period)),
-            _ => None,
-        }
-    }
-
-    /// Each question has a key pair of its own, so no earlier answer can be replayed.
-    async fn sealed(&self, server: &Endpoint, key: &PublicKey, held: u64) -> Option<Answer> {
-        let question = Question::new(key, &Ask::update(held)).ok()?;
-        let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
-        let reply = self.exchange(server, request, MAX_ANSWER_BYTES).await?;
-        let mut reader = question.reader();
-        reader.push(reply.body()).ok()?;
-        reader.answer().cloned()
-    }
-
-    /// Whether its list of that period is ours, since those who can forge a whole receipt can sign a list too.
-    ///
-    /// Two copies of one list share an honest signature, and two lists share none. Plain text will do: on the
-    /// path, such forgers could as well put their own sealing keys in their list.
-    async fn has_same_list(&self, server: &Endpoint) -> Option<bool> {
-        for bytes in TAIL_BYTES {
-            let mut request = http::get(&wire::document_path(self.trust.newest_period().0));
-            let range = format!("bytes=-{bytes}").try_into().expect("it is ASCII");
-            request.headers_mut().insert(header::RANGE, range);
-            let reply = self.exchange(server, request, wire::SMALL_BYTES).await;
-            let reply = reply.filter(|it| it.status().is_success())?;
-            let tail = String::from_utf8_lossy(reply.body());
-            let mut ours = self.trust.newest_signatures().iter();
-            if ours.any(|it| tail.contains(&it.signature.to_string())) {
-                return Some(true);
-            }
-        }
-        Some(false)
-    }
-
-    /// Repeats a request for as long as the server is busy, so the caller must set a time limit.
-    ///
-    /// These queue with clients' downloads, as an upload doesn't. If a refusal ended the poll, a receipt
-    /// would need a dozen requests in a row to get through.
-    async fn exchange(
-        &self,
-        server: &Endpoint,
-        request: Request<Bytes>,
-        limit_bytes: usize,
-    ) -> Option<Response<Bytes>> {
-        let mut backoff = Backoff::new(FIRST_BUSY_PAUSE, SECOND_TRY);
-        loop {
-            let reply = http::exchange(
-                self.transport,
-                server,
-                request.clone(),
-                limit_bytes,
-                TIMEOUT,
-            );
-            let reply = reply.await.ok()?;
-            if reply.status() != StatusCode::SERVICE_UNAVAILABLE {
-                return Some(reply);
-            }
-            sleep(backoff.pause(rand::random())).await;
-        }
     }
 }

@@ -16,7 +16,7 @@ use lanternway_net::{Transport, system_time};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
-use crate::testimony::{Testimony, Witness};
+use crate::testimony::{Stance, Witness};
 use crate::{PATIENCE, published};
 
 /// The owner's list can't be awaited, and a command's exit waits for it.
@@ -35,11 +35,13 @@ enum Verdict {
 
 /// Brings `trust` to a list that a quorum confirms now, and says whether it could.
 ///
-/// `learn_from_owner` gives it what the owner's client has, which normally comes first.
+/// `learn_from_owner` gives it what the owner's client has, which normally comes first. The receipt's `origin`
+/// asks those authorities that the agent can't reach.
 pub(crate) async fn catch_up(
     transport: &dyn Transport,
     trust: &mut Trust,
     receipt: &Receipt,
+    origin: &Member,
     learn_from_owner: impl Fn(&mut Trust),
 ) -> bool {
     learn_from_owner(trust);
@@ -57,7 +59,7 @@ pub(crate) async fn catch_up(
             Verdict::Replaced(owners.into())
         };
         let verdict = tokio::select! {
-            verdict = poll(transport, trust, receipt, fetch_from) => verdict,
+            verdict = poll(transport, trust, receipt, origin, fetch_from) => verdict,
             verdict = owners => verdict,
         };
         match verdict {
@@ -78,25 +80,26 @@ async fn poll(
     transport: &dyn Transport,
     trust: &Trust,
     receipt: &Receipt,
+    origin: &Member,
     mut next_fetch: Instant,
 ) -> Verdict {
     let (committee, held) = (trust.committee(), trust.newest_period());
     let founding = Trust::new(trust.network().clone());
-    let hear = |(member, sealing)| async move {
-        let witness = Witness {
-            transport,
-            trust,
-            member,
-            sealing,
-            has_stamped: has_stamped(trust, receipt, member),
-        };
-        Some((member, witness.hear().await?))
-    };
-    let mut asking = FuturesUnordered::from_iter(trust.sealings().map(hear));
-    let (mut tally, mut fetching) = (Tally::default(), FuturesUnordered::new());
-    while tally.count(Testimony::Confirms) < committee.quorum() {
+    let witnesses = Witness::all(transport, trust, receipt);
+    let hear = |witness| async move { Some((witness, Witness::hear(witness).await?)) };
+    let mut asking = FuturesUnordered::from_iter(witnesses.iter().map(hear));
+    // The origin may lie and hold stolen keys, so their owners get the first word.
+    let mut pass_at = Some(Instant::now() + PATIENCE);
+    let pass =
+        |witness| async move { Some((witness, Witness::hear_through(witness, origin).await?)) };
+    let (mut passing, mut fetching) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let mut tally = Tally::default();
+    while tally.count(trust, Stance::Confirms) < committee.quorum() {
+        if (pass_at.take_if(|at| asking.is_empty() || Instant::now() >= *at)).is_some() {
+            passing.extend(witnesses.iter().filter(|it| !it.was_reached()).map(pass));
+        }
         let offer = tally.best_offer(trust);
-        if asking.is_empty() && offer.is_none() && fetching.is_empty() {
+        if asking.is_empty() && passing.is_empty() && offer.is_none() && fetching.is_empty() {
             return Verdict::Unconfirmed;
         }
         // Liars can stall no more than their own downloads, and each further one would take from the link.
@@ -115,10 +118,11 @@ async fn poll(
         }
         tokio::select! {
             Some(heard) = asking.next() => {
-                if let Some((member, testimony)) = heard {
-                    tally.add(member, testimony);
+                if let Some((witness, stance)) = heard {
+                    tally.add(witness.member, stance);
                 }
             }
+            Some(heard) = passing.next() => tally.passed_on.extend(heard),
             Some(fetched) = fetching.next() => match fetched {
                 Some(other) => return Verdict::Replaced(other.into()),
                 None => next_fetch = Instant::now(),
@@ -127,13 +131,6 @@ async fn poll(
         }
     }
     Verdict::Confirmed
-}
-
-fn has_stamped(trust: &Trust, receipt: &Receipt, member: &Member) -> bool {
-    let committee = trust.committee_at(receipt.batch.epoch);
-    let mut stampers =
-        (receipt.stamps.iter()).filter_map(|it| committee?.member(it.endorsement.seat));
-    stampers.any(|it| it.identity == member.identity)
 }
 
 /// `base`, once it has learned from this holder's list of this period.
@@ -152,23 +149,33 @@ async fn learned(
 
 #[derive(Default)]
 struct Tally<'a> {
-    heard: Vec<Testimony>,
+    heard: Vec<Stance>,
+    passed_on: Vec<(&'a Witness<'a>, Stance)>,
     /// Who has named another list, and hasn't been asked for it.
     untried: Vec<(&'a Member, Period)>,
 }
 
 impl<'a> Tally<'a> {
-    fn add(&mut self, member: &'a Member, testimony: Testimony) {
-        self.heard.push(testimony);
-        if let Testimony::Names(period) = testimony {
+    fn add(&mut self, member: &'a Member, stance: Stance) {
+        self.heard.push(stance);
+        if let Stance::Names(period) = stance {
             self.untried.push((member, period));
             // Or a liar could time its answer so as to be asked first each time.
             self.untried.shuffle(&mut rand::rng());
         }
     }
 
-    fn count(&self, testimony: Testimony) -> usize {
-        self.heard.iter().filter(|it| **it == testimony).count()
+    /// How many have said this. What the origin passed on may be signed with stolen keys. So it counts only for
+    /// those that are out of reach, and not once an honest one has said directly that our list isn't the latest.
+    fn count(&self, trust: &Trust, stance: Stance) -> usize {
+        let disputes =
+            |it: &&Stance| matches!(it, Stance::Names(it) if *it >= trust.newest_period());
+        let is_disputed = self.heard.iter().filter(disputes).count() > trust.committee().liars();
+        let passed_on = (self.passed_on.iter())
+            .filter(|(witness, _)| !is_disputed && !witness.was_reached())
+            .map(|(_, said)| said);
+        let said = self.heard.iter().chain(passed_on);
+        said.filter(|it| **it == stance).count()
     }
 
     /// The place in `untried` of a holder of the list that most have named.
@@ -180,7 +187,7 @@ impl<'a> Tally<'a> {
             .iter()
             .enumerate()
             .filter_map(|(index, (_, period))| {
-                let named = self.count(Testimony::Names(*period));
+                let named = self.count(trust, Stance::Names(*period));
                 let is_wanted =
                     *period > trust.newest_period() || named >= trust.committee().quorum();
                 is_wanted.then_some((named, index))

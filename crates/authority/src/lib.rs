@@ -12,6 +12,7 @@
 
 #![warn(missing_docs)]
 
+mod allowance;
 mod cache_reading;
 mod committer;
 mod config;
@@ -30,6 +31,7 @@ mod recovery;
 mod start;
 mod state;
 mod store;
+mod testimony;
 mod threads;
 mod uploads;
 

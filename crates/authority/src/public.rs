@@ -10,10 +10,11 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use lanternway_net::wire;
 use lanternway_server::text_reply;
 
-use crate::{monitoring::Monitor, uploads::Uploads};
+use crate::{monitoring::Monitor, testimony::Testimonies, uploads::Uploads};
 
 pub struct Routes {
     pub uploads: Arc<Uploads>,
+    pub testimonies: Testimonies,
     pub monitor: Arc<Monitor>,
 }
 
@@ -34,6 +35,11 @@ impl Routes {
                     .insert(header::ALLOW, HeaderValue::from_static("POST"));
                 reply
             }
+            (&Method::GET | &Method::HEAD, path)
+                if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) =>
+            {
+                self.testimonies.reply(question, peer.ip()).await
+            }
             (&Method::GET | &Method::HEAD, _) => self
                 .monitor
                 .reply(request.uri(), peer.ip())
@@ -51,6 +57,13 @@ impl Routes {
         }
         reply
     }
+}
+
+pub fn binary_reply(body: impl Into<Bytes>) -> Response<Bytes> {
+    let mut reply = Response::new(body.into());
+    let binary = HeaderValue::from_static("application/octet-stream");
+    reply.headers_mut().insert(header::CONTENT_TYPE, binary);
+    reply
 }
 
 fn not_found() -> Response<Bytes> {

@@ -57,15 +57,21 @@ impl State {
             .map_or(Period(0), |list| list.period)
     }
 
-    /// Its own entry in the committee of the newest document, or else in the one that it is to join. A
-    /// pending hand-over of its seat may be years off.
+    /// Its own entry, as [`member`](Self::member) finds it.
     pub fn own_member(&self) -> Option<Member> {
+        let identity = self.record().identity;
+        self.member(identity)
+    }
+
+    /// An authority's entry in the committee of the newest document, or else in the one that it is to join. A
+    /// pending hand-over of its seat may be years off.
+    pub fn member(&self, identity: PublicKey) -> Option<Member> {
         let epoch = self.list.borrow().as_ref().map(|list| list.epoch());
         let record = self.record();
         let signing = record.trust.committee_at(epoch.unwrap_or(Epoch::FOUNDING));
         let committees = signing.into_iter().chain([record.trust.committee()]);
         let mut members = committees.flat_map(|committee| committee.members());
-        members.find(|it| it.identity == record.identity).cloned()
+        members.find(|it| it.identity == identity).cloned()
     }
 
     /// What tells a client whose file has its leaver's sealing key of its own.

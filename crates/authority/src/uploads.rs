@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{inbox::Source, state::State};
+use crate::{inbox::Source, public::binary_reply, state::State};
 
 /// The most uploads in the protocol's inbox. The protocol at once refuses those that their senders have
 /// no room for, so the rest wait only briefly, each on its own connection and in order.
@@ -57,12 +57,7 @@ impl Uploads {
     pub async fn reply(&self, sender: IpAddr, descriptor: Bytes) -> Response<Bytes> {
         let sender = Some(sender).filter(|_| !self.state.network.is_test());
         match self.submit(sender, descriptor).await {
-            Ok(receipt) => {
-                let mut reply = Response::new(receipt.to_bytes().into());
-                let binary = HeaderValue::from_static("application/octet-stream");
-                reply.headers_mut().insert(header::CONTENT_TYPE, binary);
-                reply
-            }
+            Ok(receipt) => binary_reply(receipt.to_bytes()),
             Err(error) => {
                 let status = StatusCode::from_u16(error.status()).expect("a real status");
                 let mut reply = text_reply(status, &error);

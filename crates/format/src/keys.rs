@@ -92,6 +92,8 @@ pub enum Purpose {
     Tenure,
     /// An authority that came by a hand-over names its sealing key.
     Introduction,
+    /// An authority tells an agent which lists it holds.
+    Testimony,
 }
 
 impl Purpose {
@@ -119,6 +121,7 @@ impl Purpose {
             Self::Vouch => "vouch",
             Self::Tenure => "tenure",
             Self::Introduction => "introduction",
+            Self::Testimony => "testimony",
         }
     }
 }

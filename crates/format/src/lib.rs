@@ -37,6 +37,7 @@ mod sanction;
 mod sealing;
 mod signed;
 mod span;
+mod testimony;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text;
@@ -78,6 +79,7 @@ pub use signed::{
     AnyDocument, Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified,
 };
 pub use span::Span;
+pub use testimony::Testimony;
 pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};
 pub use trust::{EndorsementError, Trust, VerifyError};

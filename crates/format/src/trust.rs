@@ -7,9 +7,10 @@ use std::{
 };
 
 use crate::{
-    AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
-    KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked, Sealing, Seat, Signature,
-    Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
+    AnyDocument, Committee, Digest, DocumentId, Endorsement, Epoch, Format, Handover,
+    HandoverError, Height, KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked,
+    Sealing, Seat, Signature, Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215,
+    revocation::Revocations,
 };
 
 /// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole
@@ -27,6 +28,7 @@ pub struct Trust {
     committees: Vec<Arc<Committee>>,
     revocations: Revocations,
     newest: Period,
+    digest: Option<Digest>,
     height: Height,
     /// Those of that period's document.
     signatures: Arc<[Endorsement]>,
@@ -44,6 +46,7 @@ impl Trust {
             handovers: Vec::new(),
             revocations: Revocations::default(),
             newest: Period(0),
+            digest: None,
             height: Height::ZERO,
             signatures: Arc::default(),
             sealing_keys: Arc::default(),
@@ -211,6 +214,7 @@ impl Trust {
         *self = Self {
             revocations: Revocations::of(body, committee, &self.revocations),
             newest: body.period,
+            digest: Some(document.0.digest()),
             height: body.height,
             signatures: document.0.signatures().into(),
             sealing_keys: body.sealing_keys.clone().into(),
@@ -417,6 +421,12 @@ impl Trust {
     /// The period of the newest document that it has learned from, or zero.
     pub fn newest_period(&self) -> Period {
         self.newest
+    }
+
+    /// That document's name.
+    pub fn newest(&self) -> Option<DocumentId> {
+        let period = self.newest;
+        self.digest.map(|digest| DocumentId { period, digest })
     }
 
     /// That document's height, or zero.

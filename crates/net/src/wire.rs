@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderName};
-use lanternway_format::Form;
+use lanternway_format::{Digest, Form, PublicKey};
 
 /// The document in use as text; with `/N`, that of period N.
 pub const DOCUMENT_PATH: &str = "/v1/document";
@@ -40,6 +40,9 @@ const MAP_ROOT: &str = "/v1/map";
 const ROOT: &str = "/v1";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
+/// Followed by a nonce: an authority's [`Testimony`](lanternway_format::Testimony). With a slash and another
+/// member's identity after that: that member's.
+pub const TESTIMONY_PREFIX: &str = "/v1/testimony/";
 /// Followed by an identity and a nonce: a [probe](crate::probe).
 pub const PROBE_PREFIX: &str = "/v1/probe/";
 /// Whether a server can serve clients: 200 or 503, and a line of text.
@@ -133,6 +136,12 @@ pub fn annex_path(period: u64) -> String {
 /// The path of a period's annex as a delta from that of period `held`, or from nothing if it is 0.
 pub fn annex_update_path(period: u64, held: u64) -> String {
     format!("{ANNEX_UPDATE_PREFIX}{period}/{held}")
+}
+
+/// The path that asks an authority for its testimony, or for that of another `member`.
+pub fn testimony_path(nonce: &Digest, member: Option<&PublicKey>) -> String {
+    let member = member.map(|it| format!("/{}", hex::encode(it.0)));
+    format!("{TESTIMONY_PREFIX}{nonce}{}", member.unwrap_or_default())
 }
 
 /// The value of a header that holds one number, such as [`PERIOD`], [`WAIT`] or [`REVISION`].

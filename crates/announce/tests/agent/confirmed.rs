@@ -1,8 +1,10 @@
 //! Lists that hide a revocation, and the authorities' word on which list is theirs.
 
+mod passed_on;
+
 use std::ops::Range;
 
-use lanternway_format::{Body, Height, Seat, Timestamp};
+use lanternway_format::{Body, Height, Seat, Signer, Testimony, Timestamp};
 use lanternway_net::seal::{self, AnswerKind, Outline};
 
 use super::mock::sealing_key;
@@ -33,6 +35,8 @@ struct World {
     reached: Range<u16>,
     /// Added to a seat, for the sealing key that it has.
     key_offset: u16,
+    /// The seats that sign testimonies. The others run release 0.4.
+    upgraded: Range<u16>,
 }
 
 impl World {
@@ -49,6 +53,7 @@ impl World {
             forged: None,
             reached: 0..9,
             key_offset: 0,
+            upgraded: 0..0,
         };
         world.chain = vec![world.revoking(NOW)];
         world
@@ -91,10 +96,16 @@ impl World {
             };
             return Some(Response::new(receipt.to_bytes().into()));
         }
-        let held = match &self.liars_list {
-            Some(list) if seat < 2 => std::slice::from_ref(list),
-            _ => &self.chain,
-        };
+        let held = self.held_by(seat);
+        if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) {
+            let is_known = self.upgraded.contains(&seat) && self.forged.is_none();
+            return Some(match question.parse() {
+                Ok(nonce) if is_known => {
+                    self.testify(&self.net.signers[usize::from(seat)], held, &nonce)
+                }
+                _ => mock::refusal(404),
+            });
+        }
         let newest = held.last().map_or(Period(0), |it| it.period());
         if path.starts_with(wire::NEXT_PREFIX) {
             return Some(mock::newest_is(self.forged.unwrap_or(newest)));
@@ -115,10 +126,30 @@ impl World {
         reply.ok()
     }
 
+    fn held_by(&self, seat: u16) -> &[Document] {
+        match &self.liars_list {
+            Some(list) if seat < 2 => std::slice::from_ref(list),
+            _ => &self.chain,
+        }
+    }
+
+    fn in_use<'a>(&self, held: &'a [Document]) -> Option<&'a Document> {
+        let present = self.net.network.schedule().period_at(self.now);
+        held.iter().rfind(|it| it.period() <= present)
+    }
+
+    fn testify(&self, signer: &Signer, held: &[Document], nonce: &Digest) -> mock::Reply {
+        let testimony = Testimony {
+            now_s: self.now.as_secs(),
+            newest: held.last().map(|it| it.id()),
+            in_use: self.in_use(held).map(|it| it.id()),
+        };
+        Response::new(testimony.sign(&self.net.network, signer, nonce).into())
+    }
+
     fn answer(&self, seat: u16, held: &[Document], question: &[u8]) -> Option<Vec<u8>> {
         let opened = sealing_key(seat + self.key_offset).open(question).ok()?;
-        let present = self.net.network.schedule().period_at(self.now);
-        let in_use = held.iter().rfind(|it| it.period() <= present);
+        let in_use = self.in_use(held);
         let kind = match in_use.or(held.first()).filter(|_| opened.ask.held == 0) {
             Some(list) => AnswerKind::Outline(Outline::of_parts(list.period().0, &[0], 0, &[])),
             None => AnswerKind::Unchanged {
@@ -129,13 +160,27 @@ impl World {
         Some(opened.reply(&seal::Answer { now_s, kind }, &[]))
     }
 
-    /// Whose receipt an agent with this list takes. That is the same whether it announces, leaves or retires.
+    /// Whose receipt an agent with this list takes. That is the same before, during and after an upgrade.
     async fn outcome(&self, held: Option<Document>) -> Result<Origin, String> {
+        let before = self.outcome_as_it_is(held.clone()).await;
+        for upgraded in [0..4, 4..9, 0..9] {
+            let world = Self {
+                upgraded,
+                ..self.clone()
+            };
+            let outcome = world.outcome_as_it_is(held.clone()).await;
+            assert_eq!(outcome, before, "with {:?} upgraded", world.upgraded);
+        }
+        before
+    }
+
+    /// It is also the same whether it announces, leaves or retires.
+    async fn outcome_as_it_is(&self, held: Option<Document>) -> Result<Origin, String> {
         let mut outcomes = Vec::new();
         for standing in [Standing::Active, Standing::Leaving, Standing::Retired] {
             let (world, mut descriptor) = (self.clone(), testing::descriptor(0, system_time()));
             descriptor.profile.standing = standing;
-            let agent = mock::bare_agent(&self.net, descriptor.into(), move |seat, path, body| {
+            let agent = mock::agent_of(&self.net, descriptor.into(), move |seat, path, body| {
                 world.reply(seat, path, body)
             });
             outcomes.push(outcome(agent, || held.clone()).await);
@@ -234,9 +279,17 @@ async fn a_sealing_key_that_the_list_has_replaced_confirms_nothing() {
     body.sealing_keys = (0..9).map(replaced).collect();
     world.chain = vec![world.net.sign(body)];
     let held = world.chain.last().cloned();
-    assert_unchecked(world.outcome(held.clone()).await);
+    assert_unchecked(world.outcome_as_it_is(held.clone()).await);
     world.key_offset = 20;
     assert_eq!(world.outcome(held).await, Ok(Origin::Liar));
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_that_sign_confirm_a_list_though_it_lacks_their_new_sealing_keys() {
+    let mut world = World::new(0..0);
+    (world.key_offset, world.upgraded) = (20, 0..9);
+    let held = world.chain.last().cloned();
+    assert_eq!(world.outcome_as_it_is(held).await, Ok(Origin::Liar));
 }
 
 /// Seats 0 to 5 have stamped. Those that confirm could be two liars, a thief on the path who has the sealing

@@ -23,6 +23,10 @@ pub const PERIOD: Duration = Duration::from_secs(60);
 
 pub type Reply = Response<Full<Bytes>>;
 
+/// Among a reply's extensions, this holds it back.
+#[derive(Clone)]
+pub struct Late(pub Duration);
+
 /// A network whose authority `n` is at port `n + 1`.
 pub fn network(genesis: Timestamp) -> TestNetwork {
     network_with(genesis, |_| {})
@@ -130,9 +134,28 @@ pub fn about_list(list: Option<&Document>, path: &str) -> Option<Reply> {
     Some(Response::new(asked.text().to_vec().into()))
 }
 
+/// As [`agent_of`], among authorities of release 0.4, which know of no testimony.
+pub fn bare_agent(
+    net: &TestNetwork,
+    description: Description,
+    reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
+) -> Agent {
+    agent_of(net, description, move |seat, path, body| {
+        match path.starts_with(wire::TESTIMONY_PREFIX) {
+            true => Some(refusal(404)),
+            false => reply(seat, path, body),
+        }
+    })
+}
+
+pub fn refusal(status: u16) -> Reply {
+    let reply = Response::builder().status(status);
+    reply.body(Full::default()).unwrap()
+}
+
 /// Relay 0's agent, which tries seat 0 first. `reply` gets the seat, the path and the body of each
 /// request, and gives `None` for silence.
-pub fn bare_agent(
+pub fn agent_of(
     net: &TestNetwork,
     description: Description,
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
@@ -153,7 +176,12 @@ impl<F: Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static> Transport
             async move {
                 let body = body.collect().await.unwrap().to_bytes();
                 match reply(seat, head.uri.path(), body) {
-                    Some(reply) => Ok::<_, Infallible>(reply),
+                    Some(reply) => {
+                        if let Some(Late(time)) = reply.extensions().get() {
+                            tokio::time::sleep(*time).await;
+                        }
+                        Ok::<_, Infallible>(reply)
+                    }
                     None => std::future::pending().await,
                 }
             }

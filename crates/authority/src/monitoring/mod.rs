@@ -5,7 +5,6 @@
 
 pub(crate) mod absence;
 mod alerts;
-mod allowance;
 mod assessment;
 pub(crate) mod caches;
 mod causes;
@@ -44,8 +43,7 @@ use lanternway_server::{Archive, Finding, Metrics, text_reply};
 use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
 
-use crate::{link::Links, state::State};
-use allowance::Allowance;
+use crate::{allowance::Allowance, link::Links, state::State};
 pub(crate) use assessment::RefusedUploads;
 pub use assessment::{Assessment, RefusedUpload};
 pub use caches::newest_period;

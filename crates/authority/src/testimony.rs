@@ -1,0 +1,96 @@
+//! `GET /v1/testimony/`: tells an agent which lists this authority holds, or asks another member for it.
+//!
+//! A receipt waits for these answers, so they don't queue with downloads. Each costs one signature, which is
+//! less than anyone can cause with a forged upload.
+
+use std::{collections::HashMap, net::IpAddr, sync::Arc, sync::Mutex, time::Duration};
+
+use bytes::Bytes;
+use http::{Response, StatusCode};
+use lanternway_format::{Digest, Member, PublicKey, Testimony};
+use lanternway_net::{Tcp, http::exchange, wire};
+use lanternway_server::{Archive, Gate, text_reply};
+
+use crate::{allowance::Allowance, public::binary_reply, state::State};
+
+/// How long another member has to answer. With the allowance, this bounds the connections that are open to it.
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Testimonies {
+    state: Arc<State>,
+    archive: Archive,
+    gate: Gate,
+    /// For each member that is asked, so that none gets more than this from us, whoever asks.
+    allowances: Mutex<HashMap<PublicKey, Allowance>>,
+}
+
+impl Testimonies {
+    pub fn new(state: Arc<State>, archive: Archive, gate: Gate) -> Self {
+        Self {
+            state,
+            archive,
+            gate,
+            allowances: Mutex::default(),
+        }
+    }
+
+    /// `question` is what follows the prefix of the path.
+    pub async fn reply(&self, question: &str, asker: IpAddr) -> Response<Bytes> {
+        let mut words = question.splitn(2, '/');
+        let nonce = words.next().and_then(|it| it.parse().ok());
+        match (nonce, words.next().map(str::parse)) {
+            (Some(nonce), None) => self.own(&nonce),
+            (Some(nonce), Some(Ok(Digest(identity)))) => {
+                self.pass_on(&nonce, PublicKey(identity), asker).await
+            }
+            _ => text_reply(
+                StatusCode::BAD_REQUEST,
+                "the path must end in a nonce, or a nonce and an identity, each of 64 hexadecimal digits",
+            ),
+        }
+    }
+
+    fn own(&self, nonce: &Digest) -> Response<Bytes> {
+        // One that lost its disk may have held a later list.
+        if !self.gate.is_open() || self.archive.lacks_document_in_use() {
+            return text_reply(StatusCode::SERVICE_UNAVAILABLE, "catching up");
+        }
+        let testimony = Testimony {
+            now_s: self.archive.now().as_secs(),
+            in_use: self.archive.document_in_use().map(|it| it.id()),
+            newest: self.archive.newest().map(|it| it.id()),
+        };
+        binary_reply(testimony.sign(&self.state.network, &self.state.signer.borrow(), nonce))
+    }
+
+    /// The asker names only a member, whose address comes from the committee. What is sent on names none, so
+    /// it goes no further.
+    async fn pass_on(&self, nonce: &Digest, identity: PublicKey, asker: IpAddr) -> Response<Bytes> {
+        let Some(member) = self.state.member(identity) else {
+            return text_reply(StatusCode::NOT_FOUND, "no member has that identity");
+        };
+        if !self.admit(identity, asker) {
+            return text_reply(StatusCode::SERVICE_UNAVAILABLE, wire::BUSY);
+        }
+        match ask(&member, nonce).await {
+            Some(answer) => binary_reply(answer),
+            None => text_reply(
+                StatusCode::BAD_GATEWAY,
+                format!("{} gave no testimony", member.name),
+            ),
+        }
+    }
+
+    fn admit(&self, member: PublicKey, asker: IpAddr) -> bool {
+        let mut allowances = self.allowances.lock().expect("no holder panics");
+        allowances.entry(member).or_default().admit(asker)
+    }
+}
+
+async fn ask(member: &Member, nonce: &Digest) -> Option<Bytes> {
+    let server = member.url.parse().ok()?;
+    let request = lanternway_net::http::get(&wire::testimony_path(nonce, None));
+    let reply = exchange(&Tcp, &server, request, Testimony::MAX_BYTES, TIMEOUT).await;
+    let reply = reply.ok().filter(|it| it.status() == StatusCode::OK)?;
+    Some(reply.into_body())
+}

@@ -1,0 +1,77 @@
+//! What an authority tells agents of its lists, and the questions that it passes on.
+
+use futures_util::future::join_all;
+use lanternway_format::{Digest, Period, Seat, Testimony};
+
+use super::*;
+
+const NONCE: Digest = Digest([7; 32]);
+
+/// The reply of seat 0, for itself or `about` another.
+async fn ask(network: &Network, about: Option<usize>) -> Response<Bytes> {
+    let members = network.testnet.network().founders().members();
+    let path = wire::testimony_path(&NONCE, about.map(|seat| &members[seat].identity));
+    network.request(0, http::get(&path)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_names_its_newest_list_and_fetches_the_word_of_each_member_that_runs() {
+    let network = Network::start(0..8);
+    for (seat, about) in [(0, None), (3, Some(3))] {
+        let first = network.document_where(seat, "a list", |_| true).await;
+        let answer = ask(&network, about).await.into_body();
+        let said = Testimony::verify(
+            &answer,
+            &network.trust(),
+            Seat(seat as u8),
+            &NONCE,
+            Period(1),
+        );
+        let Testimony { newest, in_use, .. } = said.unwrap();
+        assert!(Some(first.id()) <= in_use && in_use <= newest);
+        let request = http::get(&wire::document_path(newest.unwrap().period.0));
+        let served = UnverifiedLean::parse(network.request(seat, request).await.body());
+        assert_eq!(served.unwrap().digest(), newest.unwrap().digest);
+    }
+    assert_eq!(
+        ask(&network, Some(8)).await.status(),
+        StatusCode::BAD_GATEWAY
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_says_nothing_until_it_has_caught_up() {
+    let mut network = Network::start(0..9);
+    network.document_where(0, "a list", |_| true).await;
+    for seat in 0..9 {
+        network.stop_seat(seat).await;
+    }
+    fs::remove_dir_all(network.node(0).data_dir()).unwrap();
+    network.start_seat(0);
+    let reply = ask(&network, None).await;
+    assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(reply.body(), "catching up\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_go_on_only_to_members_and_only_so_many_to_each() {
+    let network = Network::start(0..1);
+    let stranger = testing::key("stranger", 0).public();
+    let own = wire::testimony_path(&NONCE, None);
+    for (path, status) in [
+        (wire::testimony_path(&NONCE, Some(&stranger)), 404),
+        (format!("{own}/{}", network.node(1).listens[0]), 400),
+        (format!("{own}0"), 400),
+    ] {
+        assert_eq!(network.request(0, http::get(&path)).await.status(), status);
+    }
+    until("a refusal", async || {
+        let replies = join_all((0..100).map(|_| ask(&network, Some(1)))).await;
+        (replies.into_iter()).find(|it| it.status() == StatusCode::SERVICE_UNAVAILABLE)
+    })
+    .await;
+    assert_eq!(
+        ask(&network, Some(2)).await.status(),
+        StatusCode::BAD_GATEWAY
+    );
+}
