@@ -3,6 +3,7 @@
 //! They travel in order of address, which puts an operator's relays side by side. Each is described by how it differs
 //! from its *neighbour*, the entry before it in that order.
 
+use std::collections::HashMap;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
@@ -47,7 +48,7 @@ impl<'a> Newcomers<'a> {
             coded: Vec::with_capacity(count),
             blank: blank(),
             skip: Number::NEW,
-            model: Model::new(Form::List),
+            model: Model::new(),
         }
     }
 
@@ -113,15 +114,16 @@ impl<'a> Newcomers<'a> {
 
 /// The model of one newcomer.
 pub(crate) struct Model {
-    form: Form,
+    /// In a map, the last newcomer of each family.
+    kin: HashMap<Fingerprint, LeanEntry>,
     last_ipv6: Option<SocketAddrV6>,
     is_usual: Bit,
 }
 
 impl Model {
-    pub(crate) fn new(form: Form) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
-            form,
+            kin: HashMap::new(),
             last_ipv6: None,
             is_usual: Bit::NEW,
         }
@@ -151,16 +153,25 @@ impl Model {
         let ip = fields.ipv4.code_ip(coder, like.ipv4, wanted.ipv4);
         let mut likeness = Likeness::of_addresses(ip, like.ipv4);
         let family = fields.code_family(coder, likeness, like.family, wanted.family)?;
+        let kin_of = family.filter(|_| fields.form == Form::Map);
+        let (mut like, mut known_ipv6) = (like, [self.last_ipv6; 2]);
         if family.is_some() && family == like.family {
             likeness = likeness.with_one_operator();
+        } else if let Some(kin) = kin_of.and_then(|name| {
+            self.kin
+                .get(&name)
+                .or_else(|| first_member(fields.base, name))
+        }) {
+            (like, likeness, known_ipv6[1]) =
+                (kin, Likeness::Operator, kin.ipv6.or(self.last_ipv6));
         }
-        let usual = self.is_usual.code(coder, is_usual(self.form, wanted));
+        let usual = self.is_usual.code(coder, is_usual(fields.form, wanted));
         let role = if usual {
             Role::Relay
         } else {
             fields.code_role(coder, wanted.role)
         };
-        let (id, onion_key) = if (self.form, role) == (Form::Map, Role::Relay) {
+        let (id, onion_key) = if (fields.form, role) == (Form::Map, Role::Relay) {
             Default::default()
         } else {
             let id = Fingerprint(coder.raw(&wanted.id.0));
@@ -172,14 +183,9 @@ impl Model {
         let ipv4 = fields
             .ipv4
             .code_port(coder, ip, likeness, like.ipv4, wanted.ipv4);
-        let ipv6 = fields.ipv6.code(
-            coder,
-            likeness,
-            ipv4,
-            like.ipv6,
-            [self.last_ipv6; 2],
-            wanted.ipv6,
-        );
+        let ipv6 = fields
+            .ipv6
+            .code(coder, likeness, ipv4, like.ipv6, known_ipv6, wanted.ipv6);
         let flags = fields
             .flags
             .code(coder, likeness, usual, like.flags, wanted.flags);
@@ -200,7 +206,7 @@ impl Model {
             fields.code_extension(coder, likeness, flags, &like.extension, &wanted.extension)?
         };
         coder.check()?;
-        Ok(LeanEntry {
+        let entry = LeanEntry {
             role,
             id,
             onion_key,
@@ -212,8 +218,17 @@ impl Model {
             policy,
             family,
             extension,
-        })
+        };
+        if let Some(name) = kin_of {
+            self.kin.insert(name, entry.clone());
+        }
+        Ok(entry)
     }
+}
+
+/// A family of the base is named after its first member.
+fn first_member(base: &[LeanEntry], family: Fingerprint) -> Option<&LeanEntry> {
+    base.get(base.binary_search_by_key(&family, |entry| entry.id).ok()?)
 }
 
 /// A radix sort, which takes a third of the time of the standard one. It is stable, so the indices

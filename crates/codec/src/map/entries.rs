@@ -19,8 +19,10 @@ use crate::{
 /// What a newcomer counts towards a decoder's limit, besides any new policy and its extension. It has no keys and no
 /// text, so it takes about a third of the memory of a list's.
 const ENTRY_BYTES: usize = crate::ENTRY_BYTES / 3;
-/// How many of the base's entries the models learn from.
+/// How many of the base's entries the models learn from, besides one for each newcomer.
 const REHEARSED: usize = 64;
+/// Beyond this the time that it takes buys next to nothing.
+const MAX_REHEARSED: usize = 512;
 
 pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), DecodeError> {
     let names = families::names_as_in_base(&old.body().entries, &new.body().entries);
@@ -146,14 +148,14 @@ impl<'a> Models<'a> {
     /// If there are newcomers, the models first learn from an even sample of the base.
     fn new(base: &'a Map, newcomers: usize) -> Result<Self, DecodeError> {
         let mut models = Self {
-            fields: Fields::of_map(&base.body().entries),
+            fields: Fields::in_form(Form::Map, &base.body().entries),
             changes: Changes::new(),
-            newcomers: newcomers::Model::new(Form::Map),
+            newcomers: newcomers::Model::new(),
             skip: Number::NEW,
             blank: newcomers::blank(),
         };
         if newcomers > 0 {
-            let step = base.entries().len() / REHEARSED + 1;
+            let step = base.entries().len() / (REHEARSED + newcomers).min(MAX_REHEARSED) + 1;
             for (like, entry) in base.entries().zip(base.entries().skip(1)).step_by(step) {
                 models.newcomers.rehearse(&mut models.fields, like, entry)?;
             }

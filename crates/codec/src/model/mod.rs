@@ -4,16 +4,17 @@ pub(crate) mod flags;
 mod ipv4;
 mod ipv6;
 pub(crate) mod nickname;
+mod policy;
 pub(crate) mod shared;
 pub(crate) mod weight;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use lanternway_format::{
-    ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, PublicKey, Role, Word,
+    ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, PublicKey, Role, Word,
 };
 
-use self::shared::{Policies, Shared};
+use self::shared::Shared;
 use crate::{
     DecodeError,
     adaptive::{Bit, Number},
@@ -66,6 +67,8 @@ impl Likeness {
 
 /// The models of all fields, which changed entries and newcomers share.
 pub(crate) struct Fields<'a> {
+    pub(crate) form: Form,
+    pub(crate) base: &'a [LeanEntry],
     pub(crate) flags: flags::Model,
     pub(crate) ipv4: ipv4::Model,
     pub(crate) ipv6: ipv6::Model,
@@ -74,9 +77,7 @@ pub(crate) struct Fields<'a> {
     policy: Shared<'a, ExitPolicy>,
     family: Shared<'a, Option<Fingerprint>>,
     extension: Shared<'a, Extension>,
-    policies: Policies,
-    /// Whether a policy counts towards the limit at each use, since each is written out as text.
-    repeats_policies: bool,
+    policies: policy::Model,
     has_family: Bit,
     new_families: usize,
     extension_length: Number,
@@ -87,7 +88,13 @@ pub(crate) struct Fields<'a> {
 impl<'a> Fields<'a> {
     /// Models that have seen nothing.
     pub(crate) fn new(base: &'a [LeanEntry]) -> Self {
+        Self::in_form(Form::List, base)
+    }
+
+    pub(crate) fn in_form(form: Form, base: &'a [LeanEntry]) -> Self {
         Self {
+            form,
+            base,
             flags: flags::Model::new(),
             ipv4: ipv4::Model::new(),
             ipv6: ipv6::Model::new(),
@@ -96,21 +103,12 @@ impl<'a> Fields<'a> {
             policy: Shared::with_base(base, |entry| &entry.policy),
             family: Shared::with_base(base, |entry| &entry.family),
             extension: Shared::with_base(base, |entry| &entry.extension),
-            policies: Policies::new(),
-            repeats_policies: true,
+            policies: policy::Model::new(form),
             has_family: Bit::NEW,
             new_families: 0,
             extension_length: Number::NEW,
             is_cache: Bit::NEW,
             has_onion_key: [Bit::NEW; 2],
-        }
-    }
-
-    /// The same for a map, whose entries share their policies in memory.
-    pub(crate) fn of_map(base: &'a [LeanEntry]) -> Self {
-        Self {
-            repeats_policies: false,
-            ..Self::new(base)
         }
     }
 
@@ -158,7 +156,8 @@ impl<'a> Fields<'a> {
         like: &ExitPolicy,
         new: &ExitPolicy,
     ) -> Result<ExitPolicy, DecodeError> {
-        let mut counts = self.repeats_policies;
+        // A list's text repeats the policy at each use. A map's entries share it.
+        let mut counts = self.form == Form::List;
         let spell = |coder: &mut C, policy: &ExitPolicy| {
             counts = true;
             self.policies.code(coder, policy)
@@ -217,6 +216,10 @@ impl<'a> Fields<'a> {
 
     /// Lets the model of new policies learn the ports of a known one.
     pub(crate) fn rehearse_spelling(&mut self, policy: &ExitPolicy) -> Result<(), DecodeError> {
+        // Most relays are no exits, and a map's model would learn from them that policies name no ports.
+        if self.form == Form::Map && !policy.allows_any() {
+            return Ok(());
+        }
         self.policies.code(&mut Rehearsal, policy).map(drop)
     }
 }

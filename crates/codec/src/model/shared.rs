@@ -1,8 +1,8 @@
 //! Fields whose values many entries share: versions, exit policies, families and the like. Each value is spelled out once.
 
-use std::{collections::HashMap, fmt::Write as _, hash::Hash};
+use std::{collections::HashMap, hash::Hash};
 
-use lanternway_format::{ExitPolicy, LeanEntry, Word};
+use lanternway_format::{LeanEntry, Word};
 
 use super::Likeness;
 use crate::{
@@ -141,72 +141,4 @@ pub(crate) fn code_word(coder: &mut impl Coder, word: &Word) -> Result<Word, Dec
         .map(|_| coder.bits(7, bytes.next().unwrap_or(0).into()) as u8 as char)
         .collect();
     Ok(text.parse()?)
-}
-
-/// Spells out exit policies. Most are edits of a few well-known lists, so a port predicts the next.
-pub(crate) struct Policies {
-    /// By the previous port: what followed it last time, as a separator and a port.
-    successors: Vec<(usize, u16)>,
-    accepts: Bit,
-    as_before: [Bit; 2],
-    separator: Nibble,
-    gap: [Number; 2],
-}
-
-impl Policies {
-    const SLOTS: usize = 2039;
-    const END: usize = 0;
-    const COMMA: usize = 1;
-    const DASH: usize = 2;
-
-    pub(crate) fn new() -> Self {
-        Self {
-            successors: vec![(Self::END, 0); Self::SLOTS],
-            accepts: Bit::NEW,
-            as_before: [Bit::NEW; 2],
-            separator: Nibble::NEW,
-            gap: [Number::NEW; 2],
-        }
-    }
-
-    pub(crate) fn code(
-        &mut self,
-        coder: &mut impl Coder,
-        policy: &ExitPolicy,
-    ) -> Result<ExitPolicy, DecodeError> {
-        let (verb, ports) = policy.as_str().split_once(':').unwrap_or_default();
-        let mut steps = ports
-            .split(',')
-            .flat_map(|range| [Self::COMMA, Self::DASH].into_iter().zip(range.split('-')));
-        let mut text = String::from(if self.accepts.code(coder, verb == "accept") {
-            "accept"
-        } else {
-            "reject"
-        });
-        let (mut port, mut was_as_before) = (0u16, false);
-        while text.len() <= ExitPolicy::MAX_BYTES {
-            let wanted = steps.next().map_or((Self::END, 0), |(separator, port)| {
-                (separator, port.parse().unwrap_or(0))
-            });
-            let step = &mut self.successors[usize::from(port) % Self::SLOTS];
-            was_as_before = self.as_before[usize::from(was_as_before)].code(coder, wanted == *step);
-            if !was_as_before {
-                *step = (self.separator.code(coder, wanted.0), 0);
-                if step.0 != Self::END {
-                    let gap = self.gap[usize::from(step.0 == Self::DASH)]
-                        .code(coder, wanted.1.wrapping_sub(port).into());
-                    step.1 = port.wrapping_add(gap as u16);
-                }
-            }
-            let separator = match step.0 {
-                Self::END => break,
-                _ if port == 0 => ':',
-                Self::DASH => '-',
-                _ => ',',
-            };
-            port = step.1;
-            write!(text, "{separator}{port}").expect("writing to memory");
-        }
-        Ok(text.parse()?)
-    }
 }
