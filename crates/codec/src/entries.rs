@@ -1,6 +1,6 @@
 //! The list of entries: what became of each of the base's, then the newcomers.
 
-use lanternway_format::{Fingerprint, Flags, LeanEntry, MAX_ENTRIES};
+use lanternway_format::{Fingerprint, Flags, LeanEntry, LeanFields, MAX_ENTRIES};
 
 use crate::{
     DecodeError, ENTRY_BYTES,
@@ -228,14 +228,14 @@ impl Changes {
 
 fn changed_parts(old: &LeanEntry, new: &LeanEntry) -> usize {
     let part = |part: usize, changed: bool| if changed { part } else { 0 };
-    let rest = LeanEntry {
+    let rest = LeanFields {
         onion_key: old.onion_key,
         weight: old.weight,
         flags: old.flags,
-        ..new.clone()
+        ..LeanFields::clone(new)
     };
     part(KEY, new.onion_key != old.onion_key)
         | part(WEIGHT, new.weight != old.weight)
         | part(FLAGS, new.flags != old.flags)
-        | part(REST, rest != *old)
+        | part(REST, rest != **old)
 }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, PublicKey, Role,
+    ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, LeanFields, PublicKey, Role,
 };
 
 use crate::{
@@ -206,7 +206,7 @@ impl Model {
             fields.code_extension(coder, likeness, flags, &like.extension, &wanted.extension)?
         };
         coder.check()?;
-        let entry = LeanEntry {
+        let entry = LeanEntry::from(LeanFields {
             role,
             id,
             onion_key,
@@ -218,7 +218,7 @@ impl Model {
             policy,
             family,
             extension,
-        };
+        });
         if let Some(name) = kin_of {
             self.kin.insert(name, entry.clone());
         }
@@ -272,7 +272,7 @@ fn is_usual(form: Form, entry: &LeanEntry) -> bool {
 }
 
 pub(crate) fn blank() -> LeanEntry {
-    LeanEntry {
+    LeanEntry::from(LeanFields {
         role: Role::Relay,
         id: Fingerprint::default(),
         onion_key: PublicKey::default(),
@@ -284,5 +284,5 @@ pub(crate) fn blank() -> LeanEntry {
         policy: ExitPolicy::reject_all(),
         family: None,
         extension: Extension::default(),
-    }
+    })
 }

@@ -1,6 +1,8 @@
 //! What a later release may add to a document. This one hashes it, carries it and ignores it.
 
-use std::{str::FromStr, sync::Arc};
+use std::str::FromStr;
+
+use arcstr::ArcStr;
 
 use crate::{FieldError, Flags, Word, limits::MAX_LINE_BYTES, text};
 
@@ -10,7 +12,7 @@ use crate::{FieldError, Flags, Word, limits::MAX_LINE_BYTES, text};
 /// last known field: further words, and further lines up to the next known one. So the last entry's also
 /// holds the document's [`parts` line](crate::parts).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Extension(Option<Arc<str>>);
+pub struct Extension(Option<ArcStr>);
 
 impl Extension {
     /// Its text, which is empty for an entry that has nothing unknown.

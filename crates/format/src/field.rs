@@ -2,8 +2,8 @@
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
+use arcstr::ArcStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
-use smol_str::SmolStr;
 
 /// A field's text is not what the field holds.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,7 +73,7 @@ impl FromStr for Nickname {
 /// A version, or the name of a network, authority or parameter: 1 to 40 ASCII letters, digits
 /// and `.-_+`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Word(SmolStr);
+pub struct Word(ArcStr);
 
 impl Word {
     /// The longest word.
@@ -101,7 +101,7 @@ impl FromStr for Word {
 /// How to reach a relay's operator: up to 256 bytes of text on one line. It is the operator's own
 /// text, so a page that shows it must escape it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Contact(SmolStr);
+pub struct Contact(ArcStr);
 
 impl Contact {
     /// The longest contact.
@@ -135,7 +135,7 @@ impl FromStr for Contact {
 /// The ports that a relay connects to for clients: `accept:80,443` or `reject:25,135-139`.
 /// Ranges ascend and don't overlap.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ExitPolicy(SmolStr);
+pub struct ExitPolicy(ArcStr);
 
 impl ExitPolicy {
     /// The longest policy.
@@ -143,7 +143,7 @@ impl ExitPolicy {
 
     /// The policy of a relay that is no exit.
     pub fn reject_all() -> Self {
-        Self("reject:1-65535".into())
+        Self(arcstr::literal!("reject:1-65535"))
     }
 
     /// Whether the relay connects to this port.
@@ -174,6 +174,10 @@ impl FromStr for ExitPolicy {
     type Err = FieldError;
 
     fn from_str(text: &str) -> Result<Self, FieldError> {
+        // Most relays have this one, which then takes no memory.
+        if text == Self::reject_all().as_str() {
+            return Ok(Self::reject_all());
+        }
         let error = || {
             let expected = "a policy such as accept:80,443 or reject:1-65535, with ascending ports, in at most 1024 bytes";
             FieldError::new(expected, text)

@@ -3,6 +3,8 @@
 use std::{
     collections::HashMap,
     net::{SocketAddr, SocketAddrV4, SocketAddrV6},
+    ops::{Deref, DerefMut},
+    sync::Arc,
 };
 
 use crate::{
@@ -13,8 +15,38 @@ use crate::{
 pub type LeanBody = Body<LeanEntry>;
 
 /// One line of the document. An [`Entry`] is this line joined with its line of the annex.
+///
+/// It dereferences to [its fields](LeanFields), which clones share until one is written to. So a list that follows
+/// another takes memory only for what has changed. See `journal/a-client-holds-one-copy-of-an-entry.md`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LeanEntry {
+pub struct LeanEntry(Arc<LeanFields>);
+
+impl Deref for LeanEntry {
+    type Target = LeanFields;
+
+    #[inline]
+    fn deref(&self) -> &LeanFields {
+        &self.0
+    }
+}
+
+impl DerefMut for LeanEntry {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut LeanFields {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
+impl From<LeanFields> for LeanEntry {
+    #[inline]
+    fn from(fields: LeanFields) -> Self {
+        Self(Arc::new(fields))
+    }
+}
+
+/// The fields of a [`LeanEntry`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeanFields {
     /// Relay or cache.
     pub role: Role,
     /// Its name, which lasts as long as its identity key.
@@ -61,32 +93,46 @@ impl LeanEntry {
     ///
     /// So a family's name costs no bytes on the wire, and yet no outsider can take it.
     pub fn name_families(entries: &mut [Self]) {
-        let names = family_names(entries.iter().map(|entry| (entry.id, entry.family)));
-        for (entry, name) in entries.iter_mut().zip(names) {
-            entry.family = name;
+        let families = Families::of(entries.iter().map(|entry| (entry.id, entry.family)));
+        for entry in entries {
+            entry.set_family(families.name(entry.family));
+        }
+    }
+
+    /// Unlike an assignment, this leaves its fields shared if that is its family already.
+    #[inline]
+    pub fn set_family(&mut self, family: Option<Fingerprint>) {
+        if self.family != family {
+            self.family = family;
         }
     }
 }
 
-/// The name of each entry's family, given its id and any name that only its family's members share.
-fn family_names(
-    entries: impl ExactSizeIterator<Item = (Fingerprint, Option<Fingerprint>)>,
-) -> Vec<Option<Fingerprint>> {
-    let (mut names, mut firsts) = (vec![None; entries.len()], HashMap::new());
-    for (index, (id, family)) in entries.enumerate() {
-        let Some(family) = family else { continue };
-        let (first, name) = *firsts.entry(family).or_insert((index, id));
-        if first != index {
-            (names[first], names[index]) = (Some(name), Some(name));
+/// Each family's first member and how many it has, by any name that only its members share.
+struct Families(HashMap<Fingerprint, (Fingerprint, u32)>);
+
+impl Families {
+    /// From each entry's id and family, in order.
+    fn of(entries: impl Iterator<Item = (Fingerprint, Option<Fingerprint>)>) -> Self {
+        let mut families = HashMap::new();
+        for (id, family) in entries {
+            let Some(family) = family else { continue };
+            let (_, members) = families.entry(family).or_insert((id, 0));
+            *members += 1;
         }
+        Self(families)
     }
-    names
+
+    fn name(&self, family: Option<Fingerprint>) -> Option<Fingerprint> {
+        let (first, members) = self.0[&family?];
+        (members > 1).then_some(first)
+    }
 }
 
 impl Body {
     /// What clients get of it.
     pub fn lean(&self) -> LeanBody {
-        self.with_entries(self.lines().collect())
+        self.with_entries(self.lines().map(LeanEntry::from).collect())
     }
 
     /// Whether that is `lean`.
@@ -96,21 +142,21 @@ impl Body {
             && self
                 .lines()
                 .zip(&lean.entries)
-                .all(|(own, other)| own == *other)
+                .all(|(own, other)| own == **other)
     }
 
     /// The entries' lines, with the families named as [`LeanEntry::name_families`] does.
-    pub(crate) fn lines(&self) -> impl ExactSizeIterator<Item = LeanEntry> {
-        let member = |entry: &Entry| (entry.id(), entry.profile.family.map(|key| key.id()));
-        let names = family_names(self.entries.iter().map(member));
-        (self.entries.iter().zip(names)).map(|(entry, name)| entry.line(name))
+    pub(crate) fn lines(&self) -> impl ExactSizeIterator<Item = LeanFields> {
+        let family = |entry: &Entry| entry.profile.family.map(|key| key.id());
+        let families = Families::of(self.entries.iter().map(|entry| (entry.id(), family(entry))));
+        (self.entries.iter()).map(move |entry| entry.line(families.name(family(entry))))
     }
 }
 
 impl Entry {
-    fn line(&self, family: Option<Fingerprint>) -> LeanEntry {
+    fn line(&self, family: Option<Fingerprint>) -> LeanFields {
         let profile = &self.profile;
-        LeanEntry {
+        LeanFields {
             role: profile.role,
             id: self.id(),
             onion_key: profile.onion_key,

@@ -64,7 +64,7 @@ pub use keys::{
     Digest, Fingerprint, Hash256, PublicKey, Purpose, SecretKey, Signature, Statement,
     verify_each_by_zip_215,
 };
-pub use lean::{LeanBody, LeanEntry, Listed};
+pub use lean::{LeanBody, LeanEntry, LeanFields, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use log::{Log, LogError};
 pub use merge_order::{MergeOrder, MergePlan, OrderError};

@@ -11,8 +11,8 @@ use std::str::FromStr;
 
 use lanternway_format::parts::{HeldMap, Map, Midstate};
 use lanternway_format::{
-    ExitPolicy, FieldError, Fingerprint, Flags, Hash256, LeanEntry, MAX_ENTRIES, PublicKey, Role,
-    UnverifiedLean, binary,
+    ExitPolicy, FieldError, Fingerprint, Flags, Hash256, LeanEntry, LeanFields, MAX_ENTRIES,
+    PublicKey, Role, UnverifiedLean, binary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +123,7 @@ pub(super) fn read(
             .ok_or("a record has no key")?;
         let fields: Fields<'_> = postcard::from_bytes(rest)?;
         let policy = fields.policy.map(|text| shared(&mut policies, text));
-        let entry = LeanEntry {
+        let entry = LeanFields {
             role: fields.role,
             id: Fingerprint(fields.id.unwrap_or(key).try_into()?),
             onion_key: PublicKey(fields.onion_key.unwrap_or(&[0; 32]).try_into()?),
@@ -138,7 +138,7 @@ pub(super) fn read(
         };
         // Beside an unknown flag, the text has only the extension's list.
         let flags = entry.extension.known_flags().unwrap_or(entry.flags);
-        entries.push(LeanEntry { flags, ..entry });
+        entries.push(LeanFields { flags, ..entry }.into());
     }
     let (header, signatures) = (empty.unverified_body(), empty.signatures().to_vec());
     let Some(ties) = head.map else {

@@ -26,9 +26,10 @@ const MAX_REHEARSED: usize = 512;
 
 pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), DecodeError> {
     let names = families::names_as_in_base(&old.body().entries, &new.body().entries);
-    let renamed = |entry: &LeanEntry| LeanEntry {
-        family: entry.family.map(|family| names[&family]),
-        ..entry.clone()
+    let renamed = |entry: &LeanEntry| {
+        let mut entry = entry.clone();
+        entry.set_family(entry.family.map(|family| names[&family]));
+        entry
     };
     let Pairing { successors, joined } = pair(old, new);
     code_counts(encoder, old, new.entries().len(), joined.len())?;
@@ -41,10 +42,10 @@ pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), 
         });
         for (entry, successor) in base.by_ref().take(skip) {
             last = successor.or(last);
-            let successor = successor.map(|successor| LeanEntry {
-                id: entry.id,
-                ..renamed(successor)
-            });
+            let mut successor = successor.map(renamed);
+            if let Some(successor) = successor.as_mut().filter(|it| it.id != entry.id) {
+                successor.id = entry.id;
+            }
             let (changes, successor) = (&mut models.changes, successor.as_ref());
             if changes.code_touched(encoder, entry, successor != Some(entry)) {
                 changes.code(encoder, &mut models.fields, entry, successor)?;

@@ -89,8 +89,8 @@ impl Map {
                 position += 1;
             }
         }
-        // A stable sort would need room for a second copy.
-        entries.sort_unstable_by_key(|entry| u128::from_be_bytes(entry.id.0));
+        // The relays are in order already, which a stable sort makes use of.
+        entries.sort_by_key(|entry| u128::from_be_bytes(entry.id.0));
         LeanEntry::name_families(&mut entries);
         let place = |(position, id)| Placed {
             position,
@@ -159,7 +159,12 @@ impl LeanEntry {
 
     /// `rank` counts the earlier entries with the same IPv4 address and port, or with none.
     fn drop_keys(&mut self, rank: u32) {
-        (self.id, self.onion_key) = (stand_in(self.ipv4, rank), NO_KEY);
+        let stand_ins = (stand_in(self.ipv4, rank), NO_KEY);
+        // One that comes from an earlier map stays shared with it.
+        if (self.id, self.onion_key) != stand_ins {
+            let fields = &mut **self;
+            (fields.id, fields.onion_key) = stand_ins;
+        }
         let (_, lines) = self.extension.words_and_lines();
         if !lines.is_empty() {
             let text = self.extension.as_str();

@@ -10,13 +10,13 @@ use std::{
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
 use super::Fields;
-use crate::{Extension, FieldError, Flags, Height, LeanEntry, Role};
+use crate::{Extension, FieldError, Flags, Height, LeanEntry, LeanFields, Role};
 
 /// The spelling of each set of flags, by its bits.
 static FLAGS: LazyLock<[String; 256]> =
     LazyLock::new(|| std::array::from_fn(|bits| Flags::from_bits_truncate(bits as u8).to_string()));
 
-pub(super) fn write(entry: &LeanEntry, out: &mut Vec<u8>) {
+pub(super) fn write(entry: &LeanFields, out: &mut Vec<u8>) {
     let (_, unknown) = entry.extension.parts();
     let mut line = Line::start(out, entry.role.keyword());
     line.base64(&entry.id.0);
@@ -55,7 +55,7 @@ pub(super) fn read(role: Role, fields: &mut Fields<'_>) -> Result<LeanEntry, Fie
             (extension.known_flags().unwrap_or_default(), extension)
         }
     };
-    Ok(LeanEntry {
+    Ok(LeanEntry::from(LeanFields {
         role,
         id,
         onion_key,
@@ -67,7 +67,7 @@ pub(super) fn read(role: Role, fields: &mut Fields<'_>) -> Result<LeanEntry, Fie
         policy,
         family,
         extension,
-    })
+    }))
 }
 
 /// Appends a line to a text. Each method but the first and last appends a space and a field.
@@ -100,7 +100,7 @@ impl<'a> Line<'a> {
     }
 
     #[inline]
-    fn all_flags(&mut self, entry: &LeanEntry) {
+    fn all_flags(&mut self, entry: &LeanFields) {
         match entry.extension.parts() {
             ("", _) => self.flags(entry.flags),
             (list, _) => self.text(list.as_bytes()),
