@@ -8,7 +8,7 @@ use lanternway_fuzz::{DOCUMENTS, check_document};
 fn run(input: &[u8]) {
     for document in &*DOCUMENTS {
         let body = LeanBody::clone(document.lean().body());
-        let lean = UnverifiedLean::new(body, Digest::of(input), Vec::new(), Some(document));
+        let lean = UnverifiedLean::new(body, Digest::of(input), Vec::new());
         if let Ok(whole) = lean.with_annex(input) {
             assert_eq!(whole.annex_text(), input);
             check_document(&whole);

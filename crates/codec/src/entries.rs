@@ -81,8 +81,7 @@ pub(crate) fn decode(
     }
 
     let mut joined = newcomers.into_entries();
-    // This sort moves each entry only once.
-    joined.sort_by_cached_key(|entry| entry.id);
+    LeanEntry::sort_new(&mut joined);
     let mut entries = if old.is_empty() {
         joined
     } else {

@@ -83,7 +83,7 @@ fn lasting_text(body: &LeanBody) -> UnverifiedLean {
         position_weights: PositionWeights::default(),
         ..body.with_entries(Vec::new())
     };
-    UnverifiedLean::new(zeroed, Digest::default(), Vec::new(), None)
+    UnverifiedLean::new(zeroed, Digest::default(), Vec::new())
 }
 
 /// Refuses a header that its own text would not give back, such as one with a time between two seconds. Signatures
@@ -92,7 +92,7 @@ pub(crate) fn check_spelling(
     header: &LeanBody,
     signatures: &[Endorsement],
 ) -> Result<(), DecodeError> {
-    let written = UnverifiedLean::new(header.clone(), Digest::default(), signatures.to_vec(), None);
+    let written = UnverifiedLean::new(header.clone(), Digest::default(), signatures.to_vec());
     match UnverifiedLean::parse(written.text()) {
         Ok(read) if **read.unverified_body() == *header => Ok(()),
         _ => Err(DecodeError::Invalid("header")),

@@ -186,7 +186,7 @@ pub fn decode_lean_within(
     }
     let (body, annex, signatures) =
         read(&frame, old, held.map(UnverifiedLean::digest), limit_bytes)?;
-    let document = UnverifiedLean::new(body, annex, signatures, held);
+    let document = UnverifiedLean::new(body, annex, signatures);
     frame.check(&document)?;
     Ok(document)
 }

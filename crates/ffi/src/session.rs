@@ -191,13 +191,13 @@ impl Session {
 
     pub(crate) fn document(&self) -> Option<String> {
         let directory = self.client().ok()?.directory().ok()?;
-        Some(String::from_utf8_lossy(directory.document().ok()?.text()).into())
+        Some(String::from_utf8_lossy(&directory.document().ok()?.to_text()).into())
     }
 
     pub(crate) fn split_document(&self, period: Period) -> Option<String> {
         let splits = self.client().ok()?.splits();
         let split = splits.iter().find(|it| it.document.period() == period)?;
-        Some(String::from_utf8_lossy(split.document.text()).into())
+        Some(String::from_utf8_lossy(&split.document.to_text()).into())
     }
 
     pub(crate) fn set_dormant(&self, dormant: bool) {

@@ -32,7 +32,8 @@ impl Draft {
         Self::write_with(target, |file| file.write_all(content))
     }
 
-    pub(crate) fn write_with(
+    /// The same, for content that `fill` writes.
+    pub fn write_with(
         target: &Path,
         fill: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> Result<Self, FileError> {

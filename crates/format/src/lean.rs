@@ -99,6 +99,28 @@ impl LeanEntry {
         }
     }
 
+    /// Sorts new entries by id. It moves their fields, so that those lie in memory in the order that they are read in.
+    pub fn sort_new(entries: &mut [Self]) {
+        let mut order = Vec::from_iter(entries.iter().map(|entry| entry.id).zip(0u32..));
+        order.sort_unstable_by_key(|(id, _)| u128::from_be_bytes(id.0));
+        let mut sources = Vec::from_iter(order.iter().map(|(_, index)| *index));
+        drop(order);
+        let mut fields = Vec::from_iter(entries.iter_mut().map(DerefMut::deref_mut));
+        for first in 0..fields.len() {
+            let mut place = first;
+            loop {
+                let source = std::mem::replace(&mut sources[place], place as u32) as usize;
+                if source == first {
+                    break;
+                }
+                let [to, from] =
+                    (fields.get_disjoint_mut([place, source])).expect("two of a cycle");
+                std::mem::swap(*to, *from);
+                place = source;
+            }
+        }
+    }
+
     /// Unlike an assignment, this leaves its fields shared if that is its family already.
     #[inline]
     pub fn set_family(&mut self, family: Option<Fingerprint>) {

@@ -1,12 +1,12 @@
-//! Documents with their exact text and their signatures.
+//! Documents with their signatures.
 //!
 //! Authorities sign one text, the *document*, which names a second, its *annex*, by digest. Clients
 //! hold the first alone, as a [`LeanDocument`]. Servers hold both, as a [`Document`].
 //!
-//! A [`Document`] holds its entries once, and writes its texts out when they are asked for.
+//! Both hold their entries once, and write their texts out when they are asked for.
 
 use std::{
-    fmt,
+    fmt, io,
     ops::Deref,
     sync::{Arc, OnceLock},
 };
@@ -296,23 +296,24 @@ impl UnverifiedDocument {
     pub fn to_lean(&self) -> UnverifiedLean {
         let (body, signatures) = (self.body.lean(), self.signatures.clone());
         match self.annex {
-            Some(annex) => UnverifiedLean::new(body, annex, signatures, None),
-            None => {
-                UnverifiedLean::finish(body, None, self.body_text(), Arc::default(), signatures)
-            }
+            Some(annex) => UnverifiedLean::new(body, annex, signatures),
+            None => UnverifiedLean {
+                body: Arc::new(body),
+                annex: None,
+                signatures,
+                body_bytes: self.body_bytes,
+                digest: self.digest,
+                map: None,
+                text: Arc::new(Bytes::from(self.to_text()).into()),
+            },
         }
     }
 
     /// Writes out the whole file: the body, then the signature lines.
     pub fn to_text(&self) -> Vec<u8> {
-        let mut text = self.body_text();
-        text::render_signatures(&self.signatures, &mut text);
-        text
-    }
-
-    fn body_text(&self) -> Vec<u8> {
         let mut text = Vec::with_capacity(self.body_bytes + limits::MAX_SIGNATURES_BYTES);
         text::write_body(&self.body, self.annex, &mut text);
+        text::render_signatures(&self.signatures, &mut text);
         text
     }
 
@@ -332,63 +333,31 @@ impl Deref for UnverifiedDocument {
     }
 }
 
-/// A body without its annex, any signature lines, and their exact text. Cloning is cheap.
+/// A body without its annex, and any signature lines. Cloning is cheap.
 #[derive(Clone)]
 pub struct UnverifiedLean {
     body: Arc<LeanBody>,
     annex: Option<Digest>,
     signatures: Vec<Endorsement>,
-    text: Bytes,
     body_bytes: usize,
-    /// Where each entry's line starts in `text`, then where the last ends. Empty for format 1.
-    line_bounds: Arc<[usize]>,
     digest: Digest,
     map: Option<Arc<HeldMap>>,
-    map_text: Arc<OnceLock<Bytes>>,
+    /// It is there once it has been asked for, and always for format 1, whose entries lack some of it.
+    text: Arc<OnceLock<Bytes>>,
 }
 
 impl UnverifiedLean {
-    /// Writes out and hashes a document of format 2. That is faster with a document `like` it,
-    /// whose lines are copied where they haven't changed.
-    pub fn new(
-        body: LeanBody,
-        annex: Digest,
-        signatures: Vec<Endorsement>,
-        like: Option<&Self>,
-    ) -> Self {
-        let mut text = text::render_header(&body, Some(annex));
-        let known = like.map(Self::lines).unwrap_or_default();
-        let line_bounds = text::render_entries(&body.entries, known, &mut text);
-        Self::finish(body, Some(annex), text, line_bounds, signatures)
-    }
-
-    fn lines(&self) -> text::Lines<'_> {
-        text::Lines {
-            entries: &self.body.entries[..self.line_bounds.len().saturating_sub(1)],
-            bounds: &self.line_bounds,
-            text: &self.text,
-        }
-    }
-
-    fn finish(
-        body: LeanBody,
-        annex: Option<Digest>,
-        mut text: Vec<u8>,
-        line_bounds: Arc<[usize]>,
-        signatures: Vec<Endorsement>,
-    ) -> Self {
-        let (digest, body_bytes) = (Digest::of(&text), text.len());
-        text::render_signatures(&signatures, &mut text);
+    /// Hashes a document of format 2.
+    pub fn new(body: LeanBody, annex: Digest, signatures: Vec<Endorsement>) -> Self {
+        let (digest, body_bytes) = Hashed::of(|out| text::write_lean(&body, annex, out));
         Self {
             body: Arc::new(body),
-            annex,
+            annex: Some(annex),
             signatures,
-            text: text.into(),
             body_bytes,
-            line_bounds,
             digest,
             map: None,
-            map_text: Arc::default(),
+            text: Arc::default(),
         }
     }
 
@@ -399,9 +368,7 @@ impl UnverifiedLean {
             annex: Some(Digest::default()),
             signatures,
             body_bytes: map.midstate().body_bytes(),
-            text: Bytes::new(),
-            map_text: Arc::default(),
-            line_bounds: Arc::default(),
+            text: Arc::default(),
             digest: map.digest(),
             map: Some(Arc::new(map)),
         }
@@ -431,7 +398,7 @@ impl UnverifiedLean {
     /// Joins it with the text of its annex. A document of format 1 needs none.
     pub fn with_annex(&self, annex: &[u8]) -> Result<UnverifiedDocument, ParseError> {
         match self.annex {
-            None => text::v1::parse(&self.text),
+            None => text::v1::parse(self.text()),
             Some(named) if named == Digest::of(annex) => {
                 UnverifiedDocument::join(self.clone(), text::annex::parse(&self.body, annex)?)
             }
@@ -442,29 +409,57 @@ impl UnverifiedLean {
     /// The same body with other signature lines.
     #[must_use]
     pub fn with_signatures(&self, signatures: Vec<Endorsement>) -> Self {
-        if let Some(map) = self.map() {
-            return Self::from_map(map.clone(), signatures);
-        }
-        let mut lines = Vec::new();
-        text::render_signatures(&signatures, &mut lines);
-        let text = [&self.text[..self.body_bytes], &lines].concat().into();
+        let text = match self.annex {
+            Some(_) => OnceLock::new(),
+            None => {
+                let mut text = self.text()[..self.body_bytes].to_vec();
+                text::render_signatures(&signatures, &mut text);
+                Bytes::from(text).into()
+            }
+        };
         Self {
             signatures,
-            text,
+            text: Arc::new(text),
             ..self.clone()
         }
     }
 
     /// The whole file: the body, then the signature lines.
+    ///
+    /// It is written at the first call and then kept, which doubles the memory. [`text_pieces`](Self::text_pieces)
+    /// keeps nothing.
     pub fn text(&self) -> &Bytes {
-        let Some(map) = self.map() else {
-            return &self.text;
-        };
-        self.map_text.get_or_init(|| {
-            let mut text = Vec::new();
-            text::map::write_body(map, &mut text);
-            text::render_signatures(&self.signatures, &mut text);
-            text.into()
-        })
+        self.text.get_or_init(|| self.to_text().into())
+    }
+
+    /// Writes out the whole file, and doesn't keep it.
+    pub fn to_text(&self) -> Vec<u8> {
+        let mut text = Vec::new();
+        (self.text_pieces()).for_each(|piece| text.extend_from_slice(&piece));
+        text.shrink_to_fit();
+        text
+    }
+
+    /// The whole file, in pieces that are written as they are asked for.
+    pub fn text_pieces(&self) -> Box<dyn Iterator<Item = Bytes> + Send + '_> {
+        let signatures = &self.signatures;
+        match (self.text.get(), self.map()) {
+            (Some(text), _) => Box::new(std::iter::once(text.clone())),
+            (None, Some(map)) => Box::new(text::pieces(
+                text::map::head(map),
+                map.entries(),
+                signatures,
+            )),
+            (None, None) => {
+                let header = text::render_header(&self.body, self.annex);
+                Box::new(text::pieces(header, self.body.entries.iter(), signatures))
+            }
+        }
+    }
+
+    /// Writes the whole file to `out`, a piece at a time.
+    pub fn write_text(&self, out: &mut impl io::Write) -> io::Result<()> {
+        self.text_pieces()
+            .try_for_each(|piece| out.write_all(&piece))
     }
 }

@@ -12,10 +12,12 @@ pub(crate) mod v1;
 use std::{
     iter::Peekable,
     str::{FromStr, Split},
-    sync::Arc,
 };
 
+use bytes::Bytes;
+
 use self::header::{ANNEX, read_header_line, read_signature};
+use self::sink::PIECE_BYTES;
 pub(crate) use self::{
     entry_line::write_traits,
     header::{render_header, render_signatures},
@@ -68,53 +70,34 @@ pub(crate) fn write_body(body: &Body, annex: Option<Digest>, out: &mut impl Sink
     }
 }
 
-/// The entries' lines in a text that is already written.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Lines<'a> {
-    pub(crate) entries: &'a [LeanEntry],
-    /// Where each starts in `text`, then where the last ends.
-    pub(crate) bounds: &'a [usize],
-    pub(crate) text: &'a [u8],
+/// The same for a document of format 2 without its annex.
+pub(crate) fn write_lean(body: &LeanBody, annex: Digest, out: &mut impl Sink) {
+    out.buffer().extend(render_header(body, Some(annex)));
+    (body.entries.iter()).for_each(|entry| entry_line::write(entry, out.buffer()));
 }
 
-/// Writes the entries' lines, and returns where each starts and the last ends. Each run of lines
-/// that is among `known` is copied: that takes a fraction of the time.
-pub(crate) fn render_entries(
-    entries: &[LeanEntry],
-    known: Lines<'_>,
-    out: &mut Vec<u8>,
-) -> Arc<[usize]> {
-    // Room for usual lines and the signatures, since growing would copy the text and double its memory.
-    let usual_bytes = |entry: &LeanEntry| {
-        let (ipv6, family) = (entry.ipv6.map_or(0, |_| 40), entry.family.map_or(0, |_| 21));
-        146 + ipv6 + family + entry.policy.as_str().len()
-    };
-    out.reserve_exact(entries.iter().map(usual_bytes).sum::<usize>() + 8192);
-    let mut bounds = Vec::with_capacity(entries.len() + 1);
-    bounds.push(out.len());
-    let (mut rest, mut at) = (entries, 0);
-    while let Some(entry) = rest.first() {
-        at += known.entries[at..]
-            .iter()
-            .take_while(|old| old.id < entry.id)
-            .count();
-        let pairs = known.entries[at..].iter().zip(rest);
-        let run = pairs.take_while(|(old, new)| old == new).count();
-        if run == 0 {
-            entry_line::write(entry, out);
-            bounds.push(out.len());
-        } else {
-            let (from, ends, to) = (
-                known.bounds[at],
-                &known.bounds[at + 1..=at + run],
-                out.len(),
-            );
-            out.extend_from_slice(&known.text[from..ends[run - 1]]);
-            bounds.extend(ends.iter().map(|end| to + (end - from)));
+/// A whole text, given all that comes before its entries.
+pub(crate) fn pieces<'a>(
+    head: Vec<u8>,
+    mut entries: impl Iterator<Item = &'a LeanEntry>,
+    signatures: &[Endorsement],
+) -> impl Iterator<Item = Bytes> {
+    let lines = std::iter::from_fn(move || {
+        let mut piece = Vec::with_capacity(PIECE_BYTES + MAX_LINE_BYTES);
+        while piece.len() < PIECE_BYTES
+            && let Some(entry) = entries.next()
+        {
+            entry_line::write(entry, &mut piece);
         }
-        (rest, at) = (&rest[run.max(1)..], at + run);
-    }
-    bounds.into()
+        (!piece.is_empty()).then_some(piece)
+    });
+    let mut tail = Vec::new();
+    render_signatures(signatures, &mut tail);
+    [head]
+        .into_iter()
+        .chain(lines)
+        .chain([tail])
+        .map(Bytes::from)
 }
 
 /// Checks a document's size, and reads its first line.
@@ -148,8 +131,8 @@ pub(crate) fn format_of(bytes: &[u8]) -> Result<Format, ParseError> {
 pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
     let mut reader = read(bytes, Form::List)?;
     LeanEntry::name_families(&mut reader.body.entries);
-    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures, None);
-    check_spelling(bytes, document.text())?;
+    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures);
+    check_spelling(bytes, document.text_pieces())?;
     Ok(document)
 }
 
@@ -278,14 +261,23 @@ fn numbered_lines(bytes: &[u8]) -> impl Iterator<Item = Result<(usize, &str), Pa
     })
 }
 
-fn check_spelling(read: &[u8], written: &[u8]) -> Result<(), ParseError> {
-    if read == written {
-        return Ok(());
+fn check_spelling(
+    read: &[u8],
+    written: impl IntoIterator<Item: AsRef<[u8]>>,
+) -> Result<(), ParseError> {
+    let fault_at = |same_bytes: usize| ParseError::Spelling {
+        line: 1 + read[..same_bytes].iter().filter(|it| **it == b'\n').count(),
+    };
+    let mut at = 0;
+    for piece in written {
+        let (piece, rest) = (piece.as_ref(), &read[at..]);
+        if !rest.starts_with(piece) {
+            let same = rest.iter().zip(piece).take_while(|(a, b)| a == b);
+            return Err(fault_at(at + same.count()));
+        }
+        at += piece.len();
     }
-    let same = read.iter().zip(written).take_while(|(a, b)| a == b);
-    Err(ParseError::Spelling {
-        line: 1 + same.filter(|(byte, _)| **byte == b'\n').count(),
-    })
+    (at == read.len()).then_some(()).ok_or_else(|| fault_at(at))
 }
 
 /// The space-separated fields of a line.

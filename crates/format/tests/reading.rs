@@ -126,21 +126,6 @@ fn documents_are_equal_if_their_bodies_and_signatures_are() {
 }
 
 #[test]
-fn lines_copied_from_a_like_document_are_those_that_would_be_written() {
-    let (older, mut body) = (unsigned(body(6)), body(8));
-    body.entries.remove(2);
-    body.entries[4].weight += 1;
-    let written = unsigned(body.clone());
-    let copied = UnverifiedLean::new(
-        body.lean(),
-        written.annex_digest().unwrap(),
-        Vec::new(),
-        Some(&older),
-    );
-    assert_eq!(copied.text(), written.text());
-}
-
-#[test]
 fn a_body_joins_only_the_document_that_shows_it_and_names_its_annex() {
     let lean = UnverifiedLean::clone(&unsigned(body(1)));
     let edits: [fn(&mut Entry); 2] = [|entry| entry.weight += 1, |entry| entry.bandwidth += 1];
@@ -294,7 +279,7 @@ fn a_text_is_read_up_to_48_mib_and_a_delta_can_hold_both() {
         text[..2].fill(b'\n');
         let is_too_large = |error| error == Some(ParseError::TooLarge);
         assert_eq!(is_too_large(UnverifiedLean::parse(&text).err()), excess > 0);
-        let lean = UnverifiedLean::new(body(0).lean(), Digest::of(&text), Vec::new(), None);
+        let lean = UnverifiedLean::new(body(0).lean(), Digest::of(&text), Vec::new());
         assert_eq!(is_too_large(lean.with_annex(&text).err()), excess > 0);
         let line = "x".repeat(text.len() - "lanternway-annex 2\n\n".len());
         let body = Body {

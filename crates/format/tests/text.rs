@@ -212,18 +212,18 @@ fn a_release_is_recommended_or_not_and_then_too_old_from_the_time_named() {
 }
 
 #[test]
-fn a_document_whose_lines_were_copied_can_be_copied_from_in_turn() {
-    let mut like = UnverifiedLean::clone(&written((0..6).map(testing::entry).collect()));
-    for changed in [4, 1, 5] {
-        let mut entries = Vec::from_iter((0..8).map(testing::entry));
-        entries[changed].weight = 7;
-        let fresh = written(entries);
-        let (body, annex) = (
-            fresh.unverified_body().lean(),
-            fresh.annex_digest().unwrap(),
-        );
-        like = UnverifiedLean::new(body, annex, Vec::new(), Some(&like));
-        assert_eq!(like.text(), fresh.text());
+fn a_long_text_is_the_same_in_pieces_and_a_misspelling_in_any_is_found() {
+    let document = written((0..500).map(testing::entry).collect());
+    let (text, lean) = (document.to_text(), document.to_lean());
+    let pieces = Vec::from_iter(lean.text_pieces());
+    assert!(pieces.len() > 4 && pieces.concat() == text && *lean.text() == text);
+    assert_eq!(lean.digest(), document.digest());
+    let text = String::from_utf8(text).unwrap();
+    for (at, _) in text.match_indices(" 1000 ").step_by(7) {
+        let misspelled = format!("{} 0{}", &text[..at], &text[at + 1..]);
+        let line = text[..at].lines().count();
+        let error = UnverifiedLean::parse(misspelled.as_bytes()).unwrap_err();
+        assert_eq!(error, lanternway_format::ParseError::Spelling { line });
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_download::{Caches, Guards, Server, SizeLimit};
-use lanternway_format::{AgeError, Document, LeanDocument, Period};
+use lanternway_format::{AgeError, AnyDocument as _, Document, LeanDocument, Period};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -88,7 +88,7 @@ impl Client {
     ) -> Result<Document, AnnexError> {
         let (mut servers, mut open) = (servers.into_iter(), JoinSet::new());
         let (mut limit, heard) = (
-            SizeLimit::new(caches, document.text().len()),
+            SizeLimit::new(caches, document.text_bytes()),
             Arc::new(Notify::new()),
         );
         let base_for = |server: &Server| {

@@ -57,10 +57,10 @@ struct Fields<'a> {
 pub(super) fn head(document: &UnverifiedLean) -> Option<Vec<u8>> {
     let (body, annex) = (document.unverified_body(), document.annex_digest()?);
     let signatures = document.signatures().to_vec();
-    let empty = UnverifiedLean::new(body.with_entries(Vec::new()), annex, signatures, None);
+    let empty = UnverifiedLean::new(body.with_entries(Vec::new()), annex, signatures);
     Some(binary::encode(&Head {
         entries: body.entries.len(),
-        text: empty.text().to_vec(),
+        text: empty.to_text(),
         map: document.map().map(|map| Ties {
             keys_root: map.keys_root().0,
             midstate: map.midstate().to_bytes(),
@@ -146,7 +146,6 @@ pub(super) fn read(
             header.with_entries(entries),
             annex,
             signatures,
-            None,
         ));
     };
     let midstate = Midstate::from_bytes(&ties.midstate).ok_or("its midstate is cut short")?;

@@ -38,7 +38,7 @@ impl Store {
             }
             self.make_folder()?;
             Draft::cancel_others(&path, &[]);
-            config::write_atomically(&path, split.document.text())?;
+            config::write_atomically_with(&path, |file| split.document.write_text(file))?;
             for (is_confirmed, period) in self.stored_splits().into_iter().rev().skip(MAX_SPLITS) {
                 remove(&self.split_path(period, is_confirmed))?;
             }

@@ -28,13 +28,19 @@ impl Midstate {
     /// That of a document which ends with a `parts` line.
     pub fn of(document: &UnverifiedLean) -> Option<Self> {
         let line = document.unverified_body().parts_line()?;
-        let start = &document.text()[..document.body_bytes() - line.len() - 2];
-        let ((blocks, rest), mut state) = (start.as_chunks(), FIRST_STATE);
-        compress256(&mut state, blocks);
+        let start_bytes = document.body_bytes() - line.len() - 2;
+        let (mut state, mut rest, mut left) = (FIRST_STATE, Vec::new(), start_bytes);
+        for piece in document.text_pieces() {
+            let piece = &piece[..piece.len().min(left)];
+            left -= piece.len();
+            rest.extend_from_slice(piece);
+            compress256(&mut state, rest.as_chunks().0);
+            rest.drain(..rest.len() / BLOCK_BYTES * BLOCK_BYTES);
+        }
         Some(Self {
-            start_bytes: start.len() as u32,
+            start_bytes: start_bytes as u32,
             state,
-            rest: rest.into(),
+            rest,
         })
     }
 

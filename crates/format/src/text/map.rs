@@ -3,7 +3,7 @@
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
-use super::{Fields, ParseError, Sink, check_spelling, entry_line, format_of, render_header};
+use super::{Fields, ParseError, check_spelling, format_of, render_header};
 use crate::parts::{HeldMap, Map, Midstate};
 use crate::{Digest, FieldError, Form, UnverifiedLean};
 
@@ -13,13 +13,15 @@ pub(crate) fn is_map(bytes: &[u8]) -> bool {
     (bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)).starts_with(FIRST_WORD.as_bytes())
 }
 
-/// Writes all of it but the signatures.
-pub(crate) fn write_body(map: &HeldMap, out: &mut impl Sink) {
+/// All that comes before its entries.
+pub(crate) fn head(map: &HeldMap) -> Vec<u8> {
     let midstate = BASE64.encode_to_string(map.midstate().to_bytes());
     let first = format!("{FIRST_WORD} {} {midstate}\n", map.keys_root());
-    out.buffer().extend(first.bytes());
-    (out.buffer()).extend(render_header(map.body(), Some(Digest::default())));
-    (map.entries()).for_each(|entry| entry_line::write(entry, out.buffer()));
+    [
+        first.into_bytes(),
+        render_header(map.body(), Some(Digest::default())),
+    ]
+    .concat()
 }
 
 pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
@@ -46,6 +48,6 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
     let entries = std::mem::take(&mut read.body.entries);
     let map = HeldMap::new(Map::new(read.body, entries)?, root, midstate);
     let document = UnverifiedLean::from_map(map, read.signatures);
-    check_spelling(bytes, document.text())?;
+    check_spelling(bytes, document.text_pieces())?;
     Ok(document)
 }

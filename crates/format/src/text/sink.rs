@@ -5,7 +5,7 @@ use sha2::{Digest as _, Sha256};
 use crate::{Digest, work::Work};
 
 /// A piece of this size is still in the processor's cache when it is hashed.
-const PIECE_BYTES: usize = 16 << 10;
+pub(super) const PIECE_BYTES: usize = 16 << 10;
 
 pub(crate) trait Sink {
     /// Where to append the next line.

@@ -57,7 +57,7 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedDocument, ParseError> {
         }
     }
     let document = UnverifiedDocument::new(body, signatures);
-    check_spelling(bytes, &document.to_text())?;
+    check_spelling(bytes, [document.to_text()])?;
     Ok(document)
 }
 

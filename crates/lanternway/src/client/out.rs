@@ -5,17 +5,18 @@
 //! the file: whoever changes the file after that look has cancelled the draft. A removal has a draft too.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead as _, BufReader, ErrorKind, Read as _, Write as _};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use lanternway_client::Client;
 use lanternway_files::{Draft, Lock, config};
-use lanternway_format::limits::MAX_ANNEX_BYTES;
-use lanternway_format::{Digest, Document, LeanDocument, Timestamp, Trust, UnverifiedLean};
+use lanternway_format::limits::{MAX_ANNEX_BYTES, MAX_DOCUMENT_BYTES};
+use lanternway_format::{Digest, Document, LeanDocument, Period, Timestamp, Trust, UnverifiedLean};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
@@ -56,12 +57,11 @@ impl Out<'_> {
             let Ok(document) = directory.document() else {
                 return Ok(None);
             };
-            let written = self.read();
-            if let Some(later) = written.clone().and_then(|it| self.later_than(document, it)) {
+            if let Some(later) = self.later_than(document) {
                 return Ok(Some(later));
             }
             // That it is there already matters on a full disk.
-            let is_there = written.is_some_and(|it| it.text() == document.text());
+            let is_there = self.has(document);
             let is_drafted = draft.as_ref().is_some_and(|it| it.0 == document.digest());
             let has_old_annex = self.has_annex && annex.is_file() && !self.has_annex_of(document);
             if !(is_there || is_drafted || lacks_room && has_old_annex)
@@ -69,7 +69,7 @@ impl Out<'_> {
             {
                 // A slow disk must not cost the turn.
                 drop(turn);
-                match Draft::write(&file, document.text()) {
+                match Draft::write_with(&file, |out| document.write_text(out)) {
                     // That annex must go anyway, and its room may be enough.
                     Err(_) if has_old_annex && !has_made_room => lacks_room = true,
                     written => draft = Some((document.digest(), written?)),
@@ -89,7 +89,7 @@ impl Out<'_> {
                 }
             }
             let drafted = draft.take().filter(|_| is_drafted).map(|it| it.1);
-            if !is_there && !put(self.path, &mut pipe, drafted, document.text()).await? {
+            if !is_there && !put(self.path, &mut pipe, drafted, document.text_pieces()).await? {
                 continue;
             }
             // A pipe's reader may have taken so long that it needs another list.
@@ -108,7 +108,7 @@ impl Out<'_> {
     /// Returns `false` if the annex has come too late, when its list is no longer in the file.
     pub async fn deliver_annex(&self, whole: &Document) -> anyhow::Result<bool> {
         let path = annex_beside(self.path);
-        let (mut pipe, text) = (open_if_pipe(&path).await?, whole.annex_text());
+        let (mut pipe, text) = (open_if_pipe(&path).await?, Bytes::from(whole.annex_text()));
         loop {
             let draft = plain_file(&path)?.map(|file| Draft::write(&file, &text));
             let draft = draft.transpose()?;
@@ -119,7 +119,7 @@ impl Out<'_> {
             if is_file && self.read().is_none_or(|list| list.id() != whole.id()) {
                 return Ok(false);
             }
-            if put(&path, &mut pipe, draft, &text).await? {
+            if put(&path, &mut pipe, draft, [text.clone()]).await? {
                 return Ok(true);
             }
         }
@@ -127,7 +127,7 @@ impl Out<'_> {
 
     /// When the list in the file expires. A void one always has.
     pub fn expiry(&self) -> Option<Timestamp> {
-        let (network, period) = (self.client.network(), self.read()?.period());
+        let (network, period) = (self.client.network(), self.period()?);
         Some(match network.is_void(period) {
             true => Timestamp(0),
             false => network.schedule().usable_until(period),
@@ -180,13 +180,40 @@ impl Out<'_> {
         Some(document).filter(|it| it.unverified_body().network == self.client.network().id())
     }
 
-    /// The `written` list, if it is a true one that replacing would be a step back from. The state
+    /// The period of the list in the file, by its header alone. Reading it all would double the client's memory.
+    fn period(&self) -> Option<Period> {
+        let lines = BufReader::new(self.open()?.take(MAX_DOCUMENT_BYTES as u64)).lines();
+        let is_header = |line: &String| !line.starts_with("relay ") && !line.starts_with("cache ");
+        let header = lines.map_while(Result::ok).take_while(is_header);
+        let header = String::from_iter(header.map(|line| line + "\n"));
+        let list = UnverifiedLean::parse_held(header.as_bytes()).ok()?;
+        (list.unverified_body().network == self.client.network().id()).then(|| list.period())
+    }
+
+    /// Whether the file has just this list's text.
+    fn has(&self, document: &LeanDocument) -> bool {
+        self.open().is_some_and(|mut file| {
+            let mut comes_next = |piece: &[u8]| {
+                let mut read = vec![0; piece.len()];
+                file.read_exact(&mut read).is_ok() && read == piece
+            };
+            document.text_pieces().all(|it| comes_next(&it)) && matches!(file.read(&mut [0]), Ok(0))
+        })
+    }
+
+    fn open(&self) -> Option<File> {
+        File::open(Some(self.path).filter(|path| path.is_file())?).ok()
+    }
+
+    /// The list in the file, if it is a true one that replacing would be a step back from. The state
     /// folder may have failed to take it, or another client may have written it.
-    fn later_than(&self, own: &LeanDocument, written: UnverifiedLean) -> Option<LeanDocument> {
-        let network = self.client.network();
-        let usable = (network.schedule()).check_usable(written.period(), self.client.now());
-        let is_later = written.period() > own.period() && usable.is_ok();
-        is_later.then(|| Trust::new(network.clone()).verify(written).ok())?
+    fn later_than(&self, own: &LeanDocument) -> Option<LeanDocument> {
+        let (network, now) = (self.client.network(), self.client.now());
+        let is_later =
+            |it: Period| it > own.period() && network.schedule().check_usable(it, now).is_ok();
+        self.period().filter(|period| is_later(*period))?;
+        let written = self.read().filter(|it| is_later(it.period()))?;
+        Trust::new(network.clone()).verify(written).ok()
     }
 }
 
@@ -210,21 +237,31 @@ impl Drop for Turn {
     }
 }
 
-/// Gives `text` to a pipe, a plain file or a device. Returns `false` if the draft had been cancelled.
+/// Gives a text to a pipe, a plain file or a device. Returns `false` if the draft had been cancelled.
 ///
 /// Nothing is cut short in a pipe: its reader would see no end, and take the next list for the rest.
 async fn put(
     path: &Path,
     pipe: &mut Option<pipe::Sender>,
     draft: Option<Draft>,
-    text: &[u8],
+    pieces: impl IntoIterator<Item = Bytes>,
 ) -> anyhow::Result<bool> {
-    let written = match (pipe, draft) {
-        (Some(pipe), _) => pipe.write_all(text).await,
+    match (pipe, draft) {
+        (Some(pipe), _) => {
+            for piece in pieces {
+                pipe.write_all(&piece).await.with_context(|| name(path))?;
+            }
+        }
         (None, Some(draft)) => return Ok(draft.commit()?),
-        (None, None) => fs::write(path, text),
-    };
-    written.map(|()| true).with_context(|| name(path))
+        (None, None) => {
+            let write =
+                |mut device: File| pieces.into_iter().try_for_each(|it| device.write_all(&it));
+            File::create(path)
+                .and_then(write)
+                .with_context(|| name(path))?;
+        }
+    }
+    Ok(true)
 }
 
 /// Waits for a reader, without blocking the thread that follows the list and takes signals.
