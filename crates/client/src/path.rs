@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use lanternway_format::{AgeError, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role};
 use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 
 use crate::path_guards::FIRST_GUARDS;
@@ -216,17 +217,27 @@ impl Directory {
             && !self.are_related(relay, other)
     }
 
-    /// One of the candidates, by weight. A relay that isn't `Fast` would slow the whole path down,
-    /// so it is drawn only where there is no other.
-    pub(crate) fn draw<'a>(
+    /// One of the candidates, by weight.
+    fn draw<'a>(
         &self,
         hop: Hop,
         candidates: &[&'a LeanEntry],
         rng: &mut impl RngExt,
     ) -> Result<&'a LeanEntry, ChoiceError> {
+        self.lot(hop, candidates)
+            .draw(rng)
+            .ok_or(ChoiceError::NoRelay(hop))
+    }
+
+    /// A relay that isn't `Fast` would slow the whole path down, so it is drawn only where there is no other.
+    pub(crate) fn lot<'a>(&self, hop: Hop, candidates: &[&'a LeanEntry]) -> Lot<'a> {
         let is_fast = |relay: &&LeanEntry| relay.flags.contains(Flags::FAST);
         let fast: Vec<_> = candidates.iter().copied().filter(is_fast).collect();
-        let candidates = if fast.is_empty() { candidates } else { &fast };
+        let relays = if fast.is_empty() {
+            candidates.into()
+        } else {
+            fast
+        };
         let shares = &self.document.body().position_weights;
         let weight = |relay: &&LeanEntry| {
             let share = match hop {
@@ -237,10 +248,8 @@ impl Directory {
             };
             u64::from(relay.weight) * u64::from(share)
         };
-        // If none gives any weight to this position, an even choice is better than no path.
-        let chosen = candidates.choose_weighted(rng, weight).ok();
-        let chosen = chosen.or_else(|| candidates.choose(rng));
-        chosen.copied().ok_or(ChoiceError::NoRelay(hop))
+        let weights = WeightedIndex::new(relays.iter().map(weight)).ok();
+        Lot { relays, weights }
     }
 
     fn are_related(&self, a: &LeanEntry, b: &LeanEntry) -> bool {
@@ -251,6 +260,22 @@ impl Directory {
         a.id == b.id
             || a.family.is_some() && a.family == b.family
             || !self.network.is_test() && neighbours()
+    }
+}
+
+/// Relays to draw from, any number of times.
+pub(crate) struct Lot<'a> {
+    relays: Vec<&'a LeanEntry>,
+    weights: Option<WeightedIndex<u64>>,
+}
+
+impl<'a> Lot<'a> {
+    pub fn draw(&self, rng: &mut impl RngExt) -> Option<&'a LeanEntry> {
+        match &self.weights {
+            Some(weights) => Some(self.relays[rng.sample(weights)]),
+            // If none gives any weight to this position, an even choice is better than no path.
+            None => self.relays.choose(rng).copied(),
+        }
     }
 }
 

@@ -145,11 +145,20 @@ impl PathGuards {
             return;
         }
         let mut candidates = directory.candidates(Hop::Guard, &usable);
+        let (mut lot, mut drawn) = (directory.lot(Hop::Guard, &candidates), Vec::new());
         for _ in 0..free {
-            let Ok(relay) = directory.draw(Hop::Guard, &candidates, rng) else {
-                break;
+            let fits = |relay: &&LeanEntry| {
+                (drawn.iter()).all(|other: &&LeanEntry| directory.fits(Hop::Guard, relay, other))
             };
-            candidates.retain(|other| directory.fits(Hop::Guard, other, relay));
+            // The chances are those of a lot without the misfits, which is made only if they keep coming up.
+            let relay = (0..MAX_TRIED).filter_map(|_| lot.draw(rng)).find(fits);
+            let relay = relay.or_else(|| {
+                candidates.retain(fits);
+                lot = directory.lot(Hop::Guard, &candidates);
+                lot.draw(rng)
+            });
+            let Some(relay) = relay else { break };
+            drawn.push(relay);
             let until = after(rng.random_range(lifetimes.clone()));
             self.0.push(Guard {
                 id: if has_ids { relay.id } else { new_alias(rng) },
