@@ -67,16 +67,17 @@ impl Assembler<'_> {
 }
 
 impl Receiver for Assembler<'_> {
-    fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection> {
-        let update = parts.concat();
+    fn check(&mut self, update: &Bytes, limit_bytes: usize) -> Result<Period, Rejection> {
+        // The list is about to need that memory.
+        (self.client.held().prefix).take_if(|start| update.starts_with(&start.bytes));
         self.was_misfit = false;
-        let from = lanternway_codec::peek(&update)?.base;
+        let from = lanternway_codec::peek(update)?.base;
         let via = from.map_or(Via::Snapshot, |_| Via::Delta);
-        let decoded = decode_held_within(self.base.as_deref(), &update, limit_bytes);
+        let decoded = decode_held_within(self.base.as_deref(), update, limit_bytes);
         // No base accounts for a broken frame.
         self.was_misfit = decoded.is_err()
             && (self.base.as_ref()).is_some_and(|base| Some(base.period()) == from)
-            && lanternway_codec::lean_part(&update).is_ok_and(|it| it.len() == update.len());
+            && lanternway_codec::lean_part(update).is_ok_and(|it| it.len() == update.len());
         let document = match decoded {
             Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
             document => document?,

@@ -86,7 +86,7 @@ impl Client {
             if let Base::Earlier(Some(period)) = memory.base {
                 let given = given.clone().filter(|given| given.period() == period);
                 earlier_base = given.map_or_else(
-                    || store.load_period(period, &trust),
+                    || store.load_period(period, &trust, lists.next.as_deref()),
                     |given| Ok(Some(given)),
                 )?;
             }

@@ -140,7 +140,7 @@ fn sorted<'a>(said: impl Iterator<Item = &'a ServerTime>) -> Vec<Timestamp> {
 struct Nothing;
 
 impl Receiver for Nothing {
-    fn check(&mut self, _: &[Bytes], _: usize) -> Result<Period, Rejection> {
+    fn check(&mut self, _: &Bytes, _: usize) -> Result<Period, Rejection> {
         Err("no update was asked for".into())
     }
 }

@@ -109,11 +109,11 @@ impl<'a> Job<'a> {
 
 /// Judges each complete update.
 pub trait Receiver {
-    /// Checks the update that `parts` spell in order, and returns the period that it leads to.
+    /// Checks an update, and returns the period that it leads to.
     ///
     /// It is a snapshot, or a delta from the job's base, whatever was accepted since. If it would
     /// add more than `limit_bytes` of text, the rejection is [`Outsized`].
-    fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection>;
+    fn check(&mut self, update: &Bytes, limit_bytes: usize) -> Result<Period, Rejection>;
 
     /// Whether the update that was checked last is a delta from the base's period that doesn't fit the base.
     fn was_misfit(&self) -> bool {

@@ -98,6 +98,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     if matches!(
         command,
         Command::Node(node::Command::Authority { .. } | node::Command::Cache { .. })
+            | Command::Client(_)
     ) {
         lanternway_allocator::return_freed_memory_at_once();
     }

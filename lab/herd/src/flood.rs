@@ -371,7 +371,7 @@ impl Flooder {
 struct Careless(Period);
 
 impl Receiver for Careless {
-    fn check(&mut self, _: &[Bytes], _: usize) -> Result<Period, Rejection> {
+    fn check(&mut self, _: &Bytes, _: usize) -> Result<Period, Rejection> {
         Ok(self.0)
     }
 }

@@ -154,14 +154,14 @@ struct Comparer<'a> {
 }
 
 impl Receiver for Comparer<'_> {
-    fn check(&mut self, parts: &[Bytes], _: usize) -> Result<Period, Rejection> {
+    fn check(&mut self, bytes: &Bytes, _: usize) -> Result<Period, Rejection> {
         let base = self.base.as_deref();
         let update = match self
             .library
-            .find(base.map(Held::period), |update| spell(parts, &update.bytes))
+            .find(base.map(Held::period), |update| update.bytes == bytes)
         {
             Some(update) => update,
-            None => self.library.verify(base, parts.concat().into())?,
+            None => self.library.verify(base, bytes.clone())?,
         };
         let period = update.target.period();
         if Some(period) > self.newest.as_deref().map(Held::period) {
@@ -169,12 +169,4 @@ impl Receiver for Comparer<'_> {
         }
         Ok(period)
     }
-}
-
-fn spell(parts: &[Bytes], whole: &[u8]) -> bool {
-    parts.iter().map(Bytes::len).sum::<usize>() == whole.len()
-        && parts
-            .iter()
-            .try_fold(whole, |rest, part| rest.strip_prefix(&part[..]))
-            .is_some()
 }

@@ -21,9 +21,12 @@ const FIRST_LINE: &[u8; 25] = b"lanternway stored list 1\n";
 const MAX_FILES: usize = 32;
 
 /// Reads a list from its files: a whole one, and then changes. A lone file may also be a document's text.
-pub(super) fn read(files: &[PathBuf]) -> Result<UnverifiedLean, Box<dyn Error>> {
+pub(super) fn read(
+    files: &[PathBuf],
+    like: Option<&UnverifiedLean>,
+) -> Result<UnverifiedLean, Box<dyn Error>> {
     match (Chain::open(files), files) {
-        (Ok(mut chain), _) => records::read(&chain.head, &mut chain.records),
+        (Ok(mut chain), _) => records::read(&chain.head, &mut chain.records, like),
         (Err(error), [file]) if error.kind() == ErrorKind::InvalidData => {
             let text = config::read_bytes(file, MAX_DOCUMENT_BYTES as u64);
             Ok(UnverifiedLean::parse_held(&text.map_err(|it| it.cause)?)?)

@@ -38,10 +38,13 @@ impl Store {
     pub fn load(&self, trust: &Trust, base: Base, now: Timestamp) -> Result<Lists, FileError> {
         loop {
             let periods = self.periods();
-            let mut documents = (periods.iter().rev())
-                .filter_map(|period| self.load_period(*period, trust).transpose());
+            let mut unread = periods.iter().rev();
+            let mut load_next = |like: Option<&UnverifiedLean>| {
+                let load = |period: &Period| self.load_period(*period, trust, like).transpose();
+                unread.find_map(load).transpose()
+            };
             let mut lists = Lists {
-                next: documents.next().transpose()?,
+                next: load_next(None)?,
                 ..Lists::default()
             };
             if let Some(newest) = lists.newest_period() {
@@ -52,7 +55,7 @@ impl Store {
                     // A base is kept after a later list has come into use, and so is no sign that none has.
                     let may_be_used =
                         |it: &LeanDocument| is_marked || base != Base::Earlier(Some(it.period()));
-                    lists.current = documents.next().transpose()?.filter(may_be_used);
+                    lists.current = load_next(lists.next.as_deref())?.filter(may_be_used);
                 }
                 // Earlier releases left no mark, but removed the earlier list at the switch.
                 lists.is_next_unused = is_marked || lists.current.is_some();
@@ -67,7 +70,7 @@ impl Store {
     /// Whether a start would find a later list than `period`. A damaged or void file is none.
     pub fn has_good_after(&self, period: Option<Period>, trust: &Trust) -> bool {
         let mut held = self.periods().into_iter();
-        held.any(|it| Some(it) > period && !matches!(self.load_period(it, trust), Ok(None)))
+        held.any(|it| Some(it) > period && !matches!(self.load_period(it, trust, None), Ok(None)))
     }
 
     pub fn has(&self, period: Period) -> bool {
@@ -78,12 +81,14 @@ impl Store {
         self.listing(form).held().contains(&period)
     }
 
+    /// It shares what it can with the list that is `like` it.
     pub fn load_period(
         &self,
         period: Period,
         trust: &Trust,
+        like: Option<&UnverifiedLean>,
     ) -> Result<Option<LeanDocument>, FileError> {
-        let load = |form| self.load_as(period, form, trust).transpose();
+        let load = |form| self.load_as(period, form, trust, like).transpose();
         FORMS.into_iter().find_map(load).transpose()
     }
 
@@ -93,12 +98,13 @@ impl Store {
         period: Period,
         form: Form,
         trust: &Trust,
+        like: Option<&UnverifiedLean>,
     ) -> Result<Option<LeanDocument>, FileError> {
         let files = self.files_of(period, form);
         let Some(path) = files.last() else {
             return Ok(None);
         };
-        let damage = match chain::read(&files) {
+        let damage = match chain::read(&files, like) {
             Ok(document) => match trust.verify(document.clone()) {
                 Ok(document) => return Ok(Some(document)),
                 Err(error @ VerifyError::OtherNetwork { .. }) if is_as_signed(&document) => {
@@ -114,7 +120,7 @@ impl Store {
             },
             // Another client has renamed one of them.
             Err(_) if self.files_of(period, form) != files => {
-                return self.load_as(period, form, trust);
+                return self.load_as(period, form, trust, like);
             }
             Err(error) => FileError::new(path, error),
         };
@@ -265,7 +271,7 @@ mod tests {
             fs::remove_file(&base).unwrap();
             pipe.write_all(&bytes).unwrap();
         });
-        let loaded = store.load_period(Period(3), &test.trust()).unwrap();
+        let loaded = store.load_period(Period(3), &test.trust(), None).unwrap();
         assert_eq!(loaded, Some(list(3).lean()));
     }
 }

@@ -73,7 +73,7 @@ pub(super) fn each_record(
     mut take: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut record, no_exit) = (Vec::new(), ExitPolicy::reject_all());
-    let mut add = |key: [u8; KEY_BYTES], entry: &LeanEntry| {
+    keyed(document).try_for_each(|(key, entry)| {
         let has_keys = !entry.lacks_keys();
         let fields = Fields {
             role: entry.role,
@@ -92,10 +92,16 @@ pub(super) fn each_record(
         record.extend_from_slice(&key);
         postcard::to_io(&fields, &mut record).map_err(io::Error::other)?;
         take(&record)
-    };
+    })
+}
+
+/// The entries in the order of their records, each with its key.
+fn keyed(
+    document: &UnverifiedLean,
+) -> Box<dyn Iterator<Item = ([u8; KEY_BYTES], &LeanEntry)> + '_> {
     match document.map() {
-        None => (document.unverified_body().entries.iter()).try_for_each(|it| add(it.id.0, it)),
-        Some(map) => map.entries().try_for_each(|it| add(address_key(it), it)),
+        None => Box::new((document.unverified_body().entries.iter()).map(|it| (it.id.0, it))),
+        Some(map) => Box::new(map.entries().map(|it| (address_key(it), it))),
     }
 }
 
@@ -107,9 +113,12 @@ fn address_key(entry: &LeanEntry) -> [u8; KEY_BYTES] {
 }
 
 /// Every field shows in what is hashed, so the signatures find any damage that this doesn't.
+///
+/// An entry is shared with the list `like` this one, if that has the same.
 pub(super) fn read(
     head: &[u8],
     records: &mut dyn BufRead,
+    like: Option<&UnverifiedLean>,
 ) -> Result<UnverifiedLean, Box<dyn Error>> {
     let head: Head = binary::decode(head)?;
     let empty = UnverifiedLean::parse(&head.text)?;
@@ -117,13 +126,14 @@ pub(super) fn read(
     let count = head.entries.min(MAX_ENTRIES);
     let (mut entries, mut record) = (Vec::with_capacity(count), Vec::new());
     let (mut versions, mut policies) = (HashMap::new(), HashMap::new());
+    let mut others = like.into_iter().flat_map(keyed).peekable();
     while entries.len() < count && read_record(records, &mut record)? {
         let (key, rest) = record
             .split_at_checked(KEY_BYTES)
             .ok_or("a record has no key")?;
         let fields: Fields<'_> = postcard::from_bytes(rest)?;
         let policy = fields.policy.map(|text| shared(&mut policies, text));
-        let entry = LeanFields {
+        let mut entry = LeanFields {
             role: fields.role,
             id: Fingerprint(fields.id.unwrap_or(key).try_into()?),
             onion_key: PublicKey(fields.onion_key.unwrap_or(&[0; 32]).try_into()?),
@@ -137,8 +147,15 @@ pub(super) fn read(
             extension: fields.extension.parse()?,
         };
         // Beside an unknown flag, the text has only the extension's list.
-        let flags = entry.extension.known_flags().unwrap_or(entry.flags);
-        entries.push(LeanFields { flags, ..entry }.into());
+        entry.flags = entry.extension.known_flags().unwrap_or(entry.flags);
+        while others.next_if(|other| other.0[..] < *key).is_some() {}
+        let other = others.next_if(|other| other.0 == key).map(|it| it.1);
+        if let Some(other) = other.filter(|_| fields.onion_key.is_none()) {
+            // The map puts these stand-ins right, if they aren't.
+            (entry.id, entry.onion_key) = (other.id, other.onion_key);
+        }
+        let same = other.filter(|other| ***other == entry).cloned();
+        entries.push(same.unwrap_or_else(|| entry.into()));
     }
     let (header, signatures) = (empty.unverified_body(), empty.signatures().to_vec());
     let Some(ties) = head.map else {

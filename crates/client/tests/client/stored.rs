@@ -1,10 +1,11 @@
 //! Lists that are stored as their changes from earlier ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::sync::{Arc, Mutex};
 
 use lanternway_client::{Builder, Client, Period};
-use lanternway_format::{Body, Document, Flags, Form, Role};
+use lanternway_format::{Body, Document, Flags, Form, Role, UnverifiedLean};
 use tempfile::TempDir;
 
 use crate::scripted::*;
@@ -45,6 +46,13 @@ impl Folder {
         let mut body: Body = test.body(Period(period), None, entries.collect());
         body.commit_to_parts();
         test.sign(body)
+    }
+
+    /// The same where relays prove their keys.
+    fn proving(&self, period: u64, relays: u32) -> Document {
+        let mut body = Body::clone(self.list(period, relays).body());
+        lanternway_format::testing::prove_keys(&mut body);
+        self.stage.test.sign(body)
     }
 
     fn client_in(&self, period: u64) -> Builder {
@@ -100,11 +108,7 @@ fn a_period_costs_a_small_part_of_the_list_and_the_folder_stays_bounded() {
 #[test]
 fn maps_are_stored_as_changes_too_and_apart_from_whole_lists() {
     let folder = Folder::new();
-    let lists = [100, 101, 102].map(|period| {
-        let mut body = Body::clone(folder.list(period, 8000).body());
-        lanternway_format::testing::prove_keys(&mut body);
-        folder.stage.test.sign(body)
-    });
+    let lists = [100, 101, 102].map(|period| folder.proving(period, 8000));
     for map in lists.iter().map(|list| list.lean().to_map().unwrap()) {
         let client = || folder.client_in(map.period().0);
         client().holding(map.clone()).build().unwrap();
@@ -120,6 +124,41 @@ fn maps_are_stored_as_changes_too_and_apart_from_whole_lists() {
         "document-102.map.from-101",
     ];
     assert_eq!(folder.names(), names);
+}
+
+#[test]
+fn a_list_shares_its_unchanged_entries_with_the_one_before_after_a_delta_and_after_a_start() {
+    for form in [Form::List, Form::Map] {
+        let folder = Folder::new();
+        let [old, new] = [100, 101].map(|period| match form {
+            Form::List => folder.list(period, 1000).lean(),
+            Form::Map => folder.proving(period, 1000).lean().to_map().unwrap(),
+        });
+        let count_own = |old: &UnverifiedLean, new: &UnverifiedLean| {
+            let places = |list: &UnverifiedLean| {
+                let entries = list.unverified_body().entries.iter();
+                BTreeSet::from_iter(entries.map(|entry| &raw const **entry))
+            };
+            places(new).difference(&places(old)).count()
+        };
+        // Twenty have a new weight, one joins, and the last has a new `parts` line.
+        let delta = lanternway_codec::encode_lean(Some(&old), &new);
+        let rebuilt = lanternway_codec::decode_held_within(Some(&old), &delta, usize::MAX);
+        assert!(count_own(&old, &rebuilt.unwrap()) <= 22, "{form}");
+
+        for list in [old, new] {
+            folder.client_in(100).holding(list).build().unwrap();
+        }
+        let time = Arc::new(Mutex::new(folder.stage.top_of(100)));
+        let clock = time.clone();
+        let client = folder.client_in(100).clock(move || *clock.lock().unwrap());
+        let client = client.build().unwrap();
+        let first = client.directory().unwrap();
+        *time.lock().unwrap() = folder.stage.top_of(101);
+        let second = client.directory().unwrap();
+        let own = count_own(first.document().unwrap(), second.document().unwrap());
+        assert!((1..=22).contains(&own), "{form}: {own}");
+    }
 }
 
 #[test]

@@ -158,24 +158,40 @@ impl Blocks {
         self.drafts.retain(is_kept);
     }
 
-    /// The blocks without their padding, and when each had come.
-    pub fn parts(&self) -> impl Iterator<Item = (Bytes, Duration)> {
-        let mut left = (self.outline.length - self.outline.padding) as usize;
+    /// When each block had come, and its length without padding.
+    pub fn arrivals(&self) -> impl Iterator<Item = (Duration, u64)> {
+        let mut left = u64::from(self.outline.length - self.outline.padding);
         self.checked.iter().map(move |(bytes, time)| {
-            let part = bytes.slice(..bytes.len().min(left));
-            left -= part.len();
-            (part, *time)
+            let length = left.min(bytes.len() as u64);
+            left -= length;
+            (*time, length)
         })
     }
 
-    /// Puts the whole quarters that have come in `prefix`, if there are any and it lacks them.
+    /// The whole update. The blocks become slices of it, without their padding, so it is in memory only once.
+    pub fn join(&mut self, tail: &[u8]) -> Bytes {
+        let lengths = Vec::from_iter(self.arrivals().map(|(_, length)| length as usize));
+        let mut update = Vec::with_capacity(lengths.iter().sum::<usize>() + tail.len());
+        for ((block, _), length) in self.checked.iter_mut().zip(&lengths) {
+            update.extend_from_slice(&std::mem::take(block)[..*length]);
+        }
+        update.extend_from_slice(tail);
+        let update = Bytes::from(update);
+        let mut rest = update.clone();
+        for ((block, _), length) in self.checked.iter_mut().zip(lengths) {
+            *block = rest.split_to(length);
+        }
+        update
+    }
+
+    /// Puts the whole quarters that have come in `prefix`, if it lacks them and the update isn't whole.
     pub fn update_prefix(&self, prefix: &mut Option<Prefix>) {
         let (count, whole) = (self.checked.len(), self.missing.trailing_zeros() as usize);
         let quarters = (0..4).map(|quarters| count * quarters / 4);
         let kept = quarters.filter(|kept| *kept <= whole).max().unwrap_or(0);
         let kept_bytes = kept as u64 * self.block_bytes();
         let is_current = |it: &Prefix| it.bytes.len() as u64 == kept_bytes && self.is_source_of(it);
-        if kept > 0 && !prefix.as_ref().is_some_and(is_current) {
+        if kept > 0 && self.missing != 0 && !prefix.as_ref().is_some_and(is_current) {
             let blocks = Vec::from_iter(self.checked[..kept].iter().map(|(bytes, _)| &bytes[..]));
             let (outline, bytes) = (self.digest(), blocks.concat().into());
             *prefix = Some(Prefix { outline, bytes });

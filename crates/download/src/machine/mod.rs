@@ -150,6 +150,8 @@ impl<'a> Download<'a> {
         while self.outcome.is_none()
             && let Some(delivery) = self.offers.0.iter_mut().find_map(|it| it.take_delivery())
         {
+            // This drops the copy of its start, before the list takes memory too.
+            self.resumption.update(&self.offers, &self.session);
             self.check(delivery, receiver);
         }
     }
@@ -262,7 +264,7 @@ impl<'a> Download<'a> {
     fn check(&mut self, delivery: Delivery, receiver: &mut dyn Receiver) {
         let (session, source) = (&mut self.session, delivery.source);
         let limit_bytes = session.limit.text_bytes();
-        let period = match receiver.check(&delivery.parts, limit_bytes) {
+        let period = match receiver.check(&delivery.update, limit_bytes) {
             Ok(period) => period,
             Err(rejection) if rejection.is::<Outsized>() => {
                 session.handle_claim(source, u64::MAX);

@@ -216,17 +216,16 @@ impl Offer {
 
     /// The update, once all of it has come. If it is refused, another source's tail may follow.
     pub fn take_delivery(&mut self) -> Option<Delivery> {
-        let Some((_, blocks)) = &self.blocks else {
+        let Some((_, blocks)) = &mut self.blocks else {
             return self.whole.take();
         };
         let (source, way, tail) = self.tails.pop_if(|_| blocks.missing == 0)?;
-        let arrivals = blocks.parts().map(|(part, at)| (at, part.len() as u64));
         Some(Delivery {
             source,
             way,
             period: self.period,
-            parts: blocks.parts().map(|(part, _)| part).chain([tail]).collect(),
-            arrivals: arrivals.collect(),
+            update: blocks.join(&tail),
+            arrivals: blocks.arrivals().collect(),
             suspects: self.suspects.clone(),
         })
     }

@@ -198,7 +198,7 @@ impl Offer {
                     way: session.way_of(fetch.link),
                     period: self.period,
                     arrivals: vec![(session.now, fetch.offset)],
-                    parts: vec![std::mem::take(&mut fetch.whole).into()],
+                    update: std::mem::take(&mut fetch.whole).into(),
                     suspects: Vec::new(),
                 });
                 self.dismiss(source, session);

@@ -53,7 +53,7 @@ pub(super) struct Delivery {
     pub way: Way,
     /// The period that it was said to lead to.
     pub period: Option<Period>,
-    pub parts: Vec<Bytes>,
+    pub update: Bytes,
     pub arrivals: Vec<(Duration, u64)>,
     /// Who sent other bytes. They lied if this proves true.
     pub suspects: Vec<SourceId>,

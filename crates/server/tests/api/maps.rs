@@ -100,11 +100,10 @@ struct Taker {
 }
 
 impl Receiver for Taker {
-    fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection> {
-        let update = parts.concat();
-        let document = decode_held_within(self.base.as_ref(), &update, limit_bytes)?;
+    fn check(&mut self, update: &Bytes, limit_bytes: usize) -> Result<Period, Rejection> {
+        let document = decode_held_within(self.base.as_ref(), update, limit_bytes)?;
         let document = self.trust.verify(document)?;
-        self.taken = Some((document.form(), peek(&update)?.base.unwrap_or_default().0));
+        self.taken = Some((document.form(), peek(update)?.base.unwrap_or_default().0));
         Ok(document.period())
     }
 }
