@@ -1,7 +1,9 @@
 //! Stored bytes, which every release must read alike.
 
-use lanternway_codec::{DecodeError, apply, decode, decode_lean, encode, encode_lean};
-use lanternway_format::{Body, Document, Format, Period, Profile, UnverifiedLean};
+use lanternway_codec::{
+    DecodeError, apply, decode, decode_held_within, decode_lean, encode, encode_lean,
+};
+use lanternway_format::{Body, Document, Format, Period, Profile, UnverifiedLean, testing};
 
 use crate::network;
 
@@ -73,9 +75,7 @@ fn the_vector_in_the_specification_is_what_the_codec_does() {
     );
 }
 
-/// `LANTERNWAY_WRITE_VECTORS=1` writes them anew.
-#[test]
-fn a_stored_snapshot_and_delta_give_signed_documents_and_the_same_bytes_again() {
+fn stored_pair() -> (Document, Document) {
     let first = stored_by_release_0_1();
     let (kept, last) = first
         .body()
@@ -91,22 +91,68 @@ fn a_stored_snapshot_and_delta_give_signed_documents_and_the_same_bytes_again() 
         };
     }
     let new = network().sign(network().body(Period(8), Some(&old), entries));
+    (old, new)
+}
+
+/// The bytes of a fixture. `LANTERNWAY_WRITE_VECTORS=1` first writes it anew.
+fn fixture(name: &str, anew: &[u8]) -> Vec<u8> {
+    let path = format!("{}/tests/fixtures/{name}.bin", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("LANTERNWAY_WRITE_VECTORS").is_some() {
+        std::fs::write(&path, anew).unwrap();
+    }
+    std::fs::read(&path).unwrap()
+}
+
+#[test]
+fn a_stored_snapshot_and_delta_give_signed_documents_and_the_same_bytes_again() {
+    let (old, new) = stored_pair();
     for (name, base, document) in [
         ("snapshot", None, &old),
         ("delta", Some(&**old.body()), &new),
     ] {
-        let path = format!(
-            "{}/tests/fixtures/{name}-v2.bin",
-            env!("CARGO_MANIFEST_DIR")
-        );
-        if std::env::var_os("LANTERNWAY_WRITE_VECTORS").is_some() {
-            std::fs::write(&path, encode(base, document)).unwrap();
-        }
-        let stored = std::fs::read(&path).unwrap();
+        let stored = fixture(&format!("{name}-v2"), &encode(base, document));
         assert_eq!(
             decode(base, &stored).unwrap().unverified_body(),
             document.body()
         );
         assert!(encode(base, document) == stored, "the {name} has changed");
     }
+}
+
+#[test]
+fn a_maps_stored_snapshot_and_delta_give_signed_maps_and_the_same_bytes_again() {
+    let [old, new] = <[_; 2]>::from(stored_pair()).map(|document| {
+        let mut body = Body::clone(document.body());
+        testing::prove_keys(&mut body);
+        network().sign(body).to_map().unwrap()
+    });
+    for (name, base, map) in [("snapshot-v3", None, &old), ("delta-v3", Some(&old), &new)] {
+        let stored = fixture(name, &encode_lean(base, map));
+        assert_eq!(
+            decode_held_within(base, &stored, usize::MAX).as_ref(),
+            Ok(map)
+        );
+        assert!(encode_lean(base, map) == stored, "{name} has changed");
+    }
+}
+
+#[test]
+fn the_vector_in_the_specification_of_maps_is_what_the_codec_does() {
+    let page = include_str!("../../../../docs/formats/map-delta.md");
+    let vector = page.split("```").nth(1).unwrap().replace("text", "");
+    let [base, document] = [
+        &include_bytes!("../../../../verifier/vectors/false-parts.txt")[..],
+        include_bytes!("../../../../verifier/vectors/parts.txt"),
+    ]
+    .map(|text| {
+        UnverifiedLean::parse(text)
+            .unwrap()
+            .with_signatures(Vec::new())
+    });
+    let delta = encode_lean(Some(&base), &document.to_map().unwrap());
+    assert_eq!(hex::encode(&delta), vector.replace('\n', ""));
+    assert_eq!(
+        decode_held_within(Some(&base), &delta, usize::MAX),
+        Ok(document)
+    );
 }
