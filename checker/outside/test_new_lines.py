@@ -1,5 +1,6 @@
 """The `log`, `parts` and `int-param` lines of merge version 5, among programs of release 0.4."""
 
+import shutil
 import subprocess
 import sys
 
@@ -90,3 +91,24 @@ def test_release_0_4_follows_the_parts_line_from_an_empty_list_to_the_first_rela
     assert [relays_by_0_4("snapshot"), relays_by_0_4("delta")] == [0, 0]
     net.upload("relay", net.authorities[0])
     assert relays_by_0_4("delta") == 1
+
+
+@needs_0_4
+def test_release_0_4_gives_a_map_client_its_list_and_gets_lists_beside_maps(bare: Testnet) -> None:
+    net = bare
+    net.up("--period", "6s", "--relays", "20", "--caches", "2", "--key-proofs")
+    old, new = net.caches
+    old.kill()
+    shutil.rmtree(old.data_dir)
+    old.command[0] = LAST_RELEASE
+    net.restart(old)
+    wait_for("maps", lambda: all(["key-proofs", "1"] in lines(it.document(), "param") for it in net.caches))
+
+    for via in "snapshot", "delta":
+        sleep_until(net.network.valid_after_ms(period_of(net.published(old))))
+        answers = [net.fetch(f"map-{cache.name}", "--map", "--from", cache.url) for cache in (old, new)]
+        assert [answer["via"] for answer in answers] == ["snapshot", via]
+        assert answers[0]["wire_bytes"] > answers[1]["wire_bytes"]
+        with release(LAST_RELEASE):
+            answer = net.fetch("list", "--from", new.url)
+        assert answer["via"] == via and lines(answer["file"], "parts")

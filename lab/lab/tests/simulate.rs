@@ -177,7 +177,19 @@ fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
 
 #[test]
 fn a_herd_gets_past_every_kind_of_bad_cache() {
-    let bad = |how| fault(&format!("kind = 'bad-cache', how = '{how}', caches = [1]"));
+    assert_past_every_bad_cache("list");
+}
+
+#[test]
+fn a_herd_of_map_clients_gets_past_every_kind_of_bad_cache() {
+    assert_past_every_bad_cache("map");
+}
+
+fn assert_past_every_bad_cache(form: &str) {
+    let bad = |how| {
+        let fault = fault(&format!("kind = 'bad-cache', how = '{how}', caches = [1]"));
+        format!("clients.holds = '{form}'\n{fault}")
+    };
     assert_within(&[
         (bad("stale"), 0.55, 1.2),
         (bad("corrupt"), 0.55, 1.2),

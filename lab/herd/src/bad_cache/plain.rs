@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hyper::body::Incoming;
+use lanternway_format::Form;
 use lanternway_net::http::header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE};
 use lanternway_net::http::{self, Request, Response, StatusCode};
 use lanternway_net::wire;
@@ -20,6 +21,8 @@ pub(super) async fn reply(
     client: IpAddr,
 ) -> anyhow::Result<Response<Body>> {
     let (path, how) = (request.uri().path(), conduct.how);
+    let (path, form) =
+        wire::list_path_of(path).map_or((path.into(), Form::List), |it| (it, Form::Map));
     let held = [wire::UPDATE_PREFIX, wire::NEXT_PREFIX]
         .iter()
         .find_map(|prefix| path.strip_prefix(prefix)?.parse::<u64>().ok())
@@ -39,7 +42,7 @@ pub(super) async fn reply(
                 .status(StatusCode::SERVICE_UNAVAILABLE)
                 .body(body::whole(Bytes::new()))?);
         }
-        if let Some(forged) = upstream.forged(conduct, held).await? {
+        if let Some(forged) = upstream.forged(conduct, held, form).await? {
             let range =
                 range.and_then(|range| parse_range(range.to_str().ok()?, forged.snapshot.len()));
             return forged_reply(head, &forged, how, held, range);

@@ -92,7 +92,10 @@ impl Transfer {
     ) -> anyhow::Result<Option<Self>> {
         let (upstream, how) = (&session.upstream, conduct.how);
         let (bytes, key) = if pull.question.is_empty() {
-            let Some(snapshot) = upstream.snapshot_to_pull(conduct, pull.period).await? else {
+            let Some(snapshot) = upstream
+                .snapshot_to_pull(conduct, pull.period, pull.form)
+                .await?
+            else {
                 return Ok(None);
             };
             (snapshot, None)

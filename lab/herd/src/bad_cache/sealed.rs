@@ -27,7 +27,10 @@ pub(super) async fn answer(
     ask: &Ask,
 ) -> anyhow::Result<(Answer, Bytes)> {
     let hints = upstream.hints(conduct);
-    let (mut kind, mut bytes) = match (conduct.how, upstream.forged(conduct, ask.held).await?) {
+    let (mut kind, mut bytes) = match (
+        conduct.how,
+        upstream.forged(conduct, ask.held, ask.form).await?,
+    ) {
         (BadCache::FalseHints | BadCache::AlwaysBusy | BadCache::FalsePromises, _) => {
             (AnswerKind::Busy { hints }, Bytes::new())
         }

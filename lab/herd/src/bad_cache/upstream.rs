@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
+use lanternway_format::{Form, MAX_DOCUMENT_BYTES, UnverifiedLean};
 use lanternway_net::http::{self, Request, Response};
 use lanternway_net::seal::{Answer, Ask, Hint, Outline, SealingKey};
 use lanternway_net::{Clock, Transport as _, wire};
@@ -35,8 +35,8 @@ pub(super) struct Upstream {
     decoys: Vec<SocketAddr>,
     answers: Mutex<Vec<(Ask, Instant, Answer, Bytes)>>,
     /// What it sends in the place of the true snapshot of a period.
-    pulled: Mutex<Option<(BadCache, u64, Bytes)>>,
-    forged: Mutex<Option<Arc<Forged>>>,
+    pulled: Mutex<HashMap<Form, (BadCache, u64, Bytes)>>,
+    forged: Mutex<HashMap<Form, Arc<Forged>>>,
     last_false_range: Mutex<HashMap<IpAddr, Instant>>,
 }
 
@@ -101,6 +101,7 @@ impl Upstream {
         &self,
         conduct: &Misconduct,
         period: u64,
+        form: Form,
     ) -> anyhow::Result<Option<Bytes>> {
         let how = conduct.how;
         if matches!(
@@ -109,21 +110,21 @@ impl Upstream {
         ) {
             return Ok(None);
         }
-        if let Some(forged) = self.forged(conduct, 0).await? {
+        if let Some(forged) = self.forged(conduct, 0, form).await? {
             return Ok((forged.outline.period == period).then(|| forged.snapshot.clone()));
         }
         let mut pulled = self.pulled.lock().await;
         if pulled
-            .as_ref()
+            .get(&form)
             .is_none_or(|(old, of, _)| (*old, *of) != (how, period))
         {
-            let mut bytes = self.snapshot(period, usize::MAX).await?;
+            let mut bytes = self.snapshot(period, form, usize::MAX).await?;
             if how == BadCache::Corrupt {
                 bytes = body::corrupt_throughout(&bytes);
             }
-            *pulled = Some((how, period, bytes));
+            pulled.insert(form, (how, period, bytes));
         }
-        Ok(pulled.as_ref().map(|(_, _, bytes)| bytes.clone()))
+        Ok(pulled.get(&form).map(|(_, _, bytes)| bytes.clone()))
     }
 
     /// The caches that a bad one points to.
@@ -166,6 +167,7 @@ impl Upstream {
         &self,
         conduct: &Misconduct,
         held: u64,
+        form: Form,
     ) -> anyhow::Result<Option<Arc<Forged>>> {
         let still_serves = |old: &Forged| match conduct.how {
             BadCache::Stale => true,
@@ -180,22 +182,22 @@ impl Upstream {
         }
         let mut forged = self.forged.lock().await;
         if !forged
-            .as_ref()
+            .get(&form)
             .is_some_and(|old| old.how == conduct.how && still_serves(old))
         {
-            *forged = Some(Arc::new(self.forge(conduct, held).await?));
+            forged.insert(form, Arc::new(self.forge(conduct, held, form).await?));
         }
-        Ok(forged.clone())
+        Ok(forged.get(&form).cloned())
     }
 
-    async fn forge(&self, conduct: &Misconduct, held: u64) -> anyhow::Result<Forged> {
+    async fn forge(&self, conduct: &Misconduct, held: u64, form: Form) -> anyhow::Result<Forged> {
         let (how, next) = (conduct.how, held.max(conduct.old_period) + 1);
         let (period, snapshot) = match how {
             BadCache::Dawdling => (next, Bytes::from_static(&FILLER)),
-            BadCache::FiveSignatures => (next, self.snapshot(next, 5).await?),
+            BadCache::FiveSignatures => (next, self.snapshot(next, form, 5).await?),
             _ => (
                 conduct.old_period,
-                self.snapshot(conduct.old_period, usize::MAX).await?,
+                self.snapshot(conduct.old_period, form, usize::MAX).await?,
             ),
         };
         Ok(Forged {
@@ -205,9 +207,14 @@ impl Upstream {
         })
     }
 
-    async fn snapshot(&self, period: u64, signatures: usize) -> anyhow::Result<Bytes> {
+    async fn snapshot(&self, period: u64, form: Form, signatures: usize) -> anyhow::Result<Bytes> {
         let text = self.ask(http::get(&wire::document_path(period))).await?;
         let document = UnverifiedLean::parse(text.body())?;
+        let has_map = form == Form::Map && document.unverified_body().proves_keys();
+        let document = has_map
+            .then(|| document.to_map())
+            .flatten()
+            .unwrap_or(document);
         let kept = document
             .signatures()
             .iter()
