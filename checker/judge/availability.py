@@ -10,9 +10,11 @@ from .history import DEAD, History, HistoryError
 DOWN = DEAD | {"pause", "full-disk", "silence", "expired-key"}
 HARMLESS = frozenset({"flood", "renew-key", "merge-order", "hand-over", "lie", "bad-cache"})
 # These count according to their size, or only for some links.
-GRADED = frozenset({"throttle", "clock", "delay", "partition"})
+GRADED = frozenset({"throttle", "slow-disk", "clock", "delay", "partition"})
 # A link still counts with this share of a period added to it: 250 ms of 60 s.
 TOLERATED_DELAY = 1 / 240
+# An authority still counts if each sync takes this share of a period: 1.5 s of 60 s.
+TOLERATED_SYNC = 1 / 40
 # A throttled authority still counts if it can send this much for each entry between cut and deadline.
 ROUND_BYTES_PER_ENTRY = 256
 # A start is recorded before the process reads its clock: by this much at most, or a skew if that is less.
@@ -82,6 +84,8 @@ class Availability:
     def _is_down(self, fault: Fault) -> bool:
         if fault.kind == "throttle":
             return fault.bits_per_second < self._needed_bits_per_second
+        if fault.kind == "slow-disk":
+            return fault.by_ms > TOLERATED_SYNC * self._network.period_ms
         return fault.kind in DOWN
 
     def _sits_out(self, name: str, period: int, end_ms: int) -> bool:

@@ -74,6 +74,8 @@ def test_every_connected_authority_serves_by_the_deadline(
         (4, "clock", {"by_ms": 86_400_000}, True),
         (4, "throttle", {"bits_per_second": 1_000_000}, True),
         (4, "throttle", {"bits_per_second": 0}, False),
+        (4, "slow-disk", {"by_ms": 1500}, True),
+        (4, "slow-disk", {"by_ms": 1501}, False),
     ],
 )
 def test_only_the_lack_of_six_connected_authorities_excuses_a_period(

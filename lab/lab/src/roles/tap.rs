@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -49,6 +50,9 @@ pub enum Order {
     Clock {
         offset_ms: i64,
     },
+    Disk {
+        sync_ms: u64,
+    },
 }
 
 /// The `wrap` of this seat's authority: the tap, and inside it any lies.
@@ -86,7 +90,9 @@ pub fn wrap(
         .filter(|_| !lies.is_empty())
         .map(|liar| lanternway_files::config::read_key(&nodes[*liar].identity_file()))
         .collect::<Result<_, _>>()?;
-    let (supervisor, seed) = (Supervisor::connect()?, stage.layout.seed);
+    let runtime_dir = stage.placed(Role::Authority(seat))?.runtime_dir();
+    let runtime_dir = runtime_dir.expect("an authority has one");
+    let (supervisor, seed) = (Supervisor::connect(runtime_dir)?, stage.layout.seed);
     Ok(
         move |mut authority: Authority, context: &Context| -> Box<dyn Node> {
             if let Some((_, true)) = upgrades.pop_last() {
@@ -137,7 +143,7 @@ struct Supervisor {
 }
 
 impl Supervisor {
-    fn connect() -> anyhow::Result<Self> {
+    fn connect(runtime_dir: PathBuf) -> anyhow::Result<Self> {
         let socket = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
         let (orders, clock_offset_ms) = (
             BufReader::new(socket.try_clone()?),
@@ -152,6 +158,10 @@ impl Supervisor {
                 match order {
                     Order::Go => drop(release.send(())),
                     Order::Clock { offset_ms } => clock.store(offset_ms, Ordering::Relaxed),
+                    Order::Disk { sync_ms } => lanternway_slow_disk::slow_down(
+                        Duration::from_millis(sync_ms),
+                        &runtime_dir,
+                    ),
                 }
             }
         });

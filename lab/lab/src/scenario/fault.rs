@@ -43,6 +43,9 @@ pub enum Kind {
         reboot: bool,
     },
     FullDisk {},
+    SlowDisk {
+        by: Length,
+    },
     Pause {},
     Silence {},
     Clock {
@@ -211,7 +214,7 @@ impl Fault {
         );
         let step = self.at.filter(|at| at.step().is_some());
         let delay = match self.kind {
-            Kind::Delay { by, .. } => Some(by),
+            Kind::Delay { by, .. } | Kind::SlowDisk { by } => Some(by),
             _ => None,
         };
         for length in [self.length, step.map(|at| at.offset), delay]

@@ -47,6 +47,8 @@ struct Running {
 pub struct Condition {
     pub paused: bool,
     pub disk_is_full: bool,
+    /// How much longer each sync takes.
+    pub sync_ms: u64,
     pub clock_offset_ms: i64,
     /// The share of a core that it is held to.
     pub cpu: Option<f64>,
@@ -159,6 +161,11 @@ impl Child {
             let name = self.role.name();
             running.governor =
                 Some(governor.with_context(|| format!("can't hold {name} to caches.cpu"))?);
+        }
+        if condition.sync_ms != before.sync_ms {
+            self.order(Order::Disk {
+                sync_ms: condition.sync_ms,
+            });
         }
         if condition.clock_offset_ms != before.clock_offset_ms {
             self.order(Order::Clock {

@@ -376,6 +376,7 @@ impl Supervisor {
                         .is_some_and(Surroundings::pauses_for_silence)
                 }
                 Kind::FullDisk {} => condition.disk_is_full = true,
+                Kind::SlowDisk { by } => condition.sync_ms += self.stage.millis(by) as u64,
                 Kind::Clock { by } => condition.clock_offset_ms += self.stage.millis(by),
                 _ => {}
             }
@@ -434,6 +435,7 @@ fn describe(stage: &Stage, episode: &Episode) -> Event {
         Kind::OldDisk { .. } => ("old-disk", json!({})),
         Kind::EmptyDisk { .. } => ("empty-disk", json!({})),
         Kind::FullDisk {} => ("full-disk", json!({})),
+        Kind::SlowDisk { by } => ("slow-disk", json!({ "by_ms": stage.millis(*by) })),
         Kind::Pause {} => ("pause", json!({})),
         Kind::Silence {} => ("silence", json!({})),
         Kind::Clock { by } => ("clock", json!({ "by_ms": stage.millis(*by) })),
