@@ -193,7 +193,9 @@ impl<'a> World<'a> {
     fn perform(&mut self, host: usize, action: Action) {
         let is_honest = host != self.liar;
         match action {
-            Action::Store { place, key, value } => drop(match value {
+            Action::Store {
+                place, key, value, ..
+            } => drop(match value {
                 Some(value) => self.hosts[host].stored.insert((place, key), value),
                 None => self.hosts[host].stored.remove(&(place, key)),
             }),

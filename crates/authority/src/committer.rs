@@ -1,36 +1,36 @@
-//! The disk's thread: it stores, and only then lets out what was said on the strength of it.
+//! Stores, and only then lets out what was said on the strength of it.
 //!
-//! Whatever the protocol does during one sync shares the next. While the disk refuses writes
-//! nothing is let out, so to its peers the authority is down, and it goes on when the disk does.
+//! This thread writes the journal, which is in memory, and leaves the disk to [others](writing). So the round's steps
+//! go on while uploads are synced. Whatever the protocol stores during one sync shares the next. While the disk
+//! refuses writes nothing is let out, so to its peers the authority is down, and it goes on when the disk does.
 
-use std::{
-    collections::VecDeque,
-    fmt,
-    sync::{Arc, mpsc::Receiver},
-    time::{Duration, Instant},
+mod order;
+mod writing;
+
+use std::sync::{
+    Arc,
+    mpsc::{self, Receiver, Sender, SyncSender},
 };
 
-use lanternway_format::Document;
-use lanternway_protocol::{Action, Event, StoragePlace, Work};
+use lanternway_protocol::{Action, StoragePlace};
 use lanternway_server::{Archive, Gate};
 use tokio_util::sync::CancellationToken;
-use tracing::{debug, error};
 
 use crate::{
     inbox::Closed,
-    link::{LANES, Links},
+    link::Links,
     state::State,
-    store::{Change, Store},
+    store::{Change, Journal, Store},
     uploads::Uploads,
 };
+use order::{Order, Writes};
+use writing::{Publication, Writer, Writing};
 
-/// How many of the protocol's turns may wait for the disk before the protocol waits too.
-pub const MAX_WAITING_TURNS: usize = 1024;
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How many of the protocol's turns may wait for the disk before the protocol waits too. Even the
+/// shortest busy turns take 8 s to fill it.
+const MAX_WAITING_TURNS: usize = 4096;
 
 pub struct Committer {
-    pub store: Store,
     pub archive: Archive,
     /// Cancelled once the archive has all that catching up brought.
     pub caught_up: CancellationToken,
@@ -41,117 +41,173 @@ pub struct Committer {
     pub stop: CancellationToken,
 }
 
+/// The protocol's end of the queue of turns.
+pub struct Outlet {
+    news: Sender<News>,
+    places: SyncSender<()>,
+}
+
+/// The committer's end.
+pub struct Turns {
+    news: Receiver<News>,
+    for_writers: Sender<News>,
+    places: Receiver<()>,
+}
+
+enum News {
+    Turn(Vec<Action>),
+    Durable(Writes),
+    Failed,
+    ProtocolEnded,
+    WriterEnded,
+}
+
+pub fn queue() -> (Outlet, Turns) {
+    let ((for_writers, news), (taken, places)) =
+        (mpsc::channel(), mpsc::sync_channel(MAX_WAITING_TURNS));
+    let outlet = Outlet {
+        news: for_writers.clone(),
+        places: taken,
+    };
+    (
+        outlet,
+        Turns {
+            news,
+            for_writers,
+            places,
+        },
+    )
+}
+
+impl Outlet {
+    pub fn send(&self, actions: Vec<Action>) -> Result<(), Closed> {
+        self.places.send(()).map_err(|_| Closed)?;
+        self.news.send(News::Turn(actions)).map_err(|_| Closed)
+    }
+}
+
+impl Drop for Outlet {
+    fn drop(&mut self) {
+        let _ = self.news.send(News::ProtocolEnded);
+    }
+}
+
 impl Committer {
-    /// Runs until the protocol's thread is gone.
-    pub fn run(mut self, turns: Receiver<Vec<Action>>) -> Result<(), Closed> {
-        let mut actions = VecDeque::new();
-        loop {
-            if let damaged @ [_, ..] = &self.store.set_aside()[..] {
-                self.state.record().damaged_files = damaged.to_vec();
+    /// Runs until the protocol's thread is gone and all that it did is stored, or until a write can never succeed.
+    pub fn run(self, mut store: Store, turns: &Turns) -> Result<(), Closed> {
+        let writing = &Writing {
+            committer: &self,
+            folders: store.folders.clone(),
+            news: turns.for_writers.clone(),
+            failures: Default::default(),
+        };
+        writing.report_damage(&store.records.table);
+        writing.report_damage(&store.journal.table);
+        writing.persist(
+            Writer::Records,
+            &mut store,
+            Store::write_label,
+            Store::missing_file,
+        )?;
+        let Store {
+            records,
+            marker,
+            journal,
+            ..
+        } = &mut store;
+        std::thread::scope(|scope| {
+            // Otherwise a writer that keeps failing would never be joined.
+            let _stops_all = self.stop.clone().drop_guard();
+            let (to_records, changes) = mpsc::channel();
+            let (to_marker, drafts) = mpsc::channel();
+            let (to_archive, publications) = mpsc::channel();
+            scope.spawn(move || Watch(writing).0.keep_records(records, &changes, &to_marker));
+            scope.spawn(move || Watch(writing).0.keep_marker(marker, &drafts));
+            scope.spawn(move || Watch(writing).0.keep_documents(&publications));
+            Dispatcher {
+                writing,
+                journal,
+                to_records,
+                to_archive,
             }
-            self.store.retry_marker();
-            (self.state.record()).note("key folder", self.store.check_key_folder());
-            if actions.is_empty() {
-                actions.extend(turns.recv().map_err(|_| Closed)?);
-                actions.extend(turns.try_iter().take(MAX_WAITING_TURNS).flatten());
+            .run(turns)
+        })
+    }
+}
+
+/// Tells of a writer's end, also by a panic.
+struct Watch<'a>(&'a Writing<'a>);
+
+impl Drop for Watch<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.news.send(News::WriterEnded);
+    }
+}
+
+struct Dispatcher<'a> {
+    writing: &'a Writing<'a>,
+    journal: &'a mut Journal,
+    to_records: Sender<Vec<Change>>,
+    to_archive: Sender<Publication>,
+}
+
+impl Dispatcher<'_> {
+    fn run(mut self, turns: &Turns) -> Result<(), Closed> {
+        let (mut order, mut has_ended) = (Order::default(), false);
+        while !(has_ended && order.is_idle()) {
+            let first = turns.news.iter().take(1);
+            for news in first.chain(turns.news.try_iter()) {
+                match news {
+                    News::Turn(actions) => order.handle_turn(actions),
+                    News::Durable(writes) => order.handle_durable(writes),
+                    News::Failed => order.handle_failure(),
+                    News::ProtocolEnded => has_ended = true,
+                    News::WriterEnded => return Err(Closed),
+                }
             }
-            self.commit_group(&mut actions)?;
+            let due = order.take_due();
+            self.perform(due.actions)?;
+            turns.places.iter().take(due.ended_turns).for_each(drop);
         }
+        Ok(())
     }
 
-    fn commit_group(&mut self, actions: &mut VecDeque<Action>) -> Result<(), Closed> {
-        let (mut changes, mut held, mut publications) = (Vec::new(), Vec::new(), Vec::new());
-        while let Some(action) = actions.pop_front() {
+    fn perform(&mut self, actions: Vec<Action>) -> Result<(), Closed> {
+        let (mut journaled, mut lasting, mut said) = (Vec::new(), Vec::new(), Vec::new());
+        for action in actions {
             match action {
-                // It may forget uploads because the document lists them, so that must be durable first.
                 Action::Store {
-                    place: StoragePlace::Disk,
-                    ..
-                } if !publications.is_empty() => {
-                    actions.push_front(action);
-                    break;
-                }
-                Action::Store { place, key, value } => changes.push(Change { place, key, value }),
-                Action::Publish(_) | Action::Event(_) => publications.push(action),
-                _ if changes.is_empty() => self.let_out(action)?,
-                _ => held.push(action),
+                    place, key, value, ..
+                } => match place {
+                    StoragePlace::Journal => journaled.push(Change { place, key, value }),
+                    _ => lasting.push(Change { place, key, value }),
+                },
+                _ => said.push(action),
             }
         }
-        if !changes.is_empty() {
-            self.persist(|it| it.store.apply(&changes))?;
+        if !lasting.is_empty() {
+            self.to_records.send(lasting).map_err(|_| Closed)?;
         }
-        held.into_iter()
-            .chain(publications)
-            .try_for_each(|action| self.let_out(action))
+        if !journaled.is_empty() {
+            let write = |it: &mut Journal| it.apply(&journaled);
+            (self.writing).persist(Writer::Journal, self.journal, write, |it| {
+                it.table.missing_file()
+            })?;
+            self.writing.report_damage(&self.journal.table);
+        }
+        said.into_iter().try_for_each(|action| self.let_out(action))
     }
 
-    fn let_out(&mut self, action: Action) -> Result<(), Closed> {
+    fn let_out(&self, action: Action) -> Result<(), Closed> {
+        let Committer { links, uploads, .. } = self.writing.committer;
+        let publish = |publication| self.to_archive.send(publication).map_err(|_| Closed);
         match action {
-            Action::Send { to, lane, bytes } => self.links.send(to, lane, bytes),
-            Action::Reply { ticket, result } => self.uploads.answer(ticket, result),
-            Action::Publish(document) => self.publish(&document)?,
-            Action::Event(event) => {
-                match event {
-                    Event::CaughtUp => self.caught_up.cancel(),
-                    // A fallback that has just started says that it has nothing newer only once an authority has.
-                    Event::Awaits {
-                        or_fallbacks: true, ..
-                    } => self.gate.open_to_followers(),
-                    _ => {}
-                }
-                self.state.record().add_event(event, self.state.clock.now());
-            }
-            Action::Store { .. }
-            | Action::Probe { .. }
-            | Action::Load(_)
-            | Action::Peers { .. } => {
-                unreachable!("taken by the driver or the store")
-            }
+            Action::Send { to, lane, bytes } => links.send(to, lane, bytes),
+            Action::Reply { ticket, result } => uploads.answer(ticket, result),
+            Action::Publish(document) => publish(Publication::Document(document))?,
+            Action::Event(event) => publish(Publication::Event(event))?,
+            _ => unreachable!("taken by the driver or the store"),
         }
         Ok(())
-    }
-
-    fn publish(&mut self, document: &Document) -> Result<(), Closed> {
-        self.state
-            .record()
-            .add_publication(document, self.state.clock.now());
-        let started = Instant::now();
-        self.persist(|it| it.archive.insert(document.clone()).map(drop))?;
-        let (period, work, time) = (document.period(), Work::Store, started.elapsed());
-        let took = Event::Took { period, work, time };
-        self.state.record().add_event(took, self.state.clock.now());
-        self.state.list.send_replace(Some(document.body().clone()));
-        let [round, uploads, bulk] = LANES.map(|lane| self.links.sent_bytes(lane));
-        debug!(round, uploads, bulk, "bytes sent to peers since the start");
-        Ok(())
-    }
-
-    /// Repeats a write until it succeeds or the authority stops.
-    fn persist<E: fmt::Display>(
-        &mut self,
-        mut write: impl FnMut(&mut Self) -> Result<(), E>,
-    ) -> Result<(), Closed> {
-        loop {
-            self.state.record().begin_write();
-            let outcome = write(self)
-                .map_err(|error| format!("{error}; the authority is silent until it can write"));
-            self.state.record().end_write();
-            if self
-                .state
-                .record()
-                .note(crate::record::STORAGE, outcome)
-                .is_some()
-            {
-                return Ok(());
-            }
-            if let Some(path) = (self.store.missing_path()).or(self.archive.missing_folder()) {
-                error!("{} is gone; start the authority again", path.display());
-                return Err(Closed);
-            }
-            if self.stop.is_cancelled() {
-                return Err(Closed);
-            }
-            std::thread::sleep(RETRY_INTERVAL);
-        }
     }
 }

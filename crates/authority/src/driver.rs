@@ -1,10 +1,6 @@
 //! The protocol's thread: it feeds the [`Node`], and never waits for a socket or a sync.
 
-use std::{
-    mem,
-    sync::{Arc, mpsc::SyncSender},
-    time::Duration,
-};
+use std::{mem, sync::Arc, time::Duration};
 
 use lanternway_format::{Epoch, Period, Trust};
 use lanternway_protocol::{Action, Event, Input, Node, Now};
@@ -12,6 +8,7 @@ use lanternway_server::Archive;
 use tokio::runtime::Handle;
 
 use crate::{
+    committer::Outlet,
     inbox::{Closed, Source},
     link::Links,
     prober::{Prober, Target},
@@ -35,7 +32,7 @@ pub struct Driver {
     pub prober: Arc<Prober>,
     pub prober_runtime: Handle,
     /// To the [`Committer`](crate::committer::Committer), which keeps their order.
-    pub ordered: SyncSender<Vec<Action>>,
+    pub ordered: Outlet,
 }
 
 /// The machine's two clocks. The protocol takes any change between them for a jump, also across a restart.
@@ -71,7 +68,7 @@ impl Driver {
             turn = (4 * (since_boot() - started)).clamp(SHORTEST_TURN, LONGEST_TURN);
             self.take_actions(Source::Uploads, &mut ordered)?;
             if !ordered.is_empty() {
-                self.ordered.send(ordered).map_err(|_| Closed)?;
+                self.ordered.send(ordered)?;
             }
             let until_wakeup = || (self.node.wakeup()).saturating_sub(since_boot());
             self.state.inbox.nap(until_wakeup().min(NAP));
@@ -152,7 +149,7 @@ impl Driver {
         }
         // The protocol's next step is a long one, and caches are waiting for the document.
         if publishes {
-            self.ordered.send(mem::take(ordered)).map_err(|_| Closed)?;
+            self.ordered.send(mem::take(ordered))?;
         }
         Ok(())
     }

@@ -46,7 +46,7 @@ impl World<'_> {
             return Ok(());
         }
         let began = self.calibration.is_some().then(thread_time);
-        let turn = process.take_turn(clocks);
+        let mut turn = process.take_turn(clocks);
         let real = began.map_or(Duration::ZERO, |began| thread_time() - began);
         let time = turn.bill.time().max(real);
         self.gauges.effort += turn.bill.effort().max(real);
@@ -60,7 +60,8 @@ impl World<'_> {
                 .saturating_add_signed(process.held_bytes);
             self.gauges.worked(host, time, memory);
         }
-        let (started, out) = (process.started, process.spend(&turn, now..now + time));
+        let outs = process.spend(&mut turn, now..now + time, self.facts.plan.slower_sync);
+        let started = process.started;
         let wanted = started.saturating_add(process.node().wakeup());
         process.restless_ticks = if wanted <= now {
             process.restless_ticks + u32::from(turn.sources.is_empty())
@@ -78,8 +79,8 @@ impl World<'_> {
                 .max(process.busy_until)
                 .max(now + Duration::from_micros(100)),
         };
-        if !turn.actions.is_empty() {
-            self.schedule(out, Happening::Actions(host, started, turn.actions));
+        for (out, actions) in outs.into_iter().filter(|(_, actions)| !actions.is_empty()) {
+            self.schedule(out, Happening::Actions(host, started, actions));
         }
         self.wake(host, wakeup);
         for source in turn.sources {
@@ -112,7 +113,9 @@ impl World<'_> {
             storage.sync(&mut self.rng, self.facts.plan.script.is_none());
         }
         match action {
-            Action::Store { place, key, value } => storage.write(place, key, value),
+            Action::Store {
+                place, key, value, ..
+            } => storage.write(place, key, value),
             Action::Send { to, lane, bytes } => return self.send(host, to, lane, bytes),
             Action::Reply { ticket, result } => {
                 self.log(host, || {

@@ -1,8 +1,9 @@
 //! A running authority: one thread that takes inputs in turns, and a disk behind it.
 //!
 //! This follows the real driver. The next input comes from the source that has had the least of the
-//! thread's time, and what a turn says leaves once the turn is over and its writes are durable. The
-//! second core is left to TLS and the disk, so they cost no time here. A liar's work is free.
+//! thread's time, and what a turn says leaves once the turn is over and its writes are durable. What is
+//! prompt waits only for the writes that hold the round. The second core is left to TLS and the disk, so
+//! they cost no time here. A liar's work is free.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -45,6 +46,8 @@ pub(crate) struct Process {
     /// When the last sync begins, and when all that has been said is out.
     sync_begins: Duration,
     all_out: Duration,
+    /// When the last write that holds the round is durable.
+    round_out: Duration,
 }
 
 pub(crate) enum Role {
@@ -91,6 +94,7 @@ impl Process {
             level: Duration::ZERO,
             sync_begins: Duration::ZERO,
             all_out: Duration::ZERO,
+            round_out: Duration::ZERO,
         }
     }
 
@@ -134,15 +138,46 @@ impl Process {
         turn
     }
 
-    /// Spends the time of a turn. Returns when its actions take effect.
-    pub fn spend(&mut self, turn: &Turn, during: Range<Duration>) -> Duration {
+    /// Spends the time of a turn. Returns its prompt actions and then the rest, each with when they take effect.
+    pub fn spend(
+        &mut self,
+        turn: &mut Turn,
+        during: Range<Duration>,
+        slower_sync: Duration,
+    ) -> [(Duration, Vec<Action>); 2] {
+        let mut rest = std::mem::take(&mut turn.actions);
         if let Role::Liar(_) = self.role {
-            return during.start;
+            return [Vec::new(), rest].map(|actions| (during.start, actions));
         }
         self.held_bytes += turn.bill.kept_bytes;
         self.busy_until = during.end;
+        let mut is_held = false;
+        let passes = |action: &mut Action| {
+            let is_prompt = action.is_prompt();
+            is_held |= !is_prompt
+                && matches!(
+                    action,
+                    Action::Store {
+                        holds_round: true,
+                        ..
+                    }
+                );
+            is_prompt && !is_held
+        };
+        let prompt = (
+            self.round_out.max(during.end),
+            Vec::from_iter(rest.extract_if(.., passes)),
+        );
+        self.write(prompt.1.iter().chain(&rest), SYNC + slower_sync);
+        if is_held {
+            self.round_out = self.all_out;
+        }
+        [prompt, (self.all_out, rest)]
+    }
+
+    fn write<'a>(&mut self, actions: impl Iterator<Item = &'a Action>, sync: Duration) {
         self.all_out = self.all_out.max(self.busy_until);
-        let written = turn.actions.iter().filter_map(|action| match action {
+        let written = actions.filter_map(|action| match action {
             Action::Store {
                 place: StoragePlace::Journal,
                 ..
@@ -155,11 +190,10 @@ impl Process {
             // All the turns that end during one sync share the next.
             if self.busy_until > self.sync_begins {
                 self.sync_begins = self.all_out;
-                self.all_out += SYNC;
+                self.all_out += sync;
             }
             self.all_out += Duration::from_secs_f64(bytes as f64 / DISK_BYTES_A_SECOND);
         }
-        self.all_out
     }
 
     fn pop(&mut self) -> Option<(Source, Input)> {

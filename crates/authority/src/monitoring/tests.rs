@@ -286,7 +286,7 @@ fn a_fault_of_the_disk_is_shown_without_its_path_until_it_is_mended() {
     note("storage", Ok(()));
     note("bandwidth file", Ok(()));
     assert!(scene.page().contains(WELL));
-    scene.state.record().damaged_files.push("journal");
+    scene.state.record().damaged_files.insert("journal".into());
     scene.assert_alert("warning", "This authority: its journal was damaged");
 }
 

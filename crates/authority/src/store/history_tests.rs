@@ -9,6 +9,7 @@ mod verdicts;
 use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt as _,
+    path::PathBuf,
     process::Command,
     thread::{scope, sleep},
 };

@@ -118,9 +118,10 @@ impl Table {
         self.summary.commits
     }
 
-    /// Whether a damaged file was set aside since the start.
-    pub fn was_set_aside(&self) -> bool {
-        self.was_set_aside
+    /// Its file's name, if that was found damaged since the start.
+    pub fn name_if_set_aside(&self) -> Option<String> {
+        let name = self.path.file_name().filter(|_| self.was_set_aside)?;
+        Some(name.display().to_string())
     }
 
     pub fn notes(&self) -> &Notes {

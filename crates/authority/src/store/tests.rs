@@ -1,5 +1,6 @@
 use lanternway_net::Clock;
-use std::fs;
+use lanternway_protocol::REVOCATIONS_KEY;
+use std::{fs, path::PathBuf};
 
 use tempfile::TempDir;
 
@@ -12,6 +13,22 @@ const PLACES: [StoragePlace; 3] = [
     StoragePlace::Journal,
     StoragePlace::Keys,
 ];
+
+impl Store {
+    /// What the committer's threads do, one after the other.
+    pub(super) fn apply(&mut self, changes: &[Change]) -> Result<(), FileError> {
+        self.write_label()?;
+        if let Some(next) = self.records.apply(changes)? {
+            self.marker.take(next);
+        }
+        self.journal.apply(changes)
+    }
+
+    pub(super) fn set_aside(&self) -> Vec<String> {
+        let tables = [&self.records.table, &self.journal.table].into_iter();
+        tables.filter_map(Table::name_if_set_aside).collect()
+    }
+}
 
 pub struct Folders {
     pub config: Config,
@@ -178,12 +195,13 @@ fn the_marker_outlives_a_lost_disk_and_a_damaged_one_is_none() {
 #[test]
 fn a_key_folder_that_takes_no_writes_is_reported_at_the_start() {
     let folders = Folders::new();
-    assert_eq!(folders.open().unwrap().0.check_key_folder(), Ok(()));
+    assert_eq!(folders.open().unwrap().0.marker.failure(), None);
     // Permissions wouldn't stop a test that runs as root.
     let file = folders.config.keys.join(MARKER_KEY);
     fs::remove_file(&file).unwrap();
     fs::create_dir(&file).unwrap();
-    let cause = folders.open().unwrap().0.check_key_folder().unwrap_err();
+    let (store, _) = folders.open().unwrap();
+    let cause = store.marker.failure().unwrap();
     assert!(cause.contains("make it writable"), "{cause}");
 }
 
@@ -359,7 +377,7 @@ fn it_starts_on_a_disk_that_takes_no_writes_and_stores_once_it_does() {
 fn a_write_to_a_folder_that_was_removed_fails_and_the_folder_is_named() {
     let folders = Folders::new();
     let (mut store, _) = folders.open().unwrap();
-    assert_eq!(store.missing_path(), None);
+    assert_eq!(store.folders.missing().or(store.missing_file()), None);
     let runtime_dir = folders.config.runtime_dir.as_deref().unwrap();
     fs::remove_dir_all(runtime_dir).unwrap();
     assert!(
@@ -367,7 +385,7 @@ fn a_write_to_a_folder_that_was_removed_fails_and_the_folder_is_named() {
             .apply(&[change(StoragePlace::Journal, "key", None)])
             .is_err()
     );
-    assert_eq!(store.missing_path(), Some(runtime_dir));
+    assert_eq!(store.folders.missing(), Some(runtime_dir));
 }
 
 #[test]
@@ -389,7 +407,7 @@ fn a_write_to_a_file_that_was_removed_or_replaced_fails_and_the_file_is_named() 
         }
         for _ in 0..2 {
             assert!(store.apply(&[change(place, "key", None)]).is_err());
-            assert_eq!(store.missing_path(), Some(&*path));
+            assert_eq!(store.missing_file(), Some(&*path));
         }
     }
 }
@@ -412,7 +430,7 @@ fn revocations_that_the_key_folder_does_not_take_stop_nothing() {
         let outcome = store.apply(&[change(StoragePlace::Keys, key, Some("value"))]);
         assert_eq!(outcome.is_ok(), is_stored);
     }
-    assert!(store.check_key_folder().is_err());
+    assert!(store.records.revocations_failure().is_some());
 }
 
 #[test]
@@ -434,10 +452,13 @@ fn the_marker_is_written_once_the_key_folder_has_room_again() {
     let (mut store, _) = folders.open().unwrap();
     fs::remove_dir(&file).unwrap();
     std::thread::sleep(Duration::from_millis(300));
-    store.retry_marker();
-    assert_eq!(store.check_key_folder(), Ok(()));
+    store.marker.retry();
+    assert_eq!(store.marker.failure(), None);
     let written = Marked::read(&store.marker).unwrap().runs;
-    assert_eq!(written.latest.started, store.disk.label().unwrap().run);
+    assert_eq!(
+        written.latest.started,
+        store.records.table.label().unwrap().run
+    );
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub enum Family {
     Network,
     /// Crashes at each step, reboots, and old, empty and full disks.
     Restarts,
+    /// Syncs are slow, so that crashes fall between what the round has said and what uploads have stored.
+    SlowDisks,
     /// Clock steps, with reboots.
     Clocks,
     /// Most clocks jump together, as from one bad time server.
@@ -97,6 +99,9 @@ impl Family {
             draw.upgrades();
         }
         draw.background();
+        if self == Self::SlowDisks {
+            draw.plan.slower_sync = Duration::from_millis(draw.pick(&[100, 250]));
+        }
         if self == Self::Budgets {
             draw.budgets();
         }
@@ -319,6 +324,15 @@ impl Draw {
                 Self::full_disk,
                 Self::outage,
                 Self::lose_steps,
+            ],
+            Family::SlowDisks => &[
+                Self::uploads_at_the_cut,
+                Self::uploads_at_the_cut,
+                Self::crash,
+                Self::crash,
+                Self::crash,
+                Self::lose_a_holder,
+                Self::lose_decision,
             ],
             Family::Forks => &[
                 Self::hide_document,

@@ -94,7 +94,9 @@ impl World {
     fn perform(&mut self, host: usize, action: Action) {
         let own = &mut self.hosts[host];
         match action {
-            Action::Store { place, key, value } => match value {
+            Action::Store {
+                place, key, value, ..
+            } => match value {
                 Some(value) => drop(own.stored.insert((place, key), value)),
                 None => drop(own.stored.remove(&(place, key))),
             },

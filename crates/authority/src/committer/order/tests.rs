@@ -1,0 +1,153 @@
+use std::time::Duration;
+
+use lanternway_format::{Digest, Period, PublicKey, Timestamp, testing::TestNetwork};
+use lanternway_protocol::{
+    Message,
+    StoragePlace::{Disk, Journal, Keys},
+    message::Acceptance,
+};
+
+use super::*;
+
+const STAMP: bool = false;
+const VOTE: bool = true;
+
+fn store(place: StoragePlace, key: &str, holds_round: bool) -> Action {
+    Action::Store {
+        place,
+        key: key.into(),
+        value: None,
+        holds_round,
+    }
+}
+
+fn send(message: &Message) -> Action {
+    Action::Send {
+        to: PublicKey::default(),
+        lane: message.lane(),
+        bytes: message.encode(),
+    }
+}
+
+/// A promise's stores, and then one message of the round and one about uploads.
+fn promise(holds_round: bool) -> Vec<Action> {
+    vec![
+        store(Disk, "memory", holds_round),
+        store(
+            Journal,
+            if holds_round { "vote" } else { "stamp" },
+            holds_round,
+        ),
+        store(Keys, MARKER_KEY, holds_round),
+        send(&Message::Cut(Period(1))),
+        send(&Message::Dropped(vec![Digest::default()])),
+    ]
+}
+
+impl Order {
+    fn after_turn(&mut self, actions: Vec<Action>) -> String {
+        self.handle_turn(actions);
+        self.after_writes([0; 3])
+    }
+
+    fn after_writes(&mut self, [records, markers, documents]: [usize; 3]) -> String {
+        self.handle_durable(Writes {
+            records,
+            markers,
+            documents,
+        });
+        let name = |action| match action {
+            Action::Store { key, .. } => key,
+            Action::Send { lane, .. } => format!("{lane:?}"),
+            _ => "Publish".into(),
+        };
+        Vec::from_iter(self.take_due().actions.into_iter().map(name)).join(" ")
+    }
+}
+
+#[test]
+fn the_round_passes_an_uploads_writes_and_its_stamp_waits_for_the_marker() {
+    let mut order = Order::default();
+    assert_eq!(order.after_turn(promise(STAMP)), "memory marker Round");
+    assert_eq!(
+        order.after_turn(vec![store(Journal, "round", true)]),
+        "round"
+    );
+    assert_eq!(order.after_writes([1, 0, 0]), "stamp");
+    assert!(!order.is_idle());
+    assert_eq!(order.after_writes([0, 1, 0]), "Uploads");
+    assert!(order.is_idle());
+}
+
+#[test]
+fn nothing_is_said_after_a_vote_until_it_and_all_before_it_are_durable() {
+    let mut order = Order::default();
+    order.after_turn(promise(STAMP));
+    assert_eq!(order.after_turn(promise(VOTE)), "memory marker");
+    assert_eq!(order.after_writes([1, 1, 0]), "stamp Uploads");
+    assert_eq!(order.after_writes([1, 0, 0]), "vote");
+    assert_eq!(order.after_writes([0, 1, 0]), "Round Uploads");
+}
+
+#[test]
+fn a_signature_waits_for_its_own_record_and_for_no_marker() {
+    let mut order = Order::default();
+    order.after_turn(promise(STAMP));
+    let signing = vec![store(Disk, "signed", true), send(&Message::Cut(Period(1)))];
+    assert_eq!(order.after_turn(signing), "signed");
+    assert_eq!(order.after_writes([1, 0, 0]), "stamp");
+    assert_eq!(order.after_writes([1, 0, 0]), "Round");
+}
+
+#[test]
+fn the_journals_counts_keep_their_order_while_markers_are_late() {
+    let mut order = Order::default();
+    order.after_turn([STAMP, STAMP, VOTE].map(promise).concat());
+    assert_eq!(order.after_writes([3, 0, 0]), "stamp stamp vote");
+}
+
+#[test]
+fn a_document_is_served_during_an_uploads_sync_and_stored_before_any_later_record() {
+    let net = TestNetwork::new(Timestamp::from_secs(1_800_000_000), Duration::from_secs(60));
+    let document = net.sign(net.body(Period(1), None, Vec::new()));
+    let mut order = Order::default();
+    order.after_turn(promise(STAMP));
+    let publishing = vec![Action::Publish(document), store(Disk, "listed", false)];
+    assert_eq!(order.after_turn(publishing), "Publish");
+    assert_eq!(order.after_writes([1, 1, 0]), "stamp Uploads");
+    assert_eq!(order.after_writes([0, 0, 1]), "listed");
+}
+
+#[test]
+fn after_a_failed_write_the_round_waits_too() {
+    let mut order = Order::default();
+    order.after_turn(vec![store(Disk, "upload", false)]);
+    order.handle_failure();
+    assert_eq!(
+        order.after_turn(vec![send(&Message::Ping { nonce: 0 })]),
+        ""
+    );
+    assert_eq!(order.after_writes([1, 0, 0]), "Round");
+}
+
+#[test]
+fn an_acceptance_waits_for_its_record_and_for_no_marker() {
+    let net = TestNetwork::new(Timestamp::from_secs(1_800_000_000), Duration::from_secs(60));
+    let endorsement = net.sign(net.body(Period(1), None, Vec::new())).signatures()[0];
+    let (batch, acceptance) = (
+        Digest::default(),
+        Acceptance {
+            mask: 1,
+            endorsement,
+        },
+    );
+    let mut order = Order::default();
+    order.after_turn(promise(STAMP));
+    let accepting = vec![
+        store(Disk, "accepted", false),
+        send(&Message::Accept { batch, acceptance }),
+    ];
+    assert_eq!(order.after_turn(accepting), "accepted");
+    assert_eq!(order.after_writes([1, 0, 0]), "stamp");
+    assert_eq!(order.after_writes([1, 0, 0]), "Uploads");
+}
