@@ -7,6 +7,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
 use crate::clock::Clock;
+use crate::derived::Derivations;
 use crate::holding::Holding;
 use crate::pins::Pins;
 use crate::store::Store;
@@ -31,6 +32,7 @@ pub(crate) struct Settings {
     pub checks_clock: bool,
     pub is_relay: bool,
     pub holding: Holding,
+    pub derived: Derivations,
     pub pins: Pins,
     pub store: Option<Store>,
     pub only: Option<Endpoint>,
@@ -48,6 +50,7 @@ impl Builder {
             checks_clock: false,
             is_relay: false,
             holding: Holding::default(),
+            derived: Derivations::default(),
             pins: Pins::default(),
             store: None,
             only: None,

@@ -8,6 +8,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
+use crate::derived::Derived;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::path_guards::PathGuards;
@@ -209,12 +210,14 @@ impl Client {
         let Settings {
             network,
             clock,
-            holding,
+            derived,
             pins,
             ..
         } = &self.0.settings;
+        let Derived { map, lottery } = derived.of(document);
         Directory {
-            choices: holding.map_of(document),
+            choices: map.unwrap_or_else(|| document.clone()),
+            lottery,
             pins: pins.clone(),
             document: document.clone(),
             network: network.clone(),

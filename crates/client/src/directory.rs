@@ -2,11 +2,12 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lanternway_format::{Advice, AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period};
 
 use crate::clock::Clock;
+use crate::lottery::Lottery;
 use crate::path_guards::PathGuards;
 use crate::pins::Pins;
 use crate::{Hop, Reach};
@@ -19,6 +20,8 @@ pub struct Directory {
     pub(crate) document: LeanDocument,
     /// What relays are chosen from: the map if they prove their keys, so that all clients choose and check alike.
     pub(crate) choices: LeanDocument,
+    /// Made for the first path from this list.
+    pub(crate) lottery: Arc<OnceLock<Lottery>>,
     pub(crate) pins: Pins,
     pub(crate) network: Arc<Network>,
     pub(crate) clock: Clock,

@@ -1,15 +1,10 @@
 //! How much of each list a client asks for and holds. The signed header decides, and never a server.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, PoisonError};
 
 use lanternway_format::{Form, LeanDocument, Period, Timestamp};
 
 use crate::lists::Lists;
-
-/// The list in use, and the next.
-const MAPS_KEPT: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Holding {
@@ -19,8 +14,6 @@ pub(crate) struct Holding {
     has_met_map: AtomicBool,
     /// The period before that of the map which another client had in use in the same state folder.
     passed: Option<Period>,
-    /// The latest that were made of whole lists, since each takes milliseconds.
-    maps: Mutex<VecDeque<LeanDocument>>,
 }
 
 /// A signed map that is of no use to this client.
@@ -68,21 +61,5 @@ impl Holding {
     /// No list of this period or an earlier one is to be taken.
     pub fn passed(&self) -> Option<Period> {
         self.passed
-    }
-
-    /// The document's map if its relays prove their keys, and otherwise the document.
-    pub fn map_of(&self, document: &LeanDocument) -> LeanDocument {
-        if document.map().is_some() || !document.body().proves_keys() {
-            return document.clone();
-        }
-        let maps = || self.maps.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(map) = maps().iter().find(|map| map.id() == document.id()) {
-            return map.clone();
-        }
-        let map = document.to_map().unwrap_or_else(|| document.clone());
-        let mut maps = maps();
-        maps.push_front(map.clone());
-        maps.truncate(MAPS_KEPT);
-        map
     }
 }

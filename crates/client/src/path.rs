@@ -8,8 +8,12 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 
+use crate::lottery::Lottery;
 use crate::path_guards::FIRST_GUARDS;
 use crate::{Directory, Family};
+
+/// With so many, relays that have a hundredth of the weight are missed less than once in a hundred times.
+const MAX_DRAWS: usize = 512;
 
 /// A place in a path that a relay is wanted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +27,18 @@ pub enum Hop {
         /// The destination port, which the relay's policy must allow.
         port: u16,
     },
+}
+
+impl Hop {
+    pub(crate) fn weight_of(self, relay: &LeanEntry, shares: &PositionWeights) -> u64 {
+        let share = match self {
+            Self::Guard => shares.share(relay.flags, Position::Guard),
+            Self::Middle => shares.share(relay.flags, Position::Middle),
+            // The flag speaks only of the web's ports. For this port, the relay is an exit.
+            Self::Exit { .. } => shares.share(relay.flags | Flags::EXIT, Position::Exit),
+        };
+        u64::from(relay.weight) * u64::from(share)
+    }
 }
 
 /// Three relays of different families and subnets, each of which can connect to the next.
@@ -155,8 +171,8 @@ impl Directory {
     /// an address family in common with each of them, as it must connect them.
     pub fn choose(&self, hop: Hop, apart_from: &[&LeanEntry]) -> Result<&LeanEntry, ChoiceError> {
         self.document()?;
-        let candidates = self.candidates(hop, apart_from);
-        self.draw(hop, &candidates, &mut crate::random::rng())
+        let fits = |relay: &LeanEntry| self.can_be(hop, relay, apart_from);
+        self.pick(hop, fits, &mut crate::random::rng())
     }
 
     fn complete<'a>(
@@ -165,24 +181,31 @@ impl Directory {
         route: Route<'_>,
     ) -> Result<Path<'a>, ChoiceError> {
         let (last, rng) = (Hop::Exit { port: route.port }, &mut crate::random::rng());
-        let [mut middles, mut exits] = [Hop::Middle, last].map(|hop| {
-            let mut candidates = self.candidates(hop, &[guard]);
-            candidates.retain(|relay| relay.flags.contains(route.needed));
-            candidates
-        });
-        exits.retain(|exit| route.family.is_none_or(|family| family.is_of(exit)));
-        let lacking = if exits.is_empty() { last } else { Hop::Middle };
+        let suits = |hop, relay: &LeanEntry| {
+            relay.flags.contains(route.needed) && self.can_be(hop, relay, &[guard])
+        };
+        let is_exit = |relay: &LeanEntry| {
+            suits(last, relay) && route.family.is_none_or(|family| family.is_of(relay))
+        };
+        let leads_to = |exit: &LeanEntry, relay: &LeanEntry| {
+            suits(Hop::Middle, relay) && self.fits(Hop::Middle, relay, exit)
+        };
+        let relays = || self.choices.body().entries.iter();
+        // With no middle at all, each exit would cost a search of the whole list.
+        let has_middle = relays().any(|relay| suits(Hop::Middle, relay));
         // The exit is scarcer than the middle, so it is chosen first, among those that a middle leads to.
-        exits.retain(|exit| {
-            middles
-                .iter()
-                .any(|middle| self.fits(Hop::Middle, middle, exit))
-        });
-        let exit = self
-            .draw(last, &exits, rng)
-            .or(Err(ChoiceError::NoRelay(lacking)))?;
-        middles.retain(|middle| self.fits(Hop::Middle, middle, exit));
-        let middle = self.draw(Hop::Middle, &middles, rng)?;
+        let is_reached =
+            |exit: &LeanEntry| has_middle && relays().any(|relay| leads_to(exit, relay));
+        let exit = self.pick(last, |relay| is_exit(relay) && is_reached(relay), rng);
+        let lacking = || {
+            if relays().any(is_exit) {
+                Hop::Middle
+            } else {
+                last
+            }
+        };
+        let exit = exit.map_err(|_| ChoiceError::NoRelay(lacking()))?;
+        let middle = self.pick(Hop::Middle, |relay| leads_to(exit, relay), rng)?;
         Ok(Path {
             guard,
             middle,
@@ -190,12 +213,32 @@ impl Directory {
         })
     }
 
+    /// A draw from the [lot](Self::lot) of all relays that fit. They are listed only if they have little of the weight.
+    fn pick(
+        &self,
+        hop: Hop,
+        fits: impl Fn(&LeanEntry) -> bool,
+        rng: &mut impl RngExt,
+    ) -> Result<&LeanEntry, ChoiceError> {
+        let list = self.choices.body();
+        let lottery = self.lottery.get_or_init(|| Lottery::new(list));
+        let mut draws =
+            (0..MAX_DRAWS.min(list.entries.len())).map_while(|_| lottery.draw(list, hop, rng));
+        if let Some(relay) = draws.find(|relay| fits(relay)) {
+            return Ok(relay);
+        }
+        let candidates = Vec::from_iter(list.entries.iter().filter(|relay| fits(relay)));
+        (self.lot(hop, &candidates).draw(rng)).ok_or(ChoiceError::NoRelay(hop))
+    }
+
     /// The relays that can be `hop` in a path with these others.
     pub(crate) fn candidates(&self, hop: Hop, others: &[&LeanEntry]) -> Vec<&LeanEntry> {
-        let fits = |relay: &&LeanEntry| {
-            self.admits(hop, relay) && others.iter().all(|other| self.fits(hop, relay, other))
-        };
+        let fits = |relay: &&LeanEntry| self.can_be(hop, relay, others);
         self.choices.body().entries.iter().filter(fits).collect()
+    }
+
+    fn can_be(&self, hop: Hop, relay: &LeanEntry, others: &[&LeanEntry]) -> bool {
+        self.admits(hop, relay) && others.iter().all(|other| self.fits(hop, relay, other))
     }
 
     pub(crate) fn admits(&self, hop: Hop, relay: &LeanEntry) -> bool {
@@ -217,18 +260,6 @@ impl Directory {
             && !self.are_related(relay, other)
     }
 
-    /// One of the candidates, by weight.
-    fn draw<'a>(
-        &self,
-        hop: Hop,
-        candidates: &[&'a LeanEntry],
-        rng: &mut impl RngExt,
-    ) -> Result<&'a LeanEntry, ChoiceError> {
-        self.lot(hop, candidates)
-            .draw(rng)
-            .ok_or(ChoiceError::NoRelay(hop))
-    }
-
     /// A relay that isn't `Fast` would slow the whole path down, so it is drawn only where there is no other.
     pub(crate) fn lot<'a>(&self, hop: Hop, candidates: &[&'a LeanEntry]) -> Lot<'a> {
         let is_fast = |relay: &&LeanEntry| relay.flags.contains(Flags::FAST);
@@ -239,15 +270,7 @@ impl Directory {
             fast
         };
         let shares = &self.document.body().position_weights;
-        let weight = |relay: &&LeanEntry| {
-            let share = match hop {
-                Hop::Guard => shares.share(relay.flags, Position::Guard),
-                Hop::Middle => shares.share(relay.flags, Position::Middle),
-                // The flag speaks only of the web's ports. For this port, the relay is an exit.
-                Hop::Exit { .. } => shares.share(relay.flags | Flags::EXIT, Position::Exit),
-            };
-            u64::from(relay.weight) * u64::from(share)
-        };
+        let weight = |relay: &&LeanEntry| hop.weight_of(relay, shares);
         let weights = WeightedIndex::new(relays.iter().map(weight)).ok();
         Lot { relays, weights }
     }

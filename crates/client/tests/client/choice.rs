@@ -349,3 +349,22 @@ async fn a_path_from_a_kept_guard_does_not_start_at_a_bad_exit() {
         assert_eq!(path.is_some(), !is_bad);
     }
 }
+
+#[test]
+fn fast_relays_follow_their_weights_whether_most_fit_or_almost_none() {
+    // Nothing, a third, and almost all of the draws then end in a search of the whole list.
+    for unfit_weight in [0, 40_000, 10_000_000] {
+        let weight = |number: u8| u32::from(number % 3);
+        let mut entries =
+            Vec::from_iter((0..200).map(|n| relay(n, Flags::EXIT | Flags::FAST, weight(n))));
+        entries.push(relay(200, Flags::FAST, unfit_weight));
+        entries.push(relay(201, Flags::EXIT, 1000));
+        let counts = tally::<200>(&directory(entries), WEB, &[]);
+        for (number, count) in (0..).zip(counts) {
+            assert!(
+                count.abs_diff(50 * weight(number)) <= 16 * weight(number),
+                "{counts:?}"
+            );
+        }
+    }
+}
