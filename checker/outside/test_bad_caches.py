@@ -44,12 +44,12 @@ Conduct = Callable[[Mock], None]
 
 @contextlib.contextmanager
 def in_place_of(caches: list[Node], conduct: Conduct) -> Iterator[list[str]]:
-    """Serves on the ports of these caches, which it ends. Gives the paths that were asked for."""
+    """Serves on the ports of these caches, which it ends. Gives the paths asked for, in either form."""
     asked: list[str] = []
 
     class Handler(Mock):
         def do_GET(self) -> None:
-            asked.append(self.path)
+            asked.append(self.path.replace("/v1/map/", "/v1/"))
             with contextlib.suppress(OSError):
                 self.rfile.read(int(self.headers.get("content-length", 0)))
                 conduct(self)

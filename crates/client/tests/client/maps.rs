@@ -207,3 +207,54 @@ async fn a_client_of_whole_lists_takes_over_a_map_clients_folder_and_never_steps
         (vec![Form::Map], Via::Delta, Form::Map)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_map_that_was_one_of_two_is_kept_as_evidence_across_restarts() {
+    let (stage, folder) = (Stage::new(|_| true), tempfile::tempdir().unwrap());
+    let mut twin = (stage.world.test).body(Period(99), None, vec![entry(0)]);
+    testing::prove_keys(&mut twin);
+    let twin = stage.world.test.sign(twin).lean();
+    let builder = || stage.client().state_dir(folder.path());
+    let victim = builder().holding(twin.clone()).build().unwrap();
+    assert_eq!(
+        stage.refresh(&victim, 100).await,
+        (vec![Form::Map], Via::Snapshot, Form::Map)
+    );
+    let kept = builder().build().unwrap().splits();
+    assert_eq!(kept[0].document.text(), twin.to_map().unwrap().text());
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_fetch_before_most_clients_only_where_they_prove_their_keys() {
+    let cases: [(Periods, _); 2] = [(|_| true, true), (|_| false, false)];
+    for (proving, is_hasty) in cases {
+        let (stage, second) = (Stage::new(proving), std::time::Duration::from_secs(1));
+        let (world, publish) = (&stage.world, |period| {
+            let content = always(&list(&stage.world, period, proving));
+            let newer: Content =
+                Arc::new(move |held| (period, content(held).1.filter(|_| held < period)));
+            stage.links.put(0, Cache::new(&newer, Honest))
+        });
+        let start = |_| {
+            let builder = stage
+                .client()
+                .for_relay()
+                .holding(list(world, 100, proving));
+            let relay = builder.build().unwrap();
+            tokio::spawn(relay.clone().follow());
+            relay
+        };
+        let relays = Vec::from_iter((0..80).map(start));
+        let all_hold = |period| {
+            (relays.iter()).all(|it| it.lists().iter().any(|list| list.period().0 == period))
+        };
+        publish(101);
+        world.sleep_until(world.top_of(101) - 15 * second).await;
+        assert_eq!(all_hold(101), is_hasty);
+        // A late list, for which clients poll every two to four seconds.
+        world.sleep_until(world.top_of(102) + 20 * second).await;
+        publish(102);
+        tokio::time::sleep(2 * second).await;
+        assert_eq!(all_hold(102), is_hasty);
+    }
+}

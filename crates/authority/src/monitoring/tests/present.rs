@@ -211,6 +211,29 @@ fn a_document_that_binds_the_next_to_a_higher_merge_version_says_so() {
 }
 
 #[test]
+fn key_proofs_that_are_set_without_effect_raise_an_alert() {
+    let scene = Scene::new();
+    let set = |change: fn(&mut lanternway_format::Body)| {
+        let mut body = lanternway_format::Body::clone(scene.state.list.borrow().as_ref().unwrap());
+        lanternway_format::testing::prove_keys(&mut body);
+        change(&mut body);
+        scene.state.list.send_replace(Some(body.into()));
+    };
+    set(|body| body.required_version = None);
+    scene.assert_alert(
+        "warning",
+        "the parameter `key-proofs` is set, and has no effect: it needs",
+    );
+    set(|body| body.required_version.as_mut().unwrap().from = body.valid_until);
+    scene.assert_alert(
+        "notice",
+        "the parameter `key-proofs` is set, and has no effect: it waits",
+    );
+    set(|_| {});
+    assert!(!scene.page().contains("has no effect"));
+}
+
+#[test]
 fn one_that_signs_and_never_votes_is_not_working_even_just_after_a_document() {
     let mut scene = Scene::new();
     let schedule = *scene.net.network.schedule();
