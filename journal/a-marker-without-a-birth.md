@@ -22,7 +22,10 @@ The inode's generation would be exact, and needs an `ioctl` that not every file 
 
 ## What remains
 
-The cost above is open: `without_births_a_marker_whose_owner_was_changed_is_no_copy` is expected to fail.
+A running authority now looks at its marker four times a second, and writes it anew if it has come to pass for a copy. It knows the true count, so that hides no restore.
+That ends the cost of a change made while it runs. `one_that_comes_to_pass_for_a_copy_while_its_authority_runs_is_written_anew` tests it.
+
+The cost is open for a change between a stop and a reboot: `without_births_a_marker_whose_owner_was_changed_is_no_copy` is expected to fail.
 
 I tried to excuse a later change time where the owner or mode has changed and the time of modification hasn't. On such a file system, a marker after `chown`, and one that was put back with `cp -a` two writes later and then given to that owner, had the same inode, times, owner, mode and links. So no rule on `stat` can tell them apart, and the second is how a restore is usually done.
 

@@ -96,7 +96,6 @@ impl Writing<'_> {
                         ..Writes::default()
                     }))?;
                 }
-                // Until a marker that found no room is written, a reboot would count as a loss.
                 Err(RecvTimeoutError::Timeout) => marker.retry(),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
