@@ -346,7 +346,7 @@ fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarte
     assert_six_are_on_time(&mut paused_while_peers_start(6, false));
 }
 
-/// A known issue: the paused authority sees just what it does in the next test, where it must not follow.
+/// A limit: the paused authority sees just what it does in the next test, where it must not follow.
 /// No round opens before its clock has reached the cut, so every list is late by the pause.
 #[test]
 #[should_panic(expected = "the six are behind the time")]

@@ -99,7 +99,7 @@ fn one_that_missed_a_replacement_takes_a_lapsed_document_among_the_last_six() {
     assert!(takes_it_among_the_last_six(2), "it waits");
 }
 
-/// A known issue. It sees just what two liars could show it if the replacement had come in time.
+/// A limit. It sees just what two liars could show it if the replacement had come in time.
 #[test]
 #[should_panic(expected = "it waits")]
 fn one_whose_replacement_came_too_late_takes_a_lapsed_document_among_the_last_six() {

@@ -136,7 +136,7 @@ fn nor_is_a_host_of_the_newcomer_that_another_has_replaced() {
     assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 8, 9], 5);
 }
 
-/// A known issue: the newcomer may have stamped with the three and two liars.
+/// A limit: the newcomer may have stamped with the three and two liars.
 #[test]
 #[should_panic(expected = "no document follows")]
 fn six_with_a_leaver_publish_while_its_void_newcomer_and_three_others_are_down() {
