@@ -38,18 +38,48 @@ impl Witness {
         effects: &mut Effects,
         tenure: Tenure,
     ) -> Result<(), Offence> {
+        let is_news = self.note_tenure(cx, tenure)?;
+        let is_first = !self.first_tenures.contains_key(&tenure.identity)
+            && self
+                .tenures
+                .get(&tenure.identity)
+                .is_some_and(|it| it.number == tenure.number);
+        if is_first {
+            self.first_tenures
+                .insert(tenure.identity, self.tenures[&tenure.identity]);
+        }
+        if is_news || is_first {
+            self.store(cx, effects);
+        }
+        Ok(())
+    }
+
+    /// The same for a newcomer that has no seat yet. It has promised nothing, so a later host of it is still new.
+    pub fn handle_early_tenure(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        tenure: Tenure,
+    ) -> Result<(), Offence> {
+        if self.note_tenure(cx, tenure)? {
+            self.store(cx, effects);
+        }
+        Ok(())
+    }
+
+    /// Returns whether it was news.
+    fn note_tenure(&mut self, cx: &Context, tenure: Tenure) -> Result<bool, Offence> {
         let by_serial = |it: &Tenure| (it.number, it.certificate.serial);
         let by_expiry = |it: &Tenure| (it.number, it.certificate.until);
         let is_news = (self.tenure_of(cx, &tenure.identity)).is_none_or(|it| {
             by_serial(it) < by_serial(&tenure) || by_expiry(it) < by_expiry(&tenure)
         });
-        if is_news && is_kept(cx, &self.void_newcomers, &tenure.identity) {
-            require(tenure.is_good(cx), Offence::Tenure(tenure.identity))?;
-            self.tenures.insert(tenure.identity, tenure);
-            self.first_tenures.entry(tenure.identity).or_insert(tenure);
-            self.store(cx, effects);
+        if !is_news || !is_kept(cx, &self.void_newcomers, &tenure.identity) {
+            return Ok(false);
         }
-        Ok(())
+        require(tenure.is_good(cx), Offence::Tenure(tenure.identity))?;
+        self.tenures.insert(tenure.identity, tenure);
+        Ok(true)
     }
 
     /// Takes the checked votes of a round. They are stored later, since a sync would hold the round up.

@@ -81,36 +81,6 @@ impl Authority {
         }
     }
 
-    /// Has a confirmed newcomer fetch what the old committee holds, again and again, so that little is left
-    /// for the cut. None of these answers counts towards its catching up.
-    fn fetch_ahead(&mut self) {
-        let (cx, effects) = (&self.cx, &mut self.effects);
-        // A round must have the links to itself.
-        if cx.trust.committee().seat_of(&cx.identity).is_none() || cx.is_round_running() {
-            return;
-        }
-        let knowledge = (&self.held, &self.witness);
-        let since = self.phase.catch_up().and_then(CatchUp::ahead_since);
-        let is_due = match (since, self.phase.catch_up_mut()) {
-            (Some(since), Some(ahead)) => {
-                ahead.tick(
-                    cx,
-                    effects,
-                    knowledge,
-                    &mut self.fetcher,
-                    (None, false),
-                    false,
-                ) && effects.wait_until(since + cx.timing.ping)
-            }
-            _ => true,
-        };
-        if is_due {
-            effects.wake_at_once();
-            let ahead = CatchUp::ahead(self.nonces.next(), cx.now.monotonic);
-            (self.phase).begin(self.memory.recall(), ahead, self.phase.journal());
-        }
-    }
-
     /// The committee to keep links to beside the newest, in place of the one that signs.
     ///
     /// A leaver stays in reach for one more document, so that it gets the one that unseats it. Its newcomer
@@ -170,6 +140,9 @@ impl Authority {
         let is_due = tenure.identity == self.cx.identity
             || tenure.identity == from && may_answer(&self.cx, next);
         match is_due && tenure.is_current(&self.cx) {
+            true if tenure.identity == from && self.cx.committee.seat_of(&from).is_none() => {
+                (self.witness).handle_early_tenure(&self.cx, &mut self.effects, tenure)
+            }
             true => self.take_tenure(tenure),
             false => Ok(()),
         }

@@ -91,6 +91,7 @@ impl Authority {
             phase: Phase::recovering(memory.recall(), catch_up, journal),
             memory,
             tenure: None,
+            registrars: BTreeMap::new(),
             witness: Witness::restore(&stored)?,
             started: now.wall,
             heard: None,

@@ -44,7 +44,11 @@ impl Memory {
         stored: &mut Stored,
         draw: u64,
     ) -> Result<(Self, Journal), StartError> {
-        let (mut record, marks) = (read(cx, stored)?, Marks::read(cx, stored)?);
+        let (mut record, mut marks) = (read(cx, stored)?, Marks::read(cx, stored)?);
+        // A newcomer registers before its first promise. Until then, older data costs it only its journal.
+        if marks.in_journal == Some(0) {
+            marks.registered.take_if(|it| *it != record.number);
+        }
         let verdict = marks.judge(cx, &record);
         // The marker comes before the first promise, so that no power cut leaves a count without one.
         if marks.in_keys.is_none() && record.count == 0 {

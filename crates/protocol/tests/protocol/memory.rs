@@ -490,8 +490,8 @@ fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
     assert_eq!(nine.hosts[newcomer].epoch_in_reach, Epoch(1));
 }
 
-#[test]
-fn a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers() {
+/// Seat 8 is handed over, and the first round of this newcomer opens in 20 s.
+pub fn with_confirmed_newcomer() -> (Nine, usize) {
     let mut nine = Nine::with(|_| {});
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
     let handover = Handover {
@@ -506,8 +506,15 @@ fn a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers() {
     }
     let cut = nine.net.network.schedule().cut(handover.from);
     nine.wait_until(cut - millis(20_000));
+    (nine, newcomer)
+}
+
+#[test]
+fn a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers() {
+    let (mut nine, newcomer) = with_confirmed_newcomer();
     nine.receipt(0, &retirement(&nine, 1)).unwrap();
-    nine.wait_until(cut - millis(5000));
+    let schedule = *nine.net.network.schedule();
+    nine.wait_until(schedule.cut(schedule.round_at(nine.time()).next()) - millis(5000));
     let mut keys = nine.hosts[newcomer].stored.keys();
     assert!(keys.any(|(_, key)| key.starts_with("certificate-")));
 

@@ -102,7 +102,7 @@ fn restarts_among_the_last_six(seats: &[usize], keeps_journal: bool) {
     }
 }
 
-/// A known issue: the newcomer holds none of its dead leaver's stamps, so it needs six peers, as after a lost disk.
+/// A limit: the newcomer holds none of its dead leaver's stamps, so it needs six peers, as after a lost disk.
 #[test]
 #[should_panic(expected = "nothing is published, and the newcomer awaits Some(1)")]
 fn a_newcomer_whose_leaver_is_dead_publishes_while_three_others_are_down() {
@@ -125,9 +125,7 @@ fn restarts_at_the_first_cut(host: usize) {
     assert_eq!(nine.newest(0).period().0, ROUND + 2, "the period is missed");
 }
 
-/// A known issue: a journal is believed only under a number that its host has caught up with.
 #[test]
-#[should_panic(expected = "the period is missed")]
 fn a_newcomer_that_restarts_at_its_first_cut_costs_no_period() {
     restarts_at_the_first_cut(NEWCOMER);
 }
