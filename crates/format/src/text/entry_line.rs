@@ -134,8 +134,32 @@ impl<'a> Line<'a> {
     /// A scope means nothing on another machine, so it has no spelling.
     #[inline]
     pub(super) fn ipv6(&mut self, address: SocketAddrV6) {
-        write!(self.0, " [{}]", address.ip()).expect("writing to memory");
+        let groups = address.ip().segments();
+        self.0.extend_from_slice(b" [");
+        if address.ip().to_ipv4_mapped().is_some() {
+            write!(self.0, "{}", address.ip()).expect("writing to memory");
+        } else if let Some(zeros) = longest_zeros(groups) {
+            self.hex_groups(&groups[..zeros.start]);
+            self.0.extend_from_slice(b"::");
+            self.hex_groups(&groups[zeros.end..]);
+        } else {
+            self.hex_groups(&groups);
+        }
+        self.0.push(b']');
         self.number_after(b':', address.port());
+    }
+
+    #[inline]
+    fn hex_groups(&mut self, groups: &[u16]) {
+        let (mut text, mut length) = ([b':'; 40], 0);
+        for group in groups {
+            let digits = (group | 1).ilog2() as usize / 4 + 1;
+            for (place, byte) in text[length..length + digits].iter_mut().rev().enumerate() {
+                *byte = b"0123456789abcdef"[usize::from(group >> (4 * place) & 15)];
+            }
+            length += digits + 1;
+        }
+        self.0.extend_from_slice(&text[..length.saturating_sub(1)]);
     }
 
     #[inline]
@@ -149,5 +173,35 @@ impl<'a> Line<'a> {
         self.0.push(separator);
         self.0
             .extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+    }
+}
+
+/// The groups that RFC 5952 leaves out: the first of the longest runs of two or more zeros.
+fn longest_zeros(groups: [u16; 8]) -> Option<std::ops::Range<usize>> {
+    let (mut longest, mut start) = (0..0, 0);
+    for (group, end) in groups.into_iter().zip(1..) {
+        if group != 0 {
+            start = end;
+        } else if end - start > longest.len() {
+            longest = start..end;
+        }
+    }
+    (longest.len() > 1).then_some(longest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ipv6_address_is_spelled_as_the_standard_library_spells_it() {
+        let choices = [0, 1, 0x10, 0xabc, 0xffff];
+        let patterns = (0..5usize.pow(8))
+            .map(|number| std::array::from_fn(|at| choices[number / 5usize.pow(at as u32) % 5]));
+        for groups in patterns.chain((0..=u16::MAX).map(|group| [group; 8])) {
+            let (address, mut text) = (SocketAddrV6::new(groups.into(), 443, 0, 0), Vec::new());
+            Line(&mut text).ipv6(address);
+            assert_eq!(text, format!(" {address}").as_bytes());
+        }
     }
 }
