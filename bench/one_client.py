@@ -30,12 +30,13 @@ CPUS = ",".join(map(str, sorted(os.sched_getaffinity(0))))
 class Origin:
     """A server that publishes each list before its period starts."""
 
-    def __init__(self, stack: ExitStack, relays: int, seconds: int) -> None:
+    def __init__(self, stack: ExitStack, relays: int, seconds: int, holds: str) -> None:
+        self.holds, self.path = holds, "/publish" if holds == "list" else "/publish?key-proofs"
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.address, self.seconds, self.period = free_address(), seconds, 0
         words = (self.folder, self.address, "1", str(relays), str(seconds))
         stack.enter_context(running(CPUS, PROGRAMS / "examples/origin", *words))
-        fetch(self.address, "/publish", b"")
+        fetch(self.address, self.path, b"")
         self.network = self.folder / "network.toml"
         self.genesis = datetime.fromisoformat(
             str(tomllib.loads(self.network.read_text())["genesis"])
@@ -48,19 +49,13 @@ class Origin:
 
     def publish(self) -> None:
         time.sleep(max(0, self.genesis + (self.period - 0.5) * self.seconds - time.time()))
-        fetch(self.address, "/publish", b"")
+        fetch(self.address, self.path, b"")
 
     def words(self, state: Path) -> list[str | Path]:
-        return [
-            "--network",
-            self.network,
-            "--state",
-            state,
-            "--from",
-            f"http://{self.address}",
-            "--log-level",
-            "error",
-        ]
+        options = ["--from", f"http://{self.address}", "--log-level", "error"] + ["--map"] * (
+            self.holds == "map"
+        )
+        return ["--network", self.network, "--state", state, *options]
 
 
 def measure_fetch(origin: Origin, builds: list[Path], folder: Path, periods: int) -> None:
@@ -146,13 +141,16 @@ def main() -> None:
     parser.add_argument("--relays", type=int, default=8000)
     parser.add_argument("--periods", type=int, default=32)
     parser.add_argument("--seconds", type=int, default=4, help="the length of a period")
+    parser.add_argument(
+        "--holds", choices=["list", "map", "both"], default="list", help="both: a list, with key proofs"
+    )
     parser.add_argument("--folder", help="where the state folders go")
     options = parser.parse_args()
     builds = [build.resolve() for build in options.builds]
     for group in [[build] for build in builds] if options.what == "writes" else [builds]:
         with ExitStack() as stack:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.folder)))
-            origin = Origin(stack, options.relays, options.seconds)
+            origin = Origin(stack, options.relays, options.seconds, options.holds)
             if options.what == "fetch":
                 measure_fetch(origin, group, folder, options.periods)
             elif options.what == "follow":

@@ -4,7 +4,7 @@
 //! period `LAST`. A period lasts an hour, or `SECONDS`.
 //!
 //! Each `POST /publish` adds the next document, with real churn. Its body
-//! may change any rate of that, as in `key = 0.25`.
+//! may change any rate of that, as in `key = 0.25`. With `?key-proofs`, its map will do for clients.
 
 use std::error::Error;
 use std::future::ready;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Request, StatusCode};
 use lanternway_format::Period;
-use lanternway_format::testing::TestNetwork;
+use lanternway_format::testing::{TestNetwork, prove_keys};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
@@ -67,6 +67,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let mut body = test.body(period, parent.as_ref(), population.entries());
         body.continue_log(parent.as_deref());
         body.commit_to_parts();
+        if request.uri().query() == Some("key-proofs") {
+            prove_keys(&mut body);
+        }
         let document = test.sign(body);
         ready(
             match tokio::task::block_in_place(|| archive.insert(document)) {
