@@ -95,11 +95,20 @@ pub fn encode_without_annex(
     base: Option<(&LeanBody, Digest)>,
     target: &UnverifiedDocument,
 ) -> Vec<u8> {
+    encode_with_lean(base, target.unverified_body().lean(), target)
+}
+
+/// The same, for one who has the `lean` body of `target` at hand.
+pub fn encode_with_lean(
+    base: Option<(&LeanBody, Digest)>,
+    mut lean: LeanBody,
+    target: &UnverifiedDocument,
+) -> Vec<u8> {
     if target.unverified_body().format == Format::V1 {
         return v1::encode(target);
     }
     let (old, digest) = base.unzip();
-    write(old, digest, &mut target.unverified_body().lean(), target)
+    write(old, digest, &mut lean, target)
 }
 
 /// Rebuilds a document and its annex. `base` is the body that [`peek`] names; a snapshot ignores it.

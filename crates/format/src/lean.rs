@@ -78,6 +78,16 @@ impl LeanEntry {
         self.flags.contains(Flags::RUNNING | Flags::VALID)
     }
 
+    /// Whether the two are alike in all but id, onion key, flags and weight.
+    #[inline]
+    pub fn has_settings_of(&self, other: &Self) -> bool {
+        (self.role, self.ipv4, self.ipv6) == (other.role, other.ipv4, other.ipv6)
+            && self.family == other.family
+            && self.version == other.version
+            && self.policy == other.policy
+            && self.extension == other.extension
+    }
+
     /// Its IPv4 address if it has one, else its IPv6 address.
     pub fn address(&self) -> Option<SocketAddr> {
         self.addresses().next()

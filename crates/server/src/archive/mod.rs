@@ -1,8 +1,8 @@
 //! Verified documents on disk, and the replies made from them in memory.
 //!
-//! Only the newest two documents, the one in use and the next, stay in memory. One thread builds
-//! each delta once: when it is first asked for, or in a cache the common ones ahead. So whatever
-//! is requested, a period costs at most one build for each document held.
+//! The newest two documents, the one in use and the next, stay in memory whole, and of the others
+//! [what changed](past). One thread builds each delta once: when it is first asked for, or in a cache
+//! ahead. So whatever is requested, a period costs at most one build for each document held.
 
 mod content;
 mod disk;
@@ -10,6 +10,7 @@ mod doubt;
 mod hints;
 mod maps;
 mod padded;
+mod past;
 mod replies;
 mod shared;
 mod split;
@@ -86,6 +87,7 @@ impl Archive {
             clock,
             trust: Trust::new(network.clone()),
             index: Mutex::new(index),
+            lists: Mutex::default(),
             unwritten: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
             newest: watch::Sender::new(None),
@@ -151,13 +153,16 @@ impl Archive {
         if is_held || later >= HISTORY_DOCUMENTS {
             return Ok(false);
         }
+        self.shared.forget_past(period);
         let written = if later < DOCUMENTS_IN_MEMORY {
             self.publish(document.clone(), parent);
             write(&document).inspect(|()| self.shared.disk.check_a_base(document.body().height.0))
         } else {
             // An old document is served from the disk, so it must be there first.
             write(&document)?;
-            self.shared.index().parents.insert(period, parent);
+            let mut index = self.shared.index();
+            index.parents.insert(period, parent);
+            index.last_old = Some((*document).clone());
             Ok(())
         };
         if written.is_err() {
@@ -205,10 +210,10 @@ impl Archive {
         self.shared.newest.subscribe()
     }
 
-    /// From now on builds the common deltas unasked. An authority, which few clients ask, doesn't.
+    /// From now on builds every delta unasked. An authority, which few clients ask, doesn't.
     pub fn build_ahead(&self) {
         self.shared.index().builds_ahead = true;
-        self.order_common();
+        self.order_ahead();
     }
 
     /// When the network's periods are.
@@ -452,31 +457,35 @@ impl Archive {
         self.shared.drop_unwanted_replies();
         for (period, _) in dropped {
             self.shared.disk.expire(period);
+            self.shared.forget_past(period);
         }
-        self.order_common();
+        self.order_ahead();
     }
 
-    fn order_common(&self) {
+    /// Orders what clients may ask for: every reply for the document in use, and for the next.
+    fn order_ahead(&self) {
+        let (current, mut index) = (self.schedule().period_at(self.now()), self.shared.index());
+        if !index.builds_ahead {
+            return;
+        }
+        let in_use = index.in_use(current).unwrap_or_default();
         let Index {
             parents,
             recent,
             replies,
-            builds_ahead,
             maps,
             ..
-        } = &mut *self.shared.index();
-        let Some((&target, _)) = recent.last_key_value().filter(|_| *builds_ahead) else {
-            return;
-        };
-        let bases = parents.range(..target).rev().take(COMMON_LAG);
-        for form in bases
-            .map(|(base, _)| Form::DeltaFrom(*base))
-            .chain([Form::Snapshot])
-        {
-            replies.expect(Item { target, form });
-            if maps.has(target) {
-                let form = form.of_map();
+        } = &mut *index;
+        for (&target, _) in recent.range(in_use..) {
+            let deltas = parents
+                .range(..target)
+                .map(|(base, _)| Form::DeltaFrom(*base));
+            for form in deltas.chain([Form::Snapshot]) {
                 replies.expect(Item { target, form });
+                if maps.has(target) {
+                    let form = form.of_map();
+                    replies.expect(Item { target, form });
+                }
             }
         }
         self.send(None);

@@ -14,6 +14,10 @@ use tokio::sync::watch;
 
 use super::{Content, Text};
 
+/// Once a document's replies take this much, no more are built unasked. A usual week of 80,000 relays needs
+/// half of it, and one in which most relays change would otherwise fill a cache's memory.
+const AHEAD_BYTES: usize = 200 << 20;
+
 /// Names a reply's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Item {
@@ -185,7 +189,14 @@ impl Replies {
     }
 
     pub(super) fn next_to_build(&mut self) -> Option<Item> {
-        self.to_build.pop_first().map(|(_, _, item)| item)
+        loop {
+            let (urgency, _, item) = self.to_build.pop_first()?;
+            let built_bytes = || self.bytes_of(|other| other.target == item.target);
+            if urgency == Urgency::Requested || built_bytes() < AHEAD_BYTES {
+                return Some(item);
+            }
+            self.slots.remove(&item);
+        }
     }
 
     pub(super) fn finish(&mut self, item: Item, finished: Option<Arc<Finished>>) {
@@ -212,6 +223,12 @@ impl Replies {
 
     /// Leaves out clients' deltas, since which of those are built shows what periods clients hold.
     pub(super) fn bytes(&self) -> usize {
+        self.bytes_of(|Item { form, .. }| {
+            form.clients_base().is_none() && !matches!(form, Form::AnnexFrom(Some(_)))
+        })
+    }
+
+    fn bytes_of(&self, counts: impl Fn(Item) -> bool) -> usize {
         let length = |slot: &watch::Sender<Option<Arc<Finished>>>| {
             slot.borrow()
                 .as_ref()
@@ -220,14 +237,8 @@ impl Replies {
                     Content::Text(text, _) => text.memory_bytes(),
                 })
         };
-        let is_public = |form| {
-            !matches!(
-                form,
-                Form::DeltaFrom(_) | Form::MapDeltaFrom(_) | Form::AnnexFrom(Some(_))
-            )
-        };
-        let public = self.slots.iter().filter(|(item, _)| is_public(item.form));
-        public.map(|(_, slot)| length(slot)).sum()
+        let counted = self.slots.iter().filter(|(item, _)| counts(**item));
+        counted.map(|(_, slot)| length(slot)).sum()
     }
 }
 
@@ -247,5 +258,28 @@ mod tests {
         replies.retain(|_| false);
         assert_eq!(replies.next_to_build(), Some(awaited));
         assert_eq!(replies.next_to_build(), None);
+    }
+
+    #[test]
+    fn once_a_documents_replies_are_large_only_those_asked_for_are_built() {
+        let [large, unasked, asked, of_next] =
+            [(9, 8), (9, 7), (9, 6), (10, 1)].map(|(target, base)| Item {
+                target: Period(target),
+                form: Form::DeltaFrom(Period(base)),
+            });
+        let mut replies = Replies::default();
+        replies.reserve(large);
+        let finished = Finished {
+            content: vec![0; AHEAD_BYTES].into(),
+            ..Finished::hashed(large.target, Bytes::new())
+        };
+        replies.finish(large, Some(finished.into()));
+        replies.expect(unasked);
+        replies.expect(of_next);
+        let _waiting = replies.request(asked);
+        let built = Vec::from_iter(std::iter::from_fn(|| replies.next_to_build()));
+        assert_eq!(built, [asked, of_next]);
+        let _waiting = replies.request(unasked);
+        assert_eq!(replies.next_to_build(), Some(unasked));
     }
 }

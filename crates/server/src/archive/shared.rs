@@ -6,13 +6,14 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use lanternway_codec::{encode, encode_annex, encode_without_annex};
+use lanternway_codec::{encode, encode_annex, encode_with_lean};
 use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
 
 use super::disk::Disk;
 use super::maps::Maps;
+use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
 use super::text::SpentFiles;
 use super::{ArchiveError, Hints, Text};
@@ -28,6 +29,7 @@ pub(super) struct Shared {
     pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
+    pub(super) lists: Mutex<Past<Digest>>,
     /// The periods whose write failed. It is held throughout an insertion.
     pub(super) unwritten: Mutex<BTreeSet<Period>>,
     /// Apart from those, whose lock is held for as long as a write takes.
@@ -45,6 +47,8 @@ pub(super) struct Index {
     /// The latest period whose file was set aside as damaged in this run.
     pub(super) damaged: Option<Period>,
     pub(super) recent: BTreeMap<Period, Document>,
+    /// The older document that was last read or stored. History is fetched and sent as a chain, so it is needed next.
+    pub(super) last_old: Option<UnverifiedDocument>,
     pub(super) maps: Maps,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
@@ -128,23 +132,31 @@ impl Shared {
             None => Some(None),
         };
         let finished = || {
-            let target = read(item.target)?;
+            let target = || read(item.target);
             let bytes = match item.form {
-                Form::Text | Form::AnnexText => return Some(self.text(item, &target)),
-                Form::Snapshot => encode_without_annex(None, &target).into(),
-                Form::DeltaFrom(base) => {
-                    let (body, digest) = self.read_lean(base)?;
-                    encode_without_annex(Some((&body, digest)), &target).into()
+                Form::Text | Form::AnnexText => return Some(self.text(item, &target()?)),
+                Form::Snapshot | Form::DeltaFrom(_) => {
+                    self.build_list(item.form.clients_base(), &target()?)?
                 }
-                Form::MapSnapshot | Form::MapDeltaFrom(_) => self
-                    .build_map(item.form.clients_base(), item.target)?
-                    .into(),
-                Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target).into(),
-                Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target).into(),
+                Form::MapSnapshot | Form::MapDeltaFrom(_) => {
+                    self.build_map(item.form.clients_base(), item.target)?
+                }
+                Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target()?),
+                Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target()?),
             };
-            Some(Finished::new(item.target, bytes))
+            Some(Finished::new(item.target, bytes.into_boxed_slice().into()))
         };
         self.finish(item, finished());
+    }
+
+    fn build_list(&self, base: Option<Period>, target: &UnverifiedDocument) -> Option<Vec<u8>> {
+        let (lean, _) = self.read_lean(target.period())?;
+        let base = match base {
+            Some(base) => Some(self.read_lean(base)?),
+            None => None,
+        };
+        let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
+        Some(encode_with_lean(base, Arc::unwrap_or_clone(lean), target))
     }
 
     /// It stays in memory only if the disk won't take it.
@@ -170,21 +182,39 @@ impl Shared {
         }
     }
 
-    /// What a client holds of a document, and its digest. That is faster than [`read`](Self::read).
+    /// What a client holds of a document, and its digest. Only the first call for a period is slow.
     pub(super) fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
-        let in_memory = self.index().recent.get(&period).cloned();
-        if let Some(document) = in_memory {
-            return Some((document.body().lean().into(), document.digest()));
+        if let Some(known) = self.lists().get(period) {
+            return Some(known);
         }
-        let document = self.read_stored(period, Disk::read_lean).ok()??;
-        Some((document.unverified_body().clone(), document.digest()))
+        let in_memory = self.index().in_memory(period);
+        let (body, digest) = match in_memory {
+            Some(whole) => (whole.unverified_body().lean().into(), whole.digest()),
+            None => {
+                let lean = self.read_stored(period, Disk::read_lean).ok()??;
+                (lean.unverified_body().clone(), lean.digest())
+            }
+        };
+        self.lists().add(body.clone(), digest);
+        Some((body, digest))
     }
 
     pub(super) fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
-        if let Some(document) = self.index().recent.get(&period) {
-            return Ok(Some(UnverifiedDocument::clone(document)));
+        if let Some(document) = self.index().in_memory(period) {
+            return Ok(Some(document));
         }
-        self.read_stored(period, Disk::read)
+        let document = self.read_stored(period, Disk::read)?;
+        self.index().last_old.clone_from(&document);
+        Ok(document)
+    }
+
+    /// Comes when a period leaves the archive, and before it is stored again, since it may then have another document.
+    pub(super) fn forget_past(&self, period: Period) {
+        self.lists().forget(period);
+    }
+
+    fn lists(&self) -> MutexGuard<'_, Past<Digest>> {
+        self.lists.lock().expect("no panic under the lock")
     }
 
     fn read_stored<D>(
@@ -237,10 +267,17 @@ impl Index {
             self.hints = Hints::new(document.body()).map(Arc::new);
         }
         self.maps.add(&document);
+        self.last_old = None;
         self.recent.insert(document.period(), document);
         if self.recent.len() > DOCUMENTS_IN_MEMORY {
             self.recent.pop_first();
         }
+    }
+
+    fn in_memory(&self, period: Period) -> Option<UnverifiedDocument> {
+        let is_it = |old: &&UnverifiedDocument| self.base(old.period()) == Some(period);
+        let recent = self.recent.get(&period).map(|document| &**document);
+        recent.or(self.last_old.as_ref().filter(is_it)).cloned()
     }
 
     pub(super) fn in_use(&self, current: Period) -> Option<Period> {

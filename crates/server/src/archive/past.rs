@@ -1,0 +1,190 @@
+//! The lists that clients may hold, in memory: the newest whole, and each other as its changes from a later one.
+//!
+//! A delta needs its base, and decoding that from the disk takes several times as long as the delta
+//! does. So each is decoded once. Whatever is missing here is only read again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lanternway_format::{Flags, LeanBody, LeanEntry, Period};
+
+/// A usual week of 80,000 relays keeps a seventh of this. It is about 100 MB.
+const MAX_KEPT_ENTRIES: usize = 500_000;
+
+/// Bodies by period, each with a note of type `N`.
+pub(super) struct Past<N> {
+    newest: Option<(Arc<LeanBody>, N)>,
+    steps: BTreeMap<Period, Step<N>>,
+}
+
+/// How to make a body from that of a later period.
+struct Step<N> {
+    from: Period,
+    header: LeanBody,
+    note: N,
+    splices: Vec<Splice>,
+    /// They apply after the splices.
+    tweaks: Vec<Tweak>,
+}
+
+/// So many entries stay, the next is then removed or not, and one may be put in.
+struct Splice {
+    kept: u32,
+    removes: bool,
+    added: Option<LeanEntry>,
+}
+
+/// Nine of ten changes are only to these two fields.
+struct Tweak {
+    index: u32,
+    weight: u32,
+    flags: Flags,
+}
+
+/// An entry with those two fields replaced. It is small, so a step takes microseconds.
+#[derive(Clone, Copy)]
+struct Row<'a> {
+    entry: &'a LeanEntry,
+    weight: u32,
+    flags: Flags,
+}
+
+impl<N> Default for Past<N> {
+    fn default() -> Self {
+        let (newest, steps) = Default::default();
+        Self { newest, steps }
+    }
+}
+
+impl<N: Clone> Past<N> {
+    pub(super) fn get(&self, period: Period) -> Option<(Arc<LeanBody>, N)> {
+        let newest @ (body, _) = self.newest.as_ref()?;
+        if body.period == period {
+            return Some(newest.clone());
+        }
+        let last = self.steps.get(&period)?;
+        let way: Vec<_> =
+            std::iter::successors(Some(last), |it| self.steps.get(&it.from)).collect();
+        let (mut rows, mut spare) = (Vec::from_iter(body.entries.iter().map(Row::of)), Vec::new());
+        for step in way.into_iter().rev() {
+            step.apply(&rows, &mut spare);
+            std::mem::swap(&mut rows, &mut spare);
+        }
+        let entries = rows.iter().map(Row::to_entry).collect();
+        Some((last.header.with_entries(entries).into(), last.note.clone()))
+    }
+
+    pub(super) fn add(&mut self, body: Arc<LeanBody>, note: N) {
+        let Some((newest, _)) = self.newest.clone() else {
+            self.newest = Some((body, note));
+            return;
+        };
+        if body.period > newest.period {
+            let (_, old_note) = self
+                .newest
+                .replace((body.clone(), note))
+                .expect("just seen");
+            let step = Step::between(&body, &newest, old_note);
+            self.steps.insert(newest.period, step);
+        } else if body.period < newest.period {
+            let nearest = self.steps.range(body.period.next()..).next();
+            let later = nearest.and_then(|(period, _)| self.get(*period));
+            let later = later.map_or(newest, |(later, _)| later);
+            let step = Step::between(&later, &body, note);
+            self.steps.insert(body.period, step);
+        }
+        while self.kept_entries() > MAX_KEPT_ENTRIES {
+            self.steps.pop_first();
+        }
+    }
+
+    /// Forgets this period, if it is known, and with it the earlier ones, which may be made from it.
+    pub(super) fn forget(&mut self, period: Period) {
+        if (self.newest.as_ref()).is_some_and(|(newest, _)| newest.period == period) {
+            *self = Self::default();
+        } else if self.steps.contains_key(&period) {
+            self.steps.retain(|other, _| *other > period);
+        }
+    }
+
+    fn kept_entries(&self) -> usize {
+        self.steps.values().map(|step| step.splices.len()).sum()
+    }
+}
+
+impl<N> Step<N> {
+    fn between(from: &LeanBody, to: &LeanBody, note: N) -> Self {
+        let (mut splices, mut tweaks, mut kept) = (Vec::new(), Vec::new(), 0);
+        let mut splice = |kept: &mut u32, removes, added: Option<&LeanEntry>| {
+            splices.push(Splice {
+                kept: std::mem::take(kept),
+                removes,
+                added: added.cloned(),
+            });
+        };
+        let mut rest = from.entries.iter().peekable();
+        for (entry, index) in to.entries.iter().zip(0..) {
+            while rest.next_if(|old| old.id < entry.id).is_some() {
+                splice(&mut kept, true, None);
+            }
+            match rest.next_if(|old| old.id == entry.id) {
+                Some(old) if old.onion_key == entry.onion_key && old.has_settings_of(entry) => {
+                    let (weight, flags) = (entry.weight, entry.flags);
+                    if (old.weight, old.flags) != (weight, flags) {
+                        tweaks.push(Tweak {
+                            index,
+                            weight,
+                            flags,
+                        });
+                    }
+                    kept += 1;
+                }
+                old => splice(&mut kept, old.is_some(), Some(entry)),
+            }
+        }
+        // Whatever follows the last splice is left out.
+        splice(&mut kept, false, None);
+        splices.shrink_to_fit();
+        tweaks.shrink_to_fit();
+        Self {
+            from: from.period,
+            header: to.with_entries(Vec::new()),
+            note,
+            splices,
+            tweaks,
+        }
+    }
+
+    fn apply<'a>(&'a self, mut from: &[Row<'a>], to: &mut Vec<Row<'a>>) {
+        to.clear();
+        to.reserve(from.len() + self.splices.len());
+        for splice in &self.splices {
+            let (kept, rest) = from.split_at(splice.kept as usize);
+            to.extend_from_slice(kept);
+            to.extend(splice.added.as_ref().map(Row::of));
+            from = &rest[usize::from(splice.removes)..];
+        }
+        for tweak in &self.tweaks {
+            let row = &mut to[tweak.index as usize];
+            (row.weight, row.flags) = (tweak.weight, tweak.flags);
+        }
+    }
+}
+
+impl<'a> Row<'a> {
+    fn of(entry: &'a LeanEntry) -> Self {
+        Self {
+            entry,
+            weight: entry.weight,
+            flags: entry.flags,
+        }
+    }
+
+    fn to_entry(&self) -> LeanEntry {
+        let mut entry = self.entry.clone();
+        if (entry.weight, entry.flags) != (self.weight, self.flags) {
+            (entry.weight, entry.flags) = (self.weight, self.flags);
+        }
+        entry
+    }
+}
