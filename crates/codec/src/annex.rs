@@ -28,7 +28,7 @@ pub fn encode_annex(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8>
     let body = target.unverified_body();
     match body.format {
         Format::V1 => Vec::new(),
-        Format::V2 => write(base, &body.lean(), body),
+        Format::V2 => write(base, &target.lean_body(), body),
     }
 }
 
@@ -114,18 +114,20 @@ fn code<C: Coder>(
     let (mut before, mut last_newcomer) = (old.entries.iter().peekable(), blank.clone());
     for (index, line) in lean.entries.iter().enumerate() {
         while before.next_if(|old| old.id() < line.id).is_some() {}
-        let old = before
-            .next_if(|old| old.id() == line.id)
-            .map(AnnexEntry::of);
-        let wanted = new
-            .entries
-            .get(index)
-            .map_or_else(|| blank.clone(), AnnexEntry::of);
+        let (old, new) = (
+            before.next_if(|old| old.id() == line.id),
+            new.entries.get(index),
+        );
+        let wanted = || new.map_or_else(|| blank.clone(), AnnexEntry::of);
+        let differs = |old| new.is_some_and(|new| !new.has_annex_of(old));
         let entry = match old {
-            Some(old) if !models[0].touched.code(coder, wanted != old) => old,
-            Some(old) => models[0].code(coder, line, &old, &wanted)?,
+            Some(old) if models[0].touched.code(coder, differs(old)) => {
+                models[0].code(coder, line, &AnnexEntry::of(old), &wanted())?
+            }
+            Some(_) if C::ENCODING => continue,
+            Some(old) => AnnexEntry::of(old),
             None => {
-                last_newcomer = models[1].code(coder, line, &last_newcomer, &wanted)?;
+                last_newcomer = models[1].code(coder, line, &last_newcomer, &wanted())?;
                 last_newcomer.clone()
             }
         };

@@ -1,12 +1,14 @@
 //! The list of entries: what became of each of the base's, then the newcomers.
 
-use lanternway_format::{Fingerprint, Flags, LeanEntry, LeanFields, MAX_ENTRIES};
+use std::borrow::Cow;
+
+use lanternway_format::{Fingerprint, Flags, LeanEntry, MAX_ENTRIES};
 
 use crate::{
     DecodeError, ENTRY_BYTES,
     adaptive::{Bit, Nibble, Number},
     coder::{Coder, Decoder, Encoder},
-    families,
+    families::Renaming,
     model::{self, Fields, Likeness},
     newcomers::{self, Newcomers},
 };
@@ -20,9 +22,9 @@ const REST: usize = 8;
 pub(crate) fn encode(
     encoder: &mut Encoder,
     old: &[LeanEntry],
-    new: &mut [LeanEntry],
+    new: &[LeanEntry],
 ) -> Result<(), DecodeError> {
-    families::name_as_in_base(old, new);
+    let renaming = Renaming::new(old, new);
     let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
     let mut rest = new.iter().peekable();
     for entry in old {
@@ -39,13 +41,15 @@ pub(crate) fn encode(
     let mut newcomers = Newcomers::new(old, joined.len());
     newcomers.rehearse(&mut fields)?;
     for (entry, successor) in old.iter().zip(successors) {
+        let successor = successor.map(|successor| renaming.apply(successor));
+        let successor = successor.as_deref();
         if changes.code_touched(encoder, entry, successor != Some(entry)) {
             changes.code(encoder, &mut fields, entry, successor)?;
         }
     }
     joined
         .into_iter()
-        .try_for_each(|entry| newcomers.code(encoder, &mut fields, Some(entry)))
+        .try_for_each(|entry| newcomers.code(encoder, &mut fields, Some(&renaming.apply(entry))))
 }
 
 pub(crate) fn decode(
@@ -162,7 +166,7 @@ impl Changes {
         self.touched[kind].code(coder, touched)
     }
 
-    /// Codes what a touched entry became, if it is still listed.
+    /// Codes what a touched entry became, if it is still listed. Only a decoder gets that back.
     pub(crate) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
@@ -175,19 +179,27 @@ impl Changes {
         if parts == 0 {
             return Ok(None);
         }
-        let (new, mut entry) = (new.unwrap_or(old), old.clone());
+        let (new, mut entry) = (new.unwrap_or(old), Cow::Borrowed(old));
+        let (mut flags, mut weight, mut onion_key) = (old.flags, old.weight, old.onion_key);
         if parts & FLAGS != 0 {
-            entry.flags = fields.flags.code_change(coder, old.flags, new.flags);
+            flags = fields.flags.code_change(coder, old.flags, new.flags);
         }
         if parts & WEIGHT != 0 {
-            entry.weight = fields.weight.code_change(coder, old.weight, new.weight);
+            weight = fields.weight.code_change(coder, old.weight, new.weight);
         }
         if parts & REST != 0 {
-            self.code_rest(coder, fields, &mut entry, new)?;
+            entry.to_mut().flags = flags;
+            self.code_rest(coder, fields, entry.to_mut(), new)?;
         }
         if parts & KEY != 0 {
-            entry.onion_key = fields.code_onion_key(coder, entry.role, &new.onion_key);
+            onion_key = fields.code_onion_key(coder, entry.role, &new.onion_key);
         }
+        if C::ENCODING {
+            return Ok(None);
+        }
+        let mut entry = entry.into_owned();
+        let own = &mut *entry;
+        (own.flags, own.weight, own.onion_key) = (flags, weight, onion_key);
         model::check_flags(entry.flags, &entry.extension)?;
         coder.check()?;
         Ok(Some(entry))
@@ -227,14 +239,8 @@ impl Changes {
 
 fn changed_parts(old: &LeanEntry, new: &LeanEntry) -> usize {
     let part = |part: usize, changed: bool| if changed { part } else { 0 };
-    let rest = LeanFields {
-        onion_key: old.onion_key,
-        weight: old.weight,
-        flags: old.flags,
-        ..LeanFields::clone(new)
-    };
     part(KEY, new.onion_key != old.onion_key)
         | part(WEIGHT, new.weight != old.weight)
         | part(FLAGS, new.flags != old.flags)
-        | part(REST, rest != **old)
+        | part(REST, !new.has_settings_of(old))
 }

@@ -4,8 +4,9 @@
 //! delta ignores that: each family keeps its name in the base, a new one gets a made-up name, and the decoder
 //! [renames](LeanEntry::name_families) them all at the end.
 
-use std::collections::{HashMap, HashSet};
+use std::borrow::Cow;
 
+use foldhash::{HashMap, HashSet};
 use lanternway_format::{Fingerprint, LeanEntry};
 
 /// A name for the `number`th new family. No key's maker can reach it, so no family of the base has it.
@@ -15,34 +16,35 @@ pub(crate) fn made_up(number: usize) -> Fingerprint {
     Fingerprint(name)
 }
 
-/// Names each family of `new` as most deltas want it: as a member's was in the base.
-pub(crate) fn name_as_in_base(old: &[LeanEntry], new: &mut [LeanEntry]) {
-    let names = names_as_in_base(old, new);
-    for family in new.iter_mut().filter_map(|entry| entry.family.as_mut()) {
-        *family = names[family];
-    }
-}
+/// The families of a list that have another name on the wire than their own. Few have.
+pub(crate) struct Renaming(HashMap<Fingerprint, Fingerprint>);
 
-/// That name for each family of `new`, by its own.
-pub(crate) fn names_as_in_base(
-    old: &[LeanEntry],
-    new: &[LeanEntry],
-) -> HashMap<Fingerprint, Fingerprint> {
-    let (mut names, mut taken) = (HashMap::new(), HashSet::new());
-    let mut old = old.iter().peekable();
-    for entry in new {
-        let passed = std::iter::from_fn(|| old.next_if(|old| old.id <= entry.id));
-        if let Some(listed) = passed.last().filter(|old| old.id == entry.id)
-            && let Some((family, before)) = entry.family.zip(listed.family)
-            && !names.contains_key(&family)
-            && taken.insert(before)
-        {
-            names.insert(family, before);
+impl Renaming {
+    /// Names each family of `new` as most deltas want it: as a member's was in the base.
+    pub(crate) fn new(old: &[LeanEntry], new: &[LeanEntry]) -> Self {
+        let (mut names, mut taken) = (HashMap::default(), HashSet::default());
+        let mut old = old.iter().peekable();
+        for entry in new {
+            let Some(family) = entry.family else { continue };
+            let name = names.entry(family).or_insert(None);
+            if name.is_none() {
+                while old.next_if(|old| old.id < entry.id).is_some() {}
+                let listed = old.peek().filter(|old| old.id == entry.id);
+                *name = (listed.and_then(|old| old.family)).filter(|before| taken.insert(*before));
+            }
         }
+        let numbered = names.into_iter().enumerate();
+        let named = numbered.map(|(number, (own, name))| (own, name.unwrap_or(made_up(number))));
+        Self(named.filter(|(own, name)| own != name).collect())
     }
-    for family in new.iter().filter_map(|entry| entry.family) {
-        let unused = made_up(names.len());
-        names.entry(family).or_insert(unused);
+
+    /// The entry, with its family's name on the wire.
+    #[inline]
+    pub(crate) fn apply<'a>(&self, entry: &'a LeanEntry) -> Cow<'a, LeanEntry> {
+        let mut entry = Cow::Borrowed(entry);
+        if let Some(name) = entry.family.and_then(|family| self.0.get(&family)) {
+            entry.to_mut().family = Some(*name);
+        }
+        entry
     }
-    names
 }

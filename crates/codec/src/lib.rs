@@ -32,6 +32,8 @@ mod model;
 mod newcomers;
 mod v1;
 
+use std::sync::Arc;
+
 pub use lanternway_format::limits::MAX_DELTA_BYTES;
 use lanternway_format::{
     AnyDocument, Body, Digest, Endorsement, Form, Format, LeanBody, MAX_DOCUMENT_BYTES,
@@ -55,16 +57,48 @@ const ENTRY_BYTES: usize = 160;
 /// No document that readers accept counts more than this.
 const MAX_REBUILT_BYTES: usize = MAX_DOCUMENT_BYTES + 2 * MAX_ENTRIES * ENTRY_BYTES;
 
+/// The base of a delta that has an annex.
+struct Base<'a> {
+    body: &'a Body,
+    lean: Arc<LeanBody>,
+    digest: Option<Digest>,
+}
+
+impl<'a> Base<'a> {
+    fn of(document: &'a UnverifiedDocument) -> Self {
+        Self {
+            body: document.unverified_body(),
+            lean: document.lean_body(),
+            digest: Some(document.digest()),
+        }
+    }
+
+    fn of_body(body: &'a Body) -> Self {
+        let (lean, digest) = (body.lean().into(), None);
+        Self { body, lean, digest }
+    }
+}
+
 /// The delta from `base` to `target` with its annex, or without a base its snapshot.
 ///
 /// The same inputs give the same bytes. A document of format 1 always travels as a snapshot.
 pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
+    encode_whole(base.map(Base::of_body), target)
+}
+
+/// The same bytes, sooner if `base` was itself decoded.
+pub fn encode_from(base: Option<&UnverifiedDocument>, target: &UnverifiedDocument) -> Vec<u8> {
+    encode_whole(base.map(Base::of), target)
+}
+
+fn encode_whole(base: Option<Base<'_>>, target: &UnverifiedDocument) -> Vec<u8> {
     if target.unverified_body().format == Format::V1 {
         return v1::encode(target);
     }
-    let mut lean = target.unverified_body().lean();
-    let mut bytes = write(base.map(Body::lean).as_ref(), None, &mut lean, target);
-    bytes.extend(annex::write(base, &lean, target.unverified_body()));
+    let (base, lean) = (base.as_ref(), target.lean_body());
+    let mut bytes = write(base.map(|base| &*base.lean), None, &lean, target);
+    let old = base.map(|base| base.body);
+    bytes.extend(annex::write(old, &lean, target.unverified_body()));
     bytes
 }
 
@@ -86,8 +120,8 @@ pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Ve
             .unwrap_or_default();
     }
     let old = base.map(|base| &**base.unverified_body());
-    let mut body = LeanBody::clone(target.unverified_body());
-    write(old, base.map(UnverifiedLean::digest), &mut body, target)
+    let body = target.unverified_body();
+    write(old, base.map(UnverifiedLean::digest), body, target)
 }
 
 /// As [`encode_lean`], for a server, which holds no text. `base` is a body and its digest.
@@ -95,20 +129,20 @@ pub fn encode_without_annex(
     base: Option<(&LeanBody, Digest)>,
     target: &UnverifiedDocument,
 ) -> Vec<u8> {
-    encode_with_lean(base, target.unverified_body().lean(), target)
+    encode_with_lean(base, &target.lean_body(), target)
 }
 
 /// The same, for one who has the `lean` body of `target` at hand.
 pub fn encode_with_lean(
     base: Option<(&LeanBody, Digest)>,
-    mut lean: LeanBody,
+    lean: &LeanBody,
     target: &UnverifiedDocument,
 ) -> Vec<u8> {
     if target.unverified_body().format == Format::V1 {
         return v1::encode(target);
     }
     let (old, digest) = base.unzip();
-    write(old, digest, &mut lean, target)
+    write(old, digest, lean, target)
 }
 
 /// Rebuilds a document and its annex. `base` is the body that [`peek`] names; a snapshot ignores it.
@@ -116,7 +150,7 @@ pub fn encode_with_lean(
 /// The result is always what [`UnverifiedDocument::parse`] would make of its texts, so signatures on the document vouch
 /// for every field. Time and memory are linear in the sizes of `base` and `bytes`.
 pub fn decode(base: Option<&Body>, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
-    decode_whole(base, None, bytes, usize::MAX)
+    decode_whole(base.map(Base::of_body), bytes, usize::MAX)
 }
 
 /// As [`decode`] from the body of `base`. It also takes a client's delta that is followed by its annex's.
@@ -130,18 +164,11 @@ pub fn decode_within(
     bytes: &[u8],
     limit_bytes: usize,
 ) -> Result<UnverifiedDocument, DecodeError> {
-    let body = base.map(|base| &**base.unverified_body());
-    decode_whole(
-        body,
-        base.map(UnverifiedDocument::digest),
-        bytes,
-        limit_bytes,
-    )
+    decode_whole(base.map(Base::of), bytes, limit_bytes)
 }
 
 fn decode_whole(
-    base: Option<&Body>,
-    digest: Option<Digest>,
+    base: Option<Base<'_>>,
     bytes: &[u8],
     limit_bytes: usize,
 ) -> Result<UnverifiedDocument, DecodeError> {
@@ -149,13 +176,18 @@ fn decode_whole(
     if frame.format == Format::V1 {
         return v1::decode(&frame, limit_bytes);
     }
-    let old = named_base(base, frame.summary.base)?.map(Body::lean);
-    let digest = old.as_ref().and(digest);
-    let (lean, annex, signatures) = read(&frame, old.as_ref(), digest, limit_bytes)?;
-    drop(old);
-    let body = annex::decode_body(&lean, base, frame.annex, limit_bytes)?;
-    let document = UnverifiedDocument::join_body((&lean, annex), signatures, body)
-        .map_err(DecodeError::Annex)?;
+    let old = named_base(base.as_ref().map(|base| base.body), frame.summary.base)?;
+    let base = old.and(base);
+    let digest = base.as_ref().and_then(|base| base.digest);
+    let (lean, annex, signatures) = read(
+        &frame,
+        base.map(|base| base.lean).as_deref(),
+        digest,
+        limit_bytes,
+    )?;
+    let body = annex::decode_body(&lean, old, frame.annex, limit_bytes)?;
+    let lean = UnverifiedLean::new(lean, annex, signatures);
+    let document = UnverifiedDocument::join(lean, body).map_err(DecodeError::Annex)?;
     frame.check(&document)?;
     Ok(document)
 }
@@ -200,12 +232,12 @@ pub fn decode_lean_within(
     Ok(document)
 }
 
-/// `body` is the lean body of `target`, whose families this renames. With the base's digest, that of a parent which
+/// `body` is the lean body of `target`. With the base's digest, that of a parent which
 /// is the base needn't be sent.
 fn write(
     base: Option<&LeanBody>,
     digest: Option<Digest>,
-    body: &mut LeanBody,
+    body: &LeanBody,
     target: &impl AnyDocument,
 ) -> Vec<u8> {
     let nothing = Body::default().lean();
@@ -220,7 +252,7 @@ fn write(
         body.period,
         (body, annex),
     )
-    .and_then(|_| entries::encode(&mut encoder, &old.entries, &mut body.entries));
+    .and_then(|_| entries::encode(&mut encoder, &old.entries, &body.entries));
     let summary = Summary {
         form: Form::List,
         period: body.period,

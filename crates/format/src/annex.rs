@@ -26,6 +26,22 @@ pub struct AnnexEntry {
     pub extension: Extension,
 }
 
+impl Entry {
+    /// Whether the two have one [`AnnexEntry`]. It copies no text, which would take most of the time.
+    #[inline]
+    pub fn has_annex_of(&self, other: &Self) -> bool {
+        let (own, theirs) = (&self.profile, &other.profile);
+        (own.revision, own.standing) == (theirs.revision, theirs.standing)
+            && (&own.identity, &own.nickname) == (&theirs.identity, &theirs.nickname)
+            && (&own.family, own.probe_port) == (&theirs.family, theirs.probe_port)
+            && self.second_confirmed == other.second_confirmed
+            && self.unconfirmed_address() == other.unconfirmed_address()
+            && (self.idle_since, self.listed_since) == (other.idle_since, other.listed_since)
+            && (self.bandwidth, self.allowance) == (other.bandwidth, other.allowance)
+            && (&own.contact, &self.annex_extension) == (&theirs.contact, &other.annex_extension)
+    }
+}
+
 impl AnnexEntry {
     /// The annex's part of an entry.
     pub fn of(entry: &Entry) -> Self {

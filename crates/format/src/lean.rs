@@ -1,11 +1,12 @@
 //! What a client knows of a relay or cache: enough to build and check any path, and no more.
 
 use std::{
-    collections::HashMap,
     net::{SocketAddr, SocketAddrV4, SocketAddrV6},
     ops::{Deref, DerefMut},
     sync::Arc,
 };
+
+use foldhash::HashMap;
 
 use crate::{
     Body, Entry, ExitPolicy, Extension, Fingerprint, Flags, PublicKey, Role, Word, entry::addresses,
@@ -146,7 +147,7 @@ struct Families(HashMap<Fingerprint, (Fingerprint, u32)>);
 impl Families {
     /// From each entry's id and family, in order.
     fn of(entries: impl Iterator<Item = (Fingerprint, Option<Fingerprint>)>) -> Self {
-        let mut families = HashMap::new();
+        let mut families = HashMap::default();
         for (id, family) in entries {
             let Some(family) = family else { continue };
             let (_, members) = families.entry(family).or_insert((id, 0));
@@ -169,19 +170,22 @@ impl Body {
 
     /// Whether that is `lean`.
     pub(crate) fn has_lean(&self, lean: &LeanBody) -> bool {
+        let mut pairs = self.with_families().zip(&lean.entries);
         self.with_entries::<()>(Vec::new()) == lean.with_entries(Vec::new())
             && self.entries.len() == lean.entries.len()
-            && self
-                .lines()
-                .zip(&lean.entries)
-                .all(|(own, other)| own == **other)
+            && pairs.all(|((entry, family), line)| entry.has_line(family, line))
     }
 
-    /// The entries' lines, with the families named as [`LeanEntry::name_families`] does.
+    /// The entries' lines.
     pub(crate) fn lines(&self) -> impl ExactSizeIterator<Item = LeanFields> {
+        (self.with_families()).map(|(entry, family)| entry.line(family))
+    }
+
+    /// Each entry, and its family as [`LeanEntry::name_families`] names it.
+    fn with_families(&self) -> impl ExactSizeIterator<Item = (&Entry, Option<Fingerprint>)> {
         let family = |entry: &Entry| entry.profile.family.map(|key| key.id());
         let families = Families::of(self.entries.iter().map(|entry| (entry.id(), family(entry))));
-        (self.entries.iter()).map(move |entry| entry.line(families.name(family(entry))))
+        (self.entries.iter()).map(move |entry| (entry, families.name(family(entry))))
     }
 }
 
@@ -193,9 +197,7 @@ impl Entry {
             id: self.id(),
             onion_key: profile.onion_key,
             ipv4: profile.ipv4,
-            ipv6: profile
-                .ipv6
-                .filter(|_| self.unconfirmed_address().is_none()),
+            ipv6: self.listed_ipv6(),
             flags: self.flags,
             weight: self.weight,
             version: profile.version.clone(),
@@ -203,6 +205,32 @@ impl Entry {
             family,
             extension: self.extension.clone(),
         }
+    }
+
+    /// Whether that is `line`. It copies no text, which would take most of the time.
+    fn has_line(&self, own_family: Option<Fingerprint>, line: &LeanFields) -> bool {
+        let LeanFields {
+            role,
+            id,
+            onion_key,
+            ipv4,
+            ipv6,
+            flags,
+            weight,
+            version,
+            policy,
+            family,
+            extension,
+        } = line;
+        let own = &self.profile;
+        (*role, *id, onion_key) == (own.role, self.id(), &own.onion_key)
+            && (*ipv4, *ipv6, *family) == (own.ipv4, self.listed_ipv6(), own_family)
+            && (*flags, *weight, extension) == (self.flags, self.weight, &self.extension)
+            && (version, policy) == (&own.version, &own.policy)
+    }
+
+    fn listed_ipv6(&self) -> Option<SocketAddrV6> {
+        (self.profile.ipv6).filter(|_| self.unconfirmed_address().is_none())
     }
 
     /// The second address that it claims, while clients aren't told of it.

@@ -176,8 +176,9 @@ any_document!(UnverifiedLean, LeanEntry);
 
 /// A document and the annex that it names, which nobody may have signed. Cloning is cheap.
 ///
-/// It dereferences to what a client holds. That form is built at first use and then kept, which
-/// doubles the memory. So a server calls [`to_lean`](Self::to_lean) or [`to_text`](Self::to_text).
+/// It dereferences to what a client holds. One that was [joined](Self::join) has that form already, and shares
+/// most of it with the base that it was decoded from. Any other builds it at first use and then keeps it, which adds half
+/// to its memory. So a server calls [`lean_body`](Self::lean_body), [`to_lean`](Self::to_lean) or [`to_text`](Self::to_text).
 #[derive(Clone)]
 pub struct UnverifiedDocument {
     body: Arc<Body>,
@@ -262,23 +263,23 @@ impl UnverifiedDocument {
     /// The result is always what [`parse`](Self::parse) makes of the two texts, so signatures on
     /// the document vouch for every field of both.
     pub fn join(lean: UnverifiedLean, body: Body) -> Result<Self, ParseError> {
-        let annex = lean.annex.ok_or(ParseError::OtherAnnex)?;
-        Self::join_body((&lean.body, annex), lean.signatures, body)
-    }
-
-    /// As [`join`](Self::join), given the document's body and the digest of the annex that it names.
-    pub fn join_body(
-        (lean, annex): (&LeanBody, Digest),
-        signatures: Vec<Endorsement>,
-        body: Body,
-    ) -> Result<Self, ParseError> {
-        let joined = Self::new(body, signatures);
-        if joined.annex_bytes > MAX_ANNEX_BYTES {
+        let (annex, annex_bytes) = Hashed::of(|out| text::annex::write(&body, out));
+        if annex_bytes > MAX_ANNEX_BYTES {
             return Err(ParseError::TooLarge);
         }
-        let fits = joined.annex == Some(annex)
-            && joined.body.has_lean(lean)
-            && text::annex::is_unambiguous(&joined.body);
+        let fits = body.format == Format::V2
+            && lean.annex == Some(annex)
+            && body.has_lean(&lean.body)
+            && text::annex::is_unambiguous(&body);
+        let joined = Self {
+            body: body.into(),
+            digest: lean.digest,
+            body_bytes: lean.body_bytes,
+            annex: Some(annex),
+            annex_bytes,
+            signatures: lean.signatures.clone(),
+            lean: Arc::new(lean.into()),
+        };
         fits.then_some(joined).ok_or(ParseError::OtherAnnex)
     }
 
@@ -292,20 +293,25 @@ impl UnverifiedDocument {
         }
     }
 
-    /// Builds what a client holds of it.
+    /// The body that a client holds, which is built if it isn't kept.
+    pub fn lean_body(&self) -> Arc<LeanBody> {
+        (self.lean.get()).map_or_else(|| self.body.lean().into(), |lean| lean.body.clone())
+    }
+
+    /// What a client holds of it, likewise.
     pub fn to_lean(&self) -> UnverifiedLean {
-        let (body, signatures) = (self.body.lean(), self.signatures.clone());
-        match self.annex {
-            Some(annex) => UnverifiedLean::new(body, annex, signatures),
-            None => UnverifiedLean {
-                body: Arc::new(body),
-                annex: None,
-                signatures,
-                body_bytes: self.body_bytes,
-                digest: self.digest,
-                map: None,
-                text: Arc::new(Bytes::from(self.to_text()).into()),
-            },
+        let text = match self.annex {
+            Some(_) => OnceLock::new(),
+            None => Bytes::from(self.to_text()).into(),
+        };
+        UnverifiedLean {
+            body: self.lean_body(),
+            annex: self.annex,
+            signatures: self.signatures.clone(),
+            body_bytes: self.body_bytes,
+            digest: self.digest,
+            map: None,
+            text: Arc::new(text),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{
     adaptive::Number,
     coder::{Coder, Decoder, Encoder},
     entries::Changes,
-    families,
+    families::Renaming,
     model::Fields,
     newcomers,
 };
@@ -25,12 +25,8 @@ const REHEARSED: usize = 64;
 const MAX_REHEARSED: usize = 512;
 
 pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), DecodeError> {
-    let names = families::names_as_in_base(&old.body().entries, &new.body().entries);
-    let renamed = |entry: &LeanEntry| {
-        let mut entry = entry.clone();
-        entry.set_family(entry.family.map(|family| names[&family]));
-        entry
-    };
+    let renaming = Renaming::new(&old.body().entries, &new.body().entries);
+    let renamed = |entry| renaming.apply(entry);
     let Pairing { successors, joined } = pair(old, new);
     code_counts(encoder, old, new.entries().len(), joined.len())?;
 
@@ -44,9 +40,9 @@ pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), 
             last = successor.or(last);
             let mut successor = successor.map(renamed);
             if let Some(successor) = successor.as_mut().filter(|it| it.id != entry.id) {
-                successor.id = entry.id;
+                successor.to_mut().id = entry.id;
             }
-            let (changes, successor) = (&mut models.changes, successor.as_ref());
+            let (changes, successor) = (&mut models.changes, successor.as_deref());
             if changes.code_touched(encoder, entry, successor != Some(entry)) {
                 changes.code(encoder, &mut models.fields, entry, successor)?;
             }
@@ -54,7 +50,7 @@ pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), 
         passed += skip;
         if let Some((_, newcomer)) = next {
             let like = last.replace(newcomer).map(renamed);
-            models.code_newcomer(encoder, like.as_ref(), Some(&renamed(newcomer)))?;
+            models.code_newcomer(encoder, like.as_deref(), Some(&renamed(newcomer)))?;
         }
     }
     Ok(())

@@ -1,7 +1,8 @@
 //! Fields whose values many entries share: versions, exit policies, families and the like. Each value is spelled out once.
 
-use std::{collections::HashMap, hash::Hash};
+use std::hash::Hash;
 
+use foldhash::HashMap;
 use lanternway_format::{LeanEntry, Word};
 
 use super::Likeness;
@@ -43,8 +44,8 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
         Self {
             base: None,
             sent: Vec::new(),
-            numbers: HashMap::new(),
-            holders: HashMap::new(),
+            numbers: HashMap::default(),
+            holders: HashMap::default(),
             indexed: 0,
             same: [[Bit::NEW; 2]; Likeness::COUNT],
             small_number: [Nibble::NEW; 2],

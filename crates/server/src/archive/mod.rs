@@ -415,10 +415,6 @@ impl Archive {
     /// Starts serving a document from memory.
     fn publish(&self, document: Document, parent: Period) {
         let target = document.period();
-        let snapshot = Item {
-            target,
-            form: Form::Snapshot,
-        };
         let previous = self.newest_period().filter(|newest| *newest < target);
         let step = previous.map(|base| Item {
             target,
@@ -430,20 +426,20 @@ impl Archive {
             target,
             form: Form::DeltaFrom(base),
         });
+        let snapshot = index.builds_ahead.then_some(Item {
+            target,
+            form: Form::Snapshot,
+        });
         index.parents.insert(target, parent);
         index.remember(document);
-        [step, commonest, Some(snapshot)]
-            .into_iter()
-            .flatten()
-            .for_each(|item| index.replies.reserve(item));
+        let first = [step, commonest, snapshot].into_iter().flatten();
+        first.clone().for_each(|item| index.replies.reserve(item));
         drop(index);
         self.shared
             .newest
             .send_modify(|newest| *newest = Some(target).max(*newest));
         // Followers are waiting for the first, so nothing goes before it.
-        for item in step.into_iter().chain(commonest).chain([snapshot]) {
-            self.shared.build(item);
-        }
+        first.for_each(|item| self.shared.build(item));
     }
 
     fn tidy(&self) {

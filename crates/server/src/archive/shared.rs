@@ -6,7 +6,7 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use lanternway_codec::{encode, encode_annex, encode_with_lean};
+use lanternway_codec::{encode_annex, encode_from, encode_with_lean};
 use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
@@ -127,8 +127,8 @@ impl Shared {
 
     pub(super) fn build(&self, item: Item) {
         let read = |period| self.read(period).ok().flatten();
-        let body = |base: Option<Period>| match base {
-            Some(base) => Some(Some(read(base)?.unverified_body().clone())),
+        let whole = |base: Option<Period>| match base {
+            Some(base) => read(base).map(Some),
             None => Some(None),
         };
         let finished = || {
@@ -141,8 +141,11 @@ impl Shared {
                 Form::MapSnapshot | Form::MapDeltaFrom(_) => {
                     self.build_map(item.form.clients_base(), item.target)?
                 }
-                Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target()?),
-                Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target()?),
+                Form::WholeFrom(base) => encode_from(whole(base)?.as_ref(), &target()?),
+                Form::AnnexFrom(base) => {
+                    let body = whole(base)?.map(|base| base.unverified_body().clone());
+                    encode_annex(body.as_deref(), &target()?)
+                }
             };
             Some(Finished::new(item.target, bytes.into_boxed_slice().into()))
         };
@@ -156,7 +159,7 @@ impl Shared {
             None => None,
         };
         let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
-        Some(encode_with_lean(base, Arc::unwrap_or_clone(lean), target))
+        Some(encode_with_lean(base, &lean, target))
     }
 
     /// It stays in memory only if the disk won't take it.

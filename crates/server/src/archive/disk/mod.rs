@@ -11,7 +11,7 @@ use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use lanternway_codec::{DecodeError, decode, decode_lean, encode, lean_part};
+use lanternway_codec::{DecodeError, decode_lean, decode_within, encode, encode_from, lean_part};
 use lanternway_files::Draft;
 use lanternway_files::checked;
 use lanternway_files::config::FileError;
@@ -117,14 +117,14 @@ impl Disk {
             snapshot: header.content,
         };
         let base = self.base(header.base.unwrap_or(itself)).ok()?;
-        let delta = encode(Some(base.document.unverified_body()), document);
+        let delta = encode_from(Some(&base.document), document);
         let is_short = delta.len() * BASE_TO_DELTA <= base.snapshot_bytes;
         (is_short && self.keep_twice(base.id).is_ok()).then_some((base.id, delta))
     }
 
     pub(super) fn read(&self, period: Period) -> Result<UnverifiedDocument, ArchiveError> {
         self.read_with(period, |base, encoded| {
-            decode(base.map(|base| &**base.unverified_body()), encoded)
+            decode_within(base, encoded, usize::MAX)
         })
     }
 
