@@ -174,7 +174,7 @@ impl PublicKey {
     /// The name that documents give this key.
     #[inline]
     pub fn id(&self) -> Fingerprint {
-        Fingerprint(std::array::from_fn(|index| self.0[index]))
+        Fingerprint(*self.0.first_chunk().expect("a key is longer than its id"))
     }
 
     /// Whether it is one of the few points for which anybody can sign by ZIP 215, with no secret.
@@ -282,10 +282,12 @@ macro_rules! ordered {
         impl Ord for $type {
             #[inline]
             fn cmp(&self, other: &Self) -> Ordering {
-                let words = |value: &Self| -> [u128; size_of::<$type>() / 16] {
-                    std::array::from_fn(|at| u128::from_be_bytes(value.0.as_chunks().0[at]))
-                };
-                words(self).cmp(&words(other))
+                for (own, other) in self.0.as_chunks().0.iter().zip(other.0.as_chunks().0) {
+                    if own != other {
+                        return u128::from_be_bytes(*own).cmp(&u128::from_be_bytes(*other));
+                    }
+                }
+                Ordering::Equal
             }
         }
 

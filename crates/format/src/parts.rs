@@ -15,7 +15,7 @@ use std::borrow::Cow;
 pub use self::{
     held::{Form, HeldMap},
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
-    map::{Map, MapError},
+    map::{CachePlaces, Map, MapError},
     midstate::Midstate,
 };
 use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};

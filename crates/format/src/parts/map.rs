@@ -38,6 +38,18 @@ pub struct Map {
     caches: Arc<[Placed]>,
 }
 
+/// All that a [`Map`] has beside its body, for one who keeps bodies in a form of its own.
+#[derive(Clone, Debug)]
+pub struct CachePlaces(Arc<[Placed]>);
+
+impl CachePlaces {
+    /// The map that they came from, given a body that equals its own.
+    pub fn into_map(self, body: Arc<LeanBody>) -> Map {
+        let caches = self.0;
+        Map { body, caches }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Placed {
     position: usize,
@@ -107,6 +119,11 @@ impl Map {
     /// Its header, and its entries in order of id.
     pub fn body(&self) -> &Arc<LeanBody> {
         &self.body
+    }
+
+    /// Where its caches are.
+    pub fn cache_places(&self) -> CachePlaces {
+        CachePlaces(self.caches.clone())
     }
 
     /// Its entries, in map order.

@@ -87,7 +87,7 @@ impl Archive {
             clock,
             trust: Trust::new(network.clone()),
             index: Mutex::new(index),
-            lists: Mutex::default(),
+            past: Mutex::default(),
             unwritten: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
             newest: watch::Sender::new(None),

@@ -70,7 +70,7 @@ impl<N: Clone> Past<N> {
             step.apply(&rows, &mut spare);
             std::mem::swap(&mut rows, &mut spare);
         }
-        let entries = rows.iter().map(Row::to_entry).collect();
+        let entries = rows.into_iter().map(Row::to_entry).collect();
         Some((last.header.with_entries(entries).into(), last.note.clone()))
     }
 
@@ -180,7 +180,7 @@ impl<'a> Row<'a> {
         }
     }
 
-    fn to_entry(&self) -> LeanEntry {
+    fn to_entry(self) -> LeanEntry {
         let mut entry = self.entry.clone();
         if (entry.weight, entry.flags) != (self.weight, self.flags) {
             (entry.weight, entry.flags) = (self.weight, self.flags);

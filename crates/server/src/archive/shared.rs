@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use lanternway_codec::{encode_annex, encode_from, encode_with_lean};
+use lanternway_format::parts::CachePlaces;
 use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
@@ -29,12 +30,19 @@ pub(super) struct Shared {
     pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
-    pub(super) lists: Mutex<Past<Digest>>,
+    pub(super) past: Mutex<Pasts>,
     /// The periods whose write failed. It is held throughout an insertion.
     pub(super) unwritten: Mutex<BTreeSet<Period>>,
     /// Apart from those, whose lock is held for as long as a write takes.
     pub(super) has_write_failed: AtomicBool,
     pub(super) newest: watch::Sender<Option<Period>>,
+}
+
+/// Each body has its document's digest.
+#[derive(Default)]
+pub(super) struct Pasts {
+    pub(super) lists: Past<Digest>,
+    pub(super) maps: Past<(CachePlaces, Digest)>,
 }
 
 #[derive(Default)]
@@ -187,18 +195,18 @@ impl Shared {
 
     /// What a client holds of a document, and its digest. Only the first call for a period is slow.
     pub(super) fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
-        if let Some(known) = self.lists().get(period) {
+        if let Some(known) = self.past().lists.get(period) {
             return Some(known);
         }
         let in_memory = self.index().in_memory(period);
         let (body, digest) = match in_memory {
-            Some(whole) => (whole.unverified_body().lean().into(), whole.digest()),
+            Some(whole) => (whole.lean_body(), whole.digest()),
             None => {
                 let lean = self.read_stored(period, Disk::read_lean).ok()??;
                 (lean.unverified_body().clone(), lean.digest())
             }
         };
-        self.lists().add(body.clone(), digest);
+        self.past().lists.add(body.clone(), digest);
         Some((body, digest))
     }
 
@@ -213,11 +221,13 @@ impl Shared {
 
     /// Comes when a period leaves the archive, and before it is stored again, since it may then have another document.
     pub(super) fn forget_past(&self, period: Period) {
-        self.lists().forget(period);
+        let mut past = self.past();
+        past.lists.forget(period);
+        past.maps.forget(period);
     }
 
-    fn lists(&self) -> MutexGuard<'_, Past<Digest>> {
-        self.lists.lock().expect("no panic under the lock")
+    pub(super) fn past(&self) -> MutexGuard<'_, Pasts> {
+        self.past.lock().expect("no panic under the lock")
     }
 
     fn read_stored<D>(
