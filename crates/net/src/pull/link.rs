@@ -9,7 +9,9 @@ use lanternway_format::Form;
 
 use super::pace::{Line, Pace};
 use super::puller::FirstFlight;
-use super::{FIRST_BYTES, Id, LEASE, MAX_RUNS, Pull, Run, Status, Token, Verdict, split_piece};
+use super::{
+    FIRST_BYTES, Id, LEASE, Lost, MAX_RUNS, Pull, Run, Status, Token, Verdict, split_piece,
+};
 use crate::datagram::DATAGRAM_BYTES;
 use crate::seal::{Blocks, PieceKey, Question};
 
@@ -234,6 +236,10 @@ impl Link {
             let lost_bytes = lost.values().map(|piece| piece.len() as u32).sum();
             self.asked_bytes -= lost_bytes;
             self.lost_bytes += lost_bytes as usize;
+            if let Some(&last) = lost.keys().next_back() {
+                let bytes = self.pull.lost.bytes.saturating_add(lost_bytes);
+                self.pull.lost = Lost { bytes, last };
+            }
             // The first flight has no rate to lower. Its losses count in the line's speed.
             if lost_bytes > 0 && self.pull.bytes_per_s > 0 {
                 (self.pace).handle_loss(now, lost_bytes, line, self.round_trip());

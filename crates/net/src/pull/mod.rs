@@ -27,7 +27,7 @@ use crate::seal::{PieceKey, TAG_BYTES};
 
 pub use link::News;
 pub use puller::{FirstFlight, Puller};
-pub use sender::Sender;
+pub use sender::{Loss, Sender};
 pub use token::{Token, Tokens};
 
 /// How much the first pull to a server earns. It fills three pieces, and is a quarter of a usual block.
@@ -75,6 +75,18 @@ pub struct Pull {
     /// Which snapshot it is of. A delta's form is in its question.
     #[serde(skip)]
     pub form: Form,
+    /// What the client has lost of this pull. A server slows down if most of its clients lose much.
+    #[serde(skip)]
+    pub lost: Lost,
+}
+
+/// The pieces that a client has given up waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    /// Their length, since the first pull with this id.
+    pub bytes: u32,
+    /// The number of the last.
+    pub last: u32,
 }
 
 /// Consecutive bytes of a body, cut into pieces with consecutive numbers. Only the last is short.
@@ -116,8 +128,11 @@ impl Pull {
     /// Reads a datagram, and ignores its padding.
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         let (mut pull, rest): (Self, _) = binary::take(datagram.strip_prefix(&[PULL])?).ok()?;
-        if let (0, Ok((period @ 1.., _))) = (pull.period, binary::take::<u64>(rest)) {
-            (pull.period, pull.form) = (period, Form::Map);
+        // Release 0.4 sends neither.
+        let (map_period, lost) = binary::take(rest).map(|it| it.0).unwrap_or_default();
+        pull.lost = lost;
+        if let (0, 1..) = (pull.period, map_period) {
+            (pull.period, pull.form) = (map_period, Form::Map);
         }
         let mut free_number = 0;
         for run in &pull.runs {
@@ -132,18 +147,19 @@ impl Pull {
 
     /// The datagram, without padding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        match self.form {
-            Form::List => binary::encode(&(PULL, self)),
-            // Release 0.4 ignores what follows the runs. So it is shown a period that it lacks, or it would send
-            // the list's bytes for the map's.
-            Form::Map => binary::encode(&(
-                PULL,
-                Self {
-                    period: 0,
-                    ..self.clone()
-                },
-                self.period,
-            )),
+        // Release 0.4 ignores what follows the runs. So for a map it is shown a period that it lacks, or it
+        // would send the list's bytes.
+        let (period, map_period) = match self.form {
+            Form::List => (self.period, 0),
+            Form::Map => (0, self.period),
+        };
+        let start = Self {
+            period,
+            ..self.clone()
+        };
+        match (map_period, self.lost.bytes) {
+            (0, 0) => binary::encode(&(PULL, start)),
+            _ => binary::encode(&(PULL, start, map_period, self.lost)),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{LEASE, PIECE_BYTES, Pull, Run};
+use super::{LEASE, Lost, PIECE_BYTES, Pull, Run};
 use crate::datagram::DATAGRAM_BYTES;
 use crate::wire::MAX_PROMISE;
 
@@ -14,6 +14,8 @@ const BURST: Duration = Duration::from_millis(10);
 const MAX_BURST_PIECES: u32 = 12;
 /// The time of one piece at the lowest rate. After a deep cut, the last burst would take many seconds.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// Losses are traced to this many of the latest bursts, which bounds the work that one pull causes.
+const REMEMBERED_BURSTS: usize = 32;
 
 /// What one proved client has asked for. Times are since any fixed moment.
 ///
@@ -30,6 +32,28 @@ pub struct Sender {
     /// When the last burst went, and its length.
     last_burst: (Duration, u32),
     owes_status: bool,
+    /// What the client has said that it lost.
+    lost_bytes: u32,
+    /// The latest first.
+    bursts: VecDeque<Burst>,
+}
+
+#[derive(Debug)]
+struct Burst {
+    sent: Duration,
+    /// That of its first piece.
+    number: u32,
+    /// What isn't known to be lost.
+    kept_bytes: u32,
+}
+
+/// Bytes of one burst that a client has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// How long ago the burst went.
+    pub age: Duration,
+    /// How many. In all they are never more than the burst had.
+    pub bytes: u32,
 }
 
 impl Sender {
@@ -44,15 +68,17 @@ impl Sender {
             bytes_per_s: 0,
             last_burst: (now, 0),
             owes_status: false,
+            lost_bytes: 0,
+            bursts: VecDeque::new(),
         };
         sender.handle(now, pull);
         sender
     }
 
-    /// Takes a later pull for the same body. It replaces all earlier ones.
-    pub fn handle(&mut self, now: Duration, pull: &Pull) {
+    /// Takes a later pull for the same body. It replaces all earlier ones. Gives the losses that it shows.
+    pub fn handle(&mut self, now: Duration, pull: &Pull) -> Vec<Loss> {
         if pull.serial < self.serial || pull.piece_bytes() != self.piece_bytes {
-            return;
+            return Vec::new();
         }
         (self.serial, self.heard) = (pull.serial, now);
         self.bytes_per_s = pull.bytes_per_s.max(PIECE_BYTES);
@@ -62,6 +88,21 @@ impl Sender {
             .filter_map(|run| self.unsent(run))
             .collect();
         self.owes_status = pull.status_after && !self.runs.is_empty();
+        self.losses(now, pull.lost)
+    }
+
+    /// Lays what is newly lost to the latest bursts that it can have been in.
+    fn losses(&mut self, now: Duration, lost: Lost) -> Vec<Loss> {
+        let mut new_bytes = lost.bytes.saturating_sub(self.lost_bytes);
+        self.lost_bytes += new_bytes;
+        let bursts = self.bursts.iter_mut().filter(|it| it.number <= lost.last);
+        let losses = bursts.map(|burst| {
+            let (age, bytes) = (now - burst.sent, burst.kept_bytes.min(new_bytes));
+            burst.kept_bytes -= bytes;
+            new_bytes -= bytes;
+            Loss { age, bytes }
+        });
+        losses.filter(|loss| loss.bytes > 0).collect()
     }
 
     /// When the client counts as gone. It needn't speak while it waits for its first piece, or a
@@ -107,6 +148,12 @@ impl Sender {
         if let Some(rest) = self.unsent(&run) {
             self.runs.push_front(rest);
         }
+        self.bursts.truncate(REMEMBERED_BURSTS - 1);
+        self.bursts.push_front(Burst {
+            sent: now,
+            number: burst.number,
+            kept_bytes: length,
+        });
         // A timer that fires a little late is made up for, but a wait in the queue is not.
         self.last_burst = (due.max(now.saturating_sub(BURST / 2)), length);
         Some(burst)

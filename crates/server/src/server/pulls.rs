@@ -224,6 +224,7 @@ impl<'a> Pulls<'a> {
                 biased;
                 Some(_) = turn => {
                     if let Some(run) = sender.take(self.started.elapsed()) {
+                        uplink.note_pulled(peer.party(), run.length);
                         self.send(peer, &body, pull.id, run).await;
                         spent_bytes += place.ticket.turn_bytes;
                         if spent_bytes > BODIES_PER_PLACE * datagram_cost(body.bytes.len()) {
@@ -237,7 +238,9 @@ impl<'a> Pulls<'a> {
                     if !pull.fits(body.bytes.len()) {
                         return Err(Verdict::Lacks);
                     }
-                    sender.handle(self.started.elapsed(), &pull);
+                    for loss in sender.handle(self.started.elapsed(), &pull) {
+                        uplink.note_lost(peer.party(), loss);
+                    }
                     // It keeps its place, and comes back with what is now left.
                     place.step_aside();
                     owes_status = pull.status_now || pull.token != self.token(peer);

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use lanternway_net::datagram::PART_BYTES;
+use lanternway_net::pull::Loss;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -78,6 +79,16 @@ impl Uplink {
     /// Accounts for packets that go at once, and says whether their kind had room.
     pub(super) fn charge(&self, kind: Unqueued, bytes: usize) -> bool {
         self.scheduler().charge(self.started.elapsed(), kind, bytes)
+    }
+
+    /// Notes that a turn's bytes went to a pull, whose client will tell if it loses them.
+    pub(super) fn note_pulled(&self, party: Party, bytes: u32) {
+        (self.scheduler()).note_pulled(self.started.elapsed(), party, bytes);
+    }
+
+    /// Notes that it has.
+    pub(super) fn note_lost(&self, party: Party, loss: Loss) {
+        (self.scheduler()).note_lost(self.started.elapsed(), party, loss);
     }
 
     /// Waits until the link has room for a reply that waits.

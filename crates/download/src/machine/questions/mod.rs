@@ -48,7 +48,9 @@ impl Questions {
             // While nothing at all has been heard, the client's own path may be a long one. All but
             // the first get long enough that no more servers see a client merely because it is far away.
             let is_far = question.follows_silence && !session.links.has_heard;
-            let slack = session.inflow.queue_time() + session.patience() * 4 * u32::from(is_far);
+            let slack = session.inflow.queue_time()
+                + session.patience() * 4 * u32::from(is_far)
+                + self.back_off(index, session);
             let wait = question.wait(is_believed);
             let start = question.promised.map_or(question.asked, |_| question.since);
             if session.is_past(start + wait + session.job.policy.silence_limit) {
@@ -180,6 +182,16 @@ impl Questions {
                 session.record(question.source, Offence::Slow(session.now - asked));
             }
         }
+    }
+
+    /// How much longer a stream is waited for: twice as long for each server that was up, and refused or was
+    /// late. A server can't turn a connection away cheaply, so a crowd's would otherwise fill its link.
+    fn back_off(&self, index: usize, session: &Session) -> Duration {
+        let is_stream = |it: &Question| it.way != Way::Datagram;
+        let is_stalled = |it: &&Question| is_stream(it) && it.is_late() && it.since > it.asked;
+        let stalled = self.open[..index].iter().filter(is_stalled).count();
+        let signs = (stalled + session.roster.count(Source::is_busy)).min(Guards::ACTIVE);
+        session.patience() * ((1 << signs) - 1) * u32::from(is_stream(&self.open[index]))
     }
 
     /// Whether the client has a place, and needn't ask anyone else for now. It keeps that place whatever

@@ -13,6 +13,7 @@
 //! The number of waiting replies has no limit here. Each belongs to a connection, a pull or a
 //! datagram, and the tables of those are bounded.
 
+mod gauge;
 mod line;
 mod processor;
 mod shares;
@@ -22,9 +23,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use lanternway_net::datagram::{DATAGRAM_BYTES, MAX_LINE_WAIT, MAX_PROVED_WAIT};
+use lanternway_net::pull::Loss;
 use lanternway_net::seal::RECORD_BYTES;
 use lanternway_net::wire::{MAX_PROMISE, SMALL_BYTES};
 
+use gauge::Gauge;
 use line::{Line, Waiter};
 use processor::Processor;
 pub(super) use shares::Range;
@@ -136,6 +139,7 @@ pub(super) struct Scheduler<T> {
     credit_bytes: f64,
     unqueued_credit_bytes: [f64; 3],
     issued_tickets: [u64; Class::COUNT],
+    gauge: Gauge,
     processor: Processor,
     shares: Shares,
     common: Line<T>,
@@ -197,6 +201,7 @@ impl<T> Scheduler<T> {
             credit_bytes: bytes_per_s * SLACK_S,
             unqueued_credit_bytes: [UNQUEUED_BURST_BYTES; 3],
             issued_tickets: [0; Class::COUNT],
+            gauge: Gauge::new(bytes_per_s),
             processor: Processor::new(),
             shares: Shares::new(bytes_per_s),
             common: Line::new(0.0),
@@ -408,7 +413,7 @@ impl<T> Scheduler<T> {
 
     /// Corrects the charge for a turn whose length was guessed.
     pub(super) fn settle(&mut self, ticket: &Ticket, guessed_bytes: usize, bytes: usize) {
-        self.credit_bytes += guessed_bytes as f64 - bytes as f64;
+        self.take_credit(bytes as f64 - guessed_bytes as f64);
         let more = self.weigh(ticket, bytes) as f64 - self.weigh(ticket, guessed_bytes) as f64;
         let place = self.place(ticket.party, ticket.class, ticket.asked_bytes, None);
         if let Some(line) = self.line(place) {
@@ -428,11 +433,29 @@ impl<T> Scheduler<T> {
         let has_room = *credit_bytes > reserved_bytes;
         if has_room {
             *credit_bytes -= bytes as f64;
-            self.credit_bytes -= bytes as f64;
+            self.take_credit(bytes as f64);
             // They are no turn. Shares of them could exceed what is left, and heads would never go.
             self.common.count(Class::Notice, bytes as f64);
         }
         has_room
+    }
+
+    /// Notes that a turn's bytes went to a pull, whose client will tell if it loses them.
+    pub(super) fn note_pulled(&mut self, now: Duration, party: Party, bytes: u32) {
+        self.advance(now);
+        (self.gauge).note_pulled(self.now_s, party.widest_range(), bytes.into());
+    }
+
+    /// Notes that it has.
+    pub(super) fn note_lost(&mut self, now: Duration, party: Party, loss: Loss) {
+        self.advance(now);
+        let sent_s = self.now_s - loss.age.as_secs_f64();
+        (self.gauge).note_lost(self.now_s, party.widest_range(), sent_s, loss.bytes.into());
+    }
+
+    fn take_credit(&mut self, bytes: f64) {
+        self.credit_bytes -= bytes;
+        self.gauge.note_sent(self.now_s, bytes);
     }
 
     /// What a reply takes of the link or of the processor, whichever is more, in the link's bytes.
@@ -485,7 +508,7 @@ impl<T> Scheduler<T> {
     /// Charges for one turn, and says how long it is.
     fn spend(&mut self, place: Place, ticket: &Ticket, left_bytes: usize) -> usize {
         let bytes = left_bytes.min(ticket.turn_bytes);
-        self.credit_bytes -= bytes as f64;
+        self.take_credit(bytes as f64);
         self.processor.spend(bytes, ticket.opens_question);
         let weight = self.weigh(ticket, bytes);
         if let Some(line) = self.line(place) {
@@ -496,6 +519,7 @@ impl<T> Scheduler<T> {
     }
 
     fn charge_ranges(&mut self, place: Place, party: Party, weight: f64) {
+        self.gauge.note_taken(party.widest_range(), weight);
         // Most clients are in the pool. A debt for an idle link would put them all behind snapshots.
         if place == Some(Range::Unproved) {
             return;
@@ -560,6 +584,8 @@ impl<T> Scheduler<T> {
         }
         if self.now_s >= self.ticked_s + TICK.as_secs_f64() / 2.0 {
             self.ticked_s = self.now_s;
+            self.bytes_per_s = self.gauge.bytes_per_s(self.now_s);
+            self.shares.link_bytes_per_s = self.bytes_per_s;
             self.common.decay(self.now_s);
             for range in self.aside.keys().copied().collect::<Vec<_>>() {
                 self.move_up(range);

@@ -34,7 +34,7 @@ pub(in crate::server) enum Range {
 }
 
 pub(super) struct Shares {
-    link_bytes_per_s: f64,
+    pub(super) link_bytes_per_s: f64,
     accounts: HashMap<Range, Account>,
     /// Settled accounts are dropped when there are this many.
     sweep_at: usize,
@@ -72,10 +72,14 @@ impl Party {
             Self::Unproved => Some(Range::Unproved),
         })
     }
+
+    pub(super) fn widest_range(self) -> Range {
+        self.ranges().last().expect("every party has a range")
+    }
 }
 
 impl Range {
-    fn share(self) -> f64 {
+    pub(super) fn share(self) -> f64 {
         match self {
             Self::Unproved => UNPROVED_SHARE,
             Self::Clients(prefix) | Self::Caches(prefix) | Self::Fallback(prefix) => {

@@ -1,6 +1,7 @@
 //! The rig of the scheduler's tests.
 
 mod floods;
+mod losses;
 mod processor;
 mod queues;
 
