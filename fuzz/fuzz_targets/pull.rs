@@ -80,6 +80,7 @@ fn seeds() -> Vec<Vec<u8>> {
         [&[30, bytes.len() as u8][..], &zeros.to_be_bytes(), bytes].concat()
     };
     let pull = Pull {
+        lost: Default::default(),
         form: Default::default(),
         id: ID,
         serial: 1,

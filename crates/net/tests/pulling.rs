@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::pull::{
-    FIRST_BYTES, FirstFlight, LEASE, News, Pull, Puller, Sender, Status, Tokens, Verdict,
+    FIRST_BYTES, FirstFlight, LEASE, Loss, News, Pull, Puller, Sender, Status, Tokens, Verdict,
 };
 use lanternway_net::seal::{Ask, Blocks, Outline, Question, SealingKey};
 
@@ -538,4 +538,22 @@ fn one_guard_does_not_choose_the_rate_that_another_is_asked_for() {
         });
         assert!(rates.iter().all(|rate| *rate > 100_000), "{rates:?}");
     }
+}
+
+#[test]
+fn the_server_hears_of_each_loss_once_and_of_no_more_than_it_sent() {
+    let ((mut puller, pull), at) = (proved(0), Duration::from_millis);
+    let mut sender = Sender::new(at(150), &pull);
+    let burst = sender.take(at(150)).unwrap();
+    let pieces = burst.datagrams(pull.id, &vec![0; BODY_BYTES as usize], None);
+    for piece in pieces.chunks(DATAGRAM_BYTES).skip(2) {
+        puller.handle_datagram(at(200), 0, piece);
+    }
+    let mut told = Pull::parse(&puller.poll_transmit(at(250))[0].1).unwrap();
+    let (age, bytes) = (at(150), 2 * 1207);
+    assert_eq!(sender.handle(at(300), &told), [Loss { age, bytes }]);
+    assert_eq!(sender.handle(at(300), &told), []);
+    told.lost.bytes = u32::MAX;
+    let bytes = burst.length - bytes;
+    assert_eq!(sender.handle(at(300), &told), [Loss { age, bytes }]);
 }

@@ -243,6 +243,7 @@ async fn pull(
 ) -> (Verdict, Vec<u8>) {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let mut pull = Pull {
+        lost: Default::default(),
         form: Default::default(),
         id: [1; 4],
         serial: 1,
