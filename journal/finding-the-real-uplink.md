@@ -1,5 +1,7 @@
 # Finding the real uplink
 
+A [later gauge](a-cache-that-heeds-its-losses.md) has taken its place.
+
 ## The problem
 
 A cache that states more than its link carries builds its queue in the network. On a link with a quarter of the stated rate and a

@@ -348,3 +348,25 @@ fn map_clients_all_finish_on_a_fraction_of_the_bytes() {
     assert_eq!(map["failed_requests"]["wrong"], Value::Null);
     assert!(map["key_proof_bytes"].as_u64() > Some(400) && list["key_proof_bytes"].is_null());
 }
+
+#[test]
+fn caches_that_state_twice_their_links_soon_stop_overflowing_them() {
+    let report = herd_with(&["caches.advertised=2.0", "clients.cold=0.05"]);
+    let link = |figure: &str| report["link"][figure].as_f64().unwrap();
+    // Without the gauge it is a fifth.
+    assert!(
+        link("dropped_bytes") < link("sent_bytes") / 10.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn an_overload_of_streams_does_not_multiply_its_connections() {
+    let report = herd_with(&[
+        "clients.streams_only=true",
+        "clients.cold=0.0",
+        "caches.uplinks=[400]",
+    ]);
+    // Without backing off there are ten.
+    assert!(warm(&report, 0, "requests_a_client") < 6.0, "{report}");
+}
