@@ -3,6 +3,7 @@
 When no client can use datagrams, ten times the herd (`ten-times-by-stream`) collapsed, and 95% never finished. A server can't refuse a connection cheaply. Its link overflowed with handshakes and heads, streams stalled, and each stall opened two more.
 
 A stream is now waited for twice as long for each server that has refused, or has stalled after connecting. Silence doesn't count, so dead guards cost what they did.
+A liar that stalls costs more than before, but by these timers less than one that makes a false promise. A client that fetches ahead doesn't back off: a test showed that eleven stalling sources then made 2 of 100 miss the top.
 
 Figures are **simulated** warm p99 seconds, on seed 1 and simple paths. [The trials' patch](uplink/trials.patch) has each option.
 

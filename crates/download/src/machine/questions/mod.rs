@@ -187,6 +187,10 @@ impl Questions {
     /// How much longer a stream is waited for: twice as long for each server that was up, and refused or was
     /// late. A server can't turn a connection away cheaply, so a crowd's would otherwise fill its link.
     fn back_off(&self, index: usize, session: &Session) -> Duration {
+        // Those who fetch ahead are spread out already, and must hear every source before the top.
+        if session.job.time_to_top > Some(session.now) {
+            return Duration::ZERO;
+        }
         let is_stream = |it: &Question| it.way != Way::Datagram;
         let is_stalled = |it: &&Question| is_stream(it) && it.is_late() && it.since > it.asked;
         let stalled = self.open[..index].iter().filter(is_stalled).count();
