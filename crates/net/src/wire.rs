@@ -69,7 +69,7 @@ pub const CACHES: HeaderName = HeaderName::from_static("lanternway-caches");
 pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
-/// On a probe, the name of the authority that sends it.
+/// On a probe or a test download, the name of the authority that sends it.
 pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 /// On a probe, the onion key that the authority would send clients to.
 pub const ONION_KEY: HeaderName = HeaderName::from_static("lanternway-onion-key");

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, DocumentId, LeanDocument, Network, Trust};
+use lanternway_format::{Digest, DocumentId, LeanDocument, Network, Trust, Word};
 use lanternway_net::{
     http::{self, StatusCode},
     wire,
@@ -45,10 +45,16 @@ impl Downloads {
 
     /// Whether a cache gives the document in use, or `None` if this authority has none itself, or
     /// can't ask.
-    pub async fn test(&self, cache: SocketAddr, timeout: Duration) -> Option<bool> {
+    pub async fn test(&self, cache: SocketAddr, prober: &Word, timeout: Duration) -> Option<bool> {
         let expected = self.expected()?;
         let held = expected.base.as_ref().map_or(0, |base| base.period().0);
-        let request = http::get(&wire::update_path(held));
+        let mut request = http::get(&wire::update_path(held));
+        // With this, a cache that is turning clients away still shows that it serves the list.
+        let name = prober
+            .as_str()
+            .try_into()
+            .expect("a word is printable ASCII");
+        request.headers_mut().insert(wire::PROBER, name);
         let download = async {
             let stream = challenge::connect(cache).await?;
             let reply = http::send_on(Box::new(stream), &cache.into(), request).await;

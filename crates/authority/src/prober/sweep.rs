@@ -221,8 +221,9 @@ impl Sweep {
         if !admission::may_dial(at, &self.prober.network) {
             return Outcome::Failed;
         }
+        let name = self.prober.name.borrow().clone();
         // In a box, or every probe's task would have room for a download.
-        match Box::pin(self.downloads.test(at, self.prober.timeout())).await {
+        match Box::pin(self.downloads.test(at, &name, self.prober.timeout())).await {
             Some(true) => Outcome::Passed,
             Some(false) => Outcome::Failed,
             None => Outcome::NotAsked,

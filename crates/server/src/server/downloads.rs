@@ -22,10 +22,11 @@ use tokio::time::timeout;
 use super::body::Paced;
 use super::conditions::{self, Selection};
 use super::old_texts::OldTexts;
+use super::precedence;
 use super::progress::Progress;
 use super::roll::Roll;
 use super::routes::Download;
-use super::scheduler::{Class, Party};
+use super::scheduler::Party;
 use super::uplink::Uplink;
 use super::workers::Workers;
 use super::{Gate, NO_STORE, PLAIN_TEXT, text_reply};
@@ -350,11 +351,11 @@ impl Downloads {
         } else {
             bytes.len()
         };
-        let class = class_of(item, sent_bytes, request.party);
-        let admitted = match (class, request.party) {
+        let (party, class) = precedence::of_body(item, sent_bytes, request.head, request.party);
+        let admitted = match party {
             // Its share bounds it, and no crowd of listed caches may take its place.
-            (Class::Follow, Party::Fallback(_)) => Ok(self.uplink.join(request.party, class)),
-            _ => self.uplink.admit(request.party, class),
+            Party::Fallback(..) => Ok(self.uplink.join(party, class)),
+            _ => self.uplink.admit(party, class),
         };
         let Ok(mut transfer) = admitted else {
             return self.shed(wire::BUSY, is_cold);
@@ -492,21 +493,6 @@ impl Downloads {
             headers.insert(wire::CACHES, value(addresses));
             headers.insert(CACHE_CONTROL, NO_STORE);
         }
-    }
-}
-
-fn class_of(item: Item, sent_bytes: usize, party: Party) -> Class {
-    let is_server = matches!(party, Party::Cache(_) | Party::Fallback(_));
-    match item.form {
-        Form::WholeFrom(Some(base)) if is_server && base < item.target => Class::Follow,
-        // An authority that lost its disk needs this before it can vote.
-        Form::WholeFrom(None) if matches!(party, Party::Fallback(_)) => Class::Follow,
-        Form::DeltaFrom(_)
-        | Form::MapDeltaFrom(_)
-        | Form::WholeFrom(Some(_))
-        | Form::AnnexFrom(Some(_)) => Class::of_delta(sent_bytes),
-        _ if sent_bytes <= wire::MAX_SMALL_RANGE_BYTES => Class::Small,
-        _ => Class::Large,
     }
 }
 

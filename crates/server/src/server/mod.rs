@@ -7,6 +7,7 @@ mod datagrams;
 mod downloads;
 mod old_texts;
 mod port;
+mod precedence;
 mod progress;
 mod pulls;
 mod questions;
@@ -312,7 +313,8 @@ where
         if !matches!(poll_fn(|context| socket.poll_fill(context)).await, Ok(true)) {
             return;
         }
-        let answer = async |request| {
+        let answer = async |request: Request<Incoming>| {
+            let class = precedence::of_head(request.uri(), progress.party);
             let mut reply = self.reply(request, peer, &progress).await;
             let headers = reply
                 .headers()
@@ -320,7 +322,7 @@ where
                 .map(|(name, value)| name.as_str().len() + value.len() + 4);
             let bytes = FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes();
             // Even this takes a turn, or a flood of requests for nothing much would fill the link.
-            let mut notice = self.downloads.uplink.join(progress.party, Class::Notice);
+            let mut notice = self.downloads.uplink.join(progress.party, class);
             notice.turn(bytes).await;
             // Hyper's own date never follows a clock back, and isn't by the clock that an authority believes.
             let now = Duration::from_secs(self.downloads.archive.now().as_secs());

@@ -25,7 +25,7 @@ impl Progress {
         waiting.join_pool(match party {
             Party::Unproved | Party::Client(_) => 0,
             Party::Cache(_) => 1,
-            Party::Fallback(_) => 2,
+            Party::Fallback(..) => 2,
         });
         Arc::new(Self {
             party,

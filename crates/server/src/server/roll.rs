@@ -1,6 +1,6 @@
 //! Knows the addresses of the network's other servers, which have places of their own.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Mutex;
@@ -19,19 +19,19 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Roll {
-    fallbacks: Mutex<HashSet<Prefix>>,
+    /// With the number of fallbacks and authorities at each.
+    fallbacks: Mutex<HashMap<Prefix, u8>>,
     caches: Mutex<HashSet<Prefix>>,
 }
 
 impl Roll {
     /// Who the peer of a connection is.
     pub(super) fn party(&self, address: IpAddr) -> Party {
-        let is_among = |hosts: &Mutex<HashSet<Prefix>>| {
-            (hosts.lock().expect("no panic under the lock")).contains(&host(address))
-        };
-        if is_among(&self.fallbacks) {
-            Party::Fallback(address)
-        } else if is_among(&self.caches) {
+        let fallbacks = self.fallbacks.lock().expect("no panic under the lock");
+        let caches = self.caches.lock().expect("no panic under the lock");
+        if let Some(count) = fallbacks.get(&host(address)) {
+            Party::Fallback(address, *count)
+        } else if caches.contains(&host(address)) {
             Party::Cache(address)
         } else {
             Party::Client(address)
@@ -50,12 +50,16 @@ impl Roll {
             }
             let members = trust.committee().members().iter().map(|member| &member.url);
             let urls = trust.network().fallbacks().iter().chain(members);
-            let names: Vec<Endpoint> = urls.filter_map(|url| url.parse().ok()).collect();
+            let names: BTreeSet<Endpoint> = urls.filter_map(|url| url.parse().ok()).collect();
             let look_up = |name| timeout(LOOKUP_TIMEOUT, Endpoint::addresses(name));
             let found = join_all(names.iter().map(look_up)).await;
             let addresses = found.into_iter().flatten().flatten().flatten();
-            let hosts = addresses.map(|address| host(address.ip()));
-            *self.fallbacks.lock().expect("no panic under the lock") = hosts.collect();
+            let mut hosts = HashMap::new();
+            for address in addresses {
+                let count: &mut u8 = hosts.entry(host(address.ip())).or_default();
+                *count = count.saturating_add(1);
+            }
+            *self.fallbacks.lock().expect("no panic under the lock") = hosts;
             let _never_closed = newest.changed().await;
         }
     }

@@ -65,17 +65,21 @@ pub(super) enum Party {
     Client(IpAddr),
     /// A listed cache that passes its test downloads.
     Cache(IpAddr),
-    /// A fallback or an authority.
-    Fallback(IpAddr),
+    /// A fallback or an authority, and how many of those have this address.
+    Fallback(IpAddr, u8),
 }
 
 /// The kind of a reply. An earlier one goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
-    /// A head, a refusal or a receipt on a stream. Each holds a connection, so none is refused.
-    Notice,
+    /// A short reply of the host's, such as a receipt, or a head for another server. None is refused.
+    Urgent,
     /// A new document for another server.
     Follow,
+    /// The same as a snapshot, which must not hold up the deltas.
+    CatchUp,
+    /// A head or a refusal for a client. Each holds a connection, so none is refused.
+    Notice,
     /// The few pieces with which a cold client measures its line, without which it starts slowly.
     /// Also the missing parts of a reply that has had its turn.
     FirstFlight,
@@ -181,7 +185,7 @@ impl Class {
     pub(super) fn goes_whole(self) -> bool {
         matches!(
             self,
-            Self::Notice | Self::FirstFlight | Self::Datagram | Self::Small
+            Self::Urgent | Self::Notice | Self::FirstFlight | Self::Datagram | Self::Small
         )
     }
 }
@@ -244,7 +248,7 @@ impl<T> Scheduler<T> {
             lasting_bytes_per_s
         };
         let longest = match (class, party) {
-            (Class::Notice, ..) => Duration::MAX,
+            (Class::Urgent | Class::Notice, ..) => Duration::MAX,
             (Class::Follow, ..) => MAX_FOLLOW_WAIT,
             (Class::FirstFlight | Class::Datagram, Party::Unproved) | (Class::Small, _) => {
                 MAX_SMALL_WAIT
@@ -252,7 +256,7 @@ impl<T> Scheduler<T> {
             (Class::Datagram, _) => MAX_LINE_WAIT,
             // Many clients may share an address, and a refused repair wastes a whole wait.
             (Class::FirstFlight, _) => MAX_PROVED_WAIT,
-            (Class::Medium | Class::Large, ..) => MAX_PROMISE,
+            (Class::CatchUp | Class::Medium | Class::Large, ..) => MAX_PROMISE,
         };
         let is_short = |line: &Line<T>, bytes_per_s| {
             line.backlog_s(class, bytes_per_s) <= longest.as_secs_f64() * room
@@ -342,8 +346,8 @@ impl<T> Scheduler<T> {
             false => 0.0,
         };
         // Putting these off would cost the processor more than sending them does.
-        let is_cheap =
-            matches!(ticket.class, Class::Notice | Class::Small) && !ticket.opens_question;
+        let is_cheap = matches!(ticket.class, Class::Urgent | Class::Notice | Class::Small)
+            && !ticket.opens_question;
         let has_credit = self.credit_bytes > -overdraft && (is_cheap || self.processor.has_room());
         if has_credit && self.is_idle() {
             return Some(self.spend(place, ticket, left_bytes));
@@ -407,7 +411,7 @@ impl<T> Scheduler<T> {
         if self.has_turn(now) {
             let line_s = self.common.backlog_s(Class::Datagram, self.bytes_per_s);
             self.processor.hold_up(took, line_s);
-            (self.common).count(Class::Notice, took.as_secs_f64() * self.bytes_per_s);
+            (self.common).count(Class::Urgent, took.as_secs_f64() * self.bytes_per_s);
         }
     }
 
@@ -435,7 +439,7 @@ impl<T> Scheduler<T> {
             *credit_bytes -= bytes as f64;
             self.take_credit(bytes as f64);
             // They are no turn. Shares of them could exceed what is left, and heads would never go.
-            self.common.count(Class::Notice, bytes as f64);
+            self.common.count(Class::Urgent, bytes as f64);
         }
         has_room
     }

@@ -17,6 +17,8 @@ const SHARES: [(Width, f64); 3] = [
 /// Most honest clients ask by datagram, so the pool's share is large. With less, a popular cache turns
 /// honest questions away while a flood has the rest of its link. With more, forged ones slow cold clients.
 const UNPROVED_SHARE: f64 = 17.0 / 32.0;
+/// However many servers one host has, the rest of the link is left to others.
+const MAX_SERVERS_SHARE: f64 = 0.5;
 /// A range may take this many seconds of its share at once. With less, popular caches turn more of
 /// a wave away. With more, forged datagrams that are timed to a wave hold up its cold clients longer.
 const BURST_S: f64 = 1.5;
@@ -30,7 +32,8 @@ pub(in crate::server) enum Range {
     Clients(Prefix),
     /// Counted apart from clients, so that a flood from next door doesn't make a cache late.
     Caches(Prefix),
-    Fallback(Prefix),
+    /// With the number of servers there, each of which has a share.
+    Fallback(Prefix, u8),
 }
 
 pub(super) struct Shares {
@@ -68,7 +71,7 @@ impl Party {
             Self::Client(address) => Some(Range::Clients(prefix(address, width))),
             Self::Cache(address) => Some(Range::Caches(prefix(address, width))),
             _ if width != Width::Host => None,
-            Self::Fallback(address) => Some(Range::Fallback(prefix(address, width))),
+            Self::Fallback(address, count) => Some(Range::Fallback(prefix(address, width), count)),
             Self::Unproved => Some(Range::Unproved),
         })
     }
@@ -82,9 +85,8 @@ impl Range {
     pub(super) fn share(self) -> f64 {
         match self {
             Self::Unproved => UNPROVED_SHARE,
-            Self::Clients(prefix) | Self::Caches(prefix) | Self::Fallback(prefix) => {
-                SHARES[prefix.width() as usize].1
-            }
+            Self::Clients(prefix) | Self::Caches(prefix) => SHARES[prefix.width() as usize].1,
+            Self::Fallback(_, count) => (SHARES[0].1 * f64::from(count)).min(MAX_SERVERS_SHARE),
         }
     }
 }

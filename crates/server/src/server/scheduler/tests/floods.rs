@@ -17,6 +17,7 @@ fn a_lasting_flood_of_small_replies_shortens_the_queue_of_large_ones() {
 fn a_range_that_floods_in_any_class_takes_nothing_from_a_wave() {
     let calm = Link::new().wave(anyone, |_, _| {});
     let floods = [
+        (Class::Urgent, 2000),
         (Class::Notice, 2000),
         (Class::Small, 12_288),
         (Class::Medium, 100_000),
@@ -151,10 +152,20 @@ fn followers_go_first_even_from_the_range_of_a_flood() {
         (0..8).for_each(|_| _ = link.ask_as_stranger(Class::Small, DELTA_BYTES));
     });
     let address = [10, 0, 0, 1].into();
-    let followers = [Party::Cache(address), Party::Fallback(address)];
+    let followers = [Party::Cache(address), Party::Fallback(address, 1)];
     let asked = followers.map(|party| link.ask(party, Class::Follow, 50_000).unwrap());
     link.idle(15);
     assert!(asked.into_iter().all(|index| link.took_s(index) < 0.015));
+}
+
+#[test]
+fn a_host_of_forty_fallbacks_leaves_half_of_the_link() {
+    let (mut link, host) = (Link::new(), Party::Fallback([10, 0, 0, 1].into(), 40));
+    link.fill_with_snapshots();
+    link.run(10_000, |link, _| _ = link.ask(host, Class::Urgent, 15_000));
+    // Its first second and a half may come at once.
+    let sent_s = link.sent_s(|ticket| ticket.party == host);
+    assert!((5.0..6.0).contains(&sent_s), "{sent_s}");
 }
 
 #[test]

@@ -1,0 +1,203 @@
+//! What goes ahead of a herd that fills a thin link, in virtual time.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, Response, StatusCode};
+use lanternway_format::{Flags, Role};
+use lanternway_net::http::{get, send_on};
+use lanternway_net::{Clock, Stream, wire};
+use lanternway_server::{Archive, Carrier, Limits, Server};
+use tempfile::TempDir;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::support::*;
+
+const NOW: u64 = 3;
+const AUTHORITY: [u8; 4] = [127, 0, 0, 1];
+/// Where eight more are.
+const SHARED_HOST: [u8; 4] = [127, 1, 0, 1];
+const CACHE: [u8; 4] = [127, 2, 0, 1];
+const STRANGER: [u8; 4] = [127, 3, 0, 1];
+const SECOND: Duration = Duration::from_secs(1);
+/// A record of a snapshot may just have left, and takes a third of a second of what handshakes leave of the link.
+const ONE_TURN: Duration = Duration::from_millis(500);
+
+type Connection = (Box<dyn Stream>, SocketAddr);
+
+struct Arrivals(Mutex<mpsc::UnboundedReceiver<Connection>>);
+
+impl Carrier for Arrivals {
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<Connection> {
+        self.0
+            .lock()
+            .unwrap()
+            .poll_recv(context)
+            .map(Option::unwrap)
+    }
+
+    fn poll_receive(&self, _: &mut Context<'_>, _: &mut [u8]) -> Poll<(usize, SocketAddr)> {
+        Poll::Pending
+    }
+
+    fn send(&self, _: SocketAddr, _: &[u8]) {}
+}
+
+#[derive(Clone)]
+struct Port(mpsc::UnboundedSender<Connection>);
+
+impl Port {
+    async fn in_a_herd() -> Self {
+        let port = Self::idle();
+        port.start_herd();
+        sleep(10 * SECOND).await;
+        port
+    }
+
+    /// A server of 100 kB/s.
+    fn idle() -> Self {
+        let test = network_at(NOW as u32, |file| {
+            for (port, member) in (1..).zip(&mut file.authorities[1..]) {
+                member.url = format!("http://{}:{port}", IpAddr::from(SHARED_HOST));
+            }
+        });
+        let (folder, mut entries) = (TempDir::new().unwrap(), relays(600));
+        let cache = &mut entries[100];
+        (cache.profile.role, cache.flags) = (Role::Cache, Flags::RUNNING | Flags::VALID);
+        cache.profile.ipv4 = Some(std::net::SocketAddrV4::new(CACHE.into(), 1));
+        let (archive, worker) =
+            Archive::open_stepped(folder.path(), &test.network, Clock::system()).unwrap();
+        for document in chain(&test, 1..=NOW, entries) {
+            archive.insert(document).unwrap();
+        }
+        let limits = Limits {
+            capacity_kb_s: 100,
+            ..Limits::default()
+        };
+        let (port, arrivals) = mpsc::unbounded_channel();
+        let carrier = Arc::new(Arrivals(arrivals.into()));
+        let server = Server::carried(carrier, (AUTHORITY, 9).into(), archive, limits, 1);
+        server.gate().open();
+        tokio::spawn(server.serve(|_| async { Response::new(vec![0; 1500].into()) }));
+        tokio::spawn(async move {
+            let _kept = folder;
+            loop {
+                worker.catch_up();
+                sleep(SECOND / 100).await;
+            }
+        });
+        Self(port)
+    }
+
+    /// 500 clients a second, from 128 ranges. One in fifty is cold.
+    fn start_herd(&self) {
+        let herd = self.clone();
+        tokio::spawn(async move {
+            for number in 0_u32.. {
+                let (herd, [low, high, ..]) = (herd.clone(), number.to_le_bytes());
+                let held = if number % 50 == 0 { 0 } else { NOW - 1 };
+                let request = get(&wire::update_path(held));
+                tokio::spawn(async move { herd.ask([127, 128 | low, high, 1], request).await });
+                sleep(SECOND / 500).await;
+            }
+        });
+    }
+
+    async fn ask(&self, from: [u8; 4], request: Request<Bytes>) -> Option<StatusCode> {
+        let ((near, far), peer) = (tokio::io::duplex(1 << 16), SocketAddr::from((from, 1)));
+        self.0.send((Box::new(far), peer)).unwrap();
+        let reply = send_on(Box::new(near), &peer.into(), request).await.ok()?;
+        let (head, body) = reply.into_parts();
+        body.collect(usize::MAX).await.ok().map(|_| head.status)
+    }
+
+    async fn serves_within(&self, time: Duration, from: [u8; 4], request: Request<Bytes>) -> bool {
+        let status = timeout(time, self.ask(from, request)).await;
+        status.ok().flatten().is_some_and(|it| it.is_success())
+    }
+}
+
+fn test_download() -> Request<Bytes> {
+    let mut request = get(&wire::update_path(NOW - 1));
+    let name = "authority0".try_into().unwrap();
+    request.headers_mut().insert(wire::PROBER, name);
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_hosts_replies_and_word_of_its_newest_list_pass_the_herds_refusals() {
+    let port = Port::in_a_herd().await;
+    let newest = format!("{}?{}", wire::next_path(u64::MAX), wire::NOW_QUERY);
+    for path in [wire::STATUS_PATH, &newest] {
+        assert!(
+            port.serves_within(ONE_TURN, STRANGER, get(path)).await,
+            "{path}"
+        );
+    }
+    let as_client = get(&wire::update_path(NOW));
+    assert!(
+        !port.serves_within(SECOND, STRANGER, as_client).await,
+        "the herd is too small"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_list_goes_to_servers_first_even_if_they_hold_none() {
+    let port = Port::in_a_herd().await;
+    for server in [AUTHORITY, CACHE] {
+        let [delta, snapshot] = [NOW - 1, 0].map(|held| get(&wire::next_path(held)));
+        assert!(
+            port.serves_within(ONE_TURN, server, delta).await,
+            "{server:?}"
+        );
+        assert!(port.serves_within(4 * SECOND, server, snapshot).await);
+    }
+    assert!(
+        !port
+            .serves_within(4 * SECOND, STRANGER, get(&wire::next_path(0)))
+            .await
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_test_download_is_served_while_clients_are_refused_but_not_to_one_who_only_claims_it() {
+    let port = Port::in_a_herd().await;
+    for _ in 0..10 {
+        assert!(port.serves_within(SECOND, AUTHORITY, test_download()).await);
+        assert!(!port.serves_within(SECOND, STRANGER, test_download()).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_also_reads_as_a_client_gets_its_next_list_no_later() {
+    let port = Port::idle();
+    let text = get(&wire::document_path(NOW));
+    assert_eq!(port.ask(AUTHORITY, text).await, Some(StatusCode::OK));
+    port.start_herd();
+    sleep(2 * SECOND).await;
+    assert!(
+        port.serves_within(ONE_TURN, AUTHORITY, get(&wire::next_path(NOW - 1)))
+            .await
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn eight_servers_at_one_address_have_up_to_eight_shares() {
+    let (port, mut counts) = (Port::in_a_herd().await, [0_u32; 2]);
+    for (count, host) in counts.iter_mut().zip([AUTHORITY, SHARED_HOST]) {
+        let greedy = async {
+            while port.ask(host, get(wire::STATUS_PATH)).await.is_some() {
+                *count += 1;
+            }
+        };
+        timeout(10 * SECOND, greedy).await.unwrap_err();
+    }
+    assert!(
+        (5 * counts[0]..=8 * counts[0]).contains(&counts[1]),
+        "{counts:?}"
+    );
+}
