@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use lanternway_client::{Client, Directory, RefreshError, Unusable, WrongClock};
-use lanternway_format::{AgeError, Document, Network, Period, Trust};
+use lanternway_format::{AgeError, Document, LeanDocument, Network, Period, Trust};
 use lanternway_net::system_time;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -155,11 +155,14 @@ impl Documents {
 
     /// Gives `prover` each list as soon as it has come, which is before clients switch to it.
     pub async fn keep_proved(&self, mut prover: Prover) -> Infallible {
+        let mut earlier = None;
         loop {
             let lists = self.client.lists();
             let newest = lists.last().map(|list| list.id());
+            let in_use = lists.first().cloned();
+            let all = Vec::from_iter(earlier.take().into_iter().chain(lists));
             let update = move || {
-                prover.update(&lists);
+                prover.update(&all);
                 prover
             };
             // A large list takes long enough to delay the answers to probes.
@@ -168,10 +171,31 @@ impl Documents {
                 Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
                 Err(_) => std::future::pending().await, // The runtime is shutting down.
             };
-            // A folder that couldn't be written is tried again.
-            let retry = self.client.network().schedule().length / 8;
-            let _ = timeout(retry, self.client.lists_changed(newest)).await;
+            earlier = tokio::select! {
+                () = self.client.lists_changed(newest) => None,
+                missed = self.missed_list_or_pause(&prover, in_use) => missed,
+            };
         }
+    }
+
+    /// After the pause, a fetch that failed and a folder that couldn't be written are tried again.
+    async fn missed_list_or_pause(
+        &self,
+        prover: &Prover,
+        in_use: Option<LeanDocument>,
+    ) -> Option<LeanDocument> {
+        let schedule = self.client.network().schedule();
+        if let Some(in_use) = in_use {
+            let is_usable = |period: &Period| self.client.now() <= schedule.usable_until(*period);
+            for period in prover.missed(in_use.period()).into_iter().filter(is_usable) {
+                match crate::missed::fetch(&self.client, &in_use, period).await {
+                    Ok(list) => return Some(list),
+                    Err(error) => debug!("no key proof for period {period} yet: {error}"),
+                }
+            }
+        }
+        tokio::time::sleep(schedule.length / 8).await;
+        None
     }
 
     /// Makes a list the [`newest`](Self::newest), and returns whether its annex came.

@@ -11,6 +11,7 @@ mod farewell;
 mod folder;
 mod key_watch;
 pub mod keys;
+mod missed;
 mod proofs;
 mod relay;
 mod settings;

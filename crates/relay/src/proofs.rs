@@ -8,7 +8,7 @@ use std::{fs, io};
 use lanternway_files::Draft;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::parts::KeyProof;
-use lanternway_format::{DocumentId, Fingerprint, LeanDocument, Period, STALE_PERIODS};
+use lanternway_format::{Digest, Fingerprint, LeanDocument, Period, STALE_PERIODS};
 use tracing::{info, warn};
 
 /// Far above the longest proof.
@@ -37,11 +37,12 @@ pub(crate) struct Prover {
     id: Fingerprint,
     dir: PathBuf,
     proofs: KeyProofs,
-    proved: Vec<DocumentId>,
+    /// The lists that this run has looked at, whether or not they gave a proof.
+    seen: BTreeMap<Period, Digest>,
 }
 
 impl Prover {
-    /// Takes up the folder's proofs, since their lists may still be in use and can't be fetched again.
+    /// Takes up the folder's proofs, since their lists may still be in use.
     pub fn open(id: Fingerprint, dir: PathBuf, proofs: KeyProofs) -> Self {
         Draft::remove_all(&dir);
         let own = |(period, path): (Period, PathBuf)| {
@@ -54,7 +55,7 @@ impl Prover {
             id,
             dir,
             proofs,
-            proved: Vec::new(),
+            seen: BTreeMap::new(),
         }
     }
 
@@ -63,18 +64,32 @@ impl Prover {
         let Some(newest) = lists.last().map(|list| list.period()) else {
             return;
         };
-        for list in lists.iter().filter(|it| !self.proved.contains(&it.id())) {
-            self.prove(list);
+        for list in lists {
+            if self.seen.insert(list.period(), list.digest()) != Some(list.digest()) {
+                self.prove(list);
+            }
         }
-        self.proved = lists.iter().map(|list| list.id()).collect();
         // Later ones were of lists that have since been given up.
         let kept = Period(newest.0.saturating_sub(EARLIER_PERIODS_KEPT))..=newest;
         (self.proofs.lock()).retain(|period, _| kept.contains(period));
+        self.seen.retain(|period, _| kept.contains(period));
         if let Err(error) = self.write() {
             warn!(
                 "a key proof is not saved, so a router that reads the folder gets no circuits: {error}"
             );
         }
+    }
+
+    /// The periods before `in_use` whose lists may be needed and were never seen, the latest first. A relay that one
+    /// list didn't ask for a proof is taken to be new to that.
+    pub fn missed(&self, in_use: Period) -> Vec<Period> {
+        let proofs = self.proofs.lock();
+        let periods = (in_use.0.saturating_sub(STALE_PERIODS.into()).max(1)..=in_use.0).rev();
+        (periods
+            .map(Period)
+            .filter(|period| !proofs.contains_key(period)))
+        .take_while(|period| !self.seen.contains_key(period))
+        .collect()
     }
 
     fn prove(&self, list: &LeanDocument) {
@@ -163,6 +178,17 @@ mod tests {
             let keys = proof.verify(map.map().unwrap().keys_root(), 0, period as usize);
             assert_eq!(keys.unwrap().onion_key, testing::entry(0).profile.onion_key);
         }
+    }
+
+    #[test]
+    fn only_a_relay_that_may_have_been_asked_for_proofs_has_missed_lists() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut prover = open(0, folder.path());
+        prover.update(&[list(5, false), list(6, true)]);
+        assert_eq!(prover.missed(Period(5)), []);
+        assert_eq!(prover.missed(Period(6)), []);
+        prover.update(&[list(9, true)]);
+        assert_eq!(prover.missed(Period(9)), [8, 7].map(Period));
     }
 
     #[test]

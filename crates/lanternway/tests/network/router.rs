@@ -27,7 +27,7 @@ struct Routed {
     echo: SocketAddr,
     runtime: Runtime,
     up: Process,
-    _agents: Vec<Process>,
+    agents: Vec<(SocketAddr, Process)>,
     folder: tempfile::TempDir,
 }
 
@@ -67,7 +67,7 @@ impl Routed {
             echo,
             runtime,
             up,
-            _agents: agents,
+            agents,
             folder,
         }
     }
@@ -160,12 +160,16 @@ impl Files {
     }
 }
 
-async fn start_relay(dir: &Path) -> Process {
+async fn start_relay(dir: &Path) -> (SocketAddr, Process) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let files = Files(dir.join(address.port().to_string()));
     files.be_honest();
     tokio::spawn(lanternway_router::serve(listener, files.of_router()));
+    (address, start_agent(dir, address))
+}
+
+fn start_agent(dir: &Path, address: SocketAddr) -> Process {
     let line = format!(
         "relay --network net/network.toml --dir {} --address {address} --listen 127.0.0.1:0 --probe-port \
          --exit-policy accept:1-65535 --log-level error",
@@ -252,4 +256,24 @@ fn c_checks_the_agents_proofs_and_fetch_holds_a_map_only_if_told_to() {
         assert_eq!([&fetched["form"], &verified["form"]], [form; 2]);
         assert_eq!(fetched["digest"], verified["digest"]);
     }
+}
+
+#[test]
+fn an_agent_has_the_next_lists_proof_before_the_top_and_makes_up_for_a_list_that_it_missed() {
+    let mut net = Routed::start();
+    let (address, agent) = net.agents.pop().unwrap();
+    let (dir, schedule) = (net.files(address).0, net.client.network().schedule());
+    let has = |period: u64| dir.join(format!("proofs/{period}")).exists();
+    let present = || schedule.period_at(lanternway_net::system_time()).0;
+    await_some("the next list's proof", || has(present() + 1).then_some(()));
+
+    drop(agent);
+    let missed = present() + 2;
+    (net.runtime).block_on(
+        net.client
+            .directory_after(Some(lanternway_format::Period(missed))),
+    );
+    assert!(!has(missed));
+    let _agent = start_agent(net.folder.path(), address);
+    await_some("the missed list's proof", || has(missed).then_some(()));
 }
