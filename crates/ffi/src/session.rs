@@ -54,12 +54,15 @@ impl Session {
         }
         let news = Arc::new(Mutex::new(News::default()));
         let progress = news.clone();
+        // First, in case threads are scarce: the client's first save would take one, and can do without.
+        let worker = Worker::start()?;
         let client = builder
             .on_progress(move |now| lock(&progress).progress = now)
             .build()?;
+        worker.spawn(follow(client.clone(), news.clone()));
         Ok(Self {
             process: std::process::id(),
-            worker: Worker::start(follow(client.clone(), news.clone()))?,
+            worker,
             client,
             news,
         })

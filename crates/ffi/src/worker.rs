@@ -24,7 +24,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn start(task: impl Future<Output = ()> + Send + 'static) -> io::Result<Self> {
+    pub fn start() -> io::Result<Self> {
         let (running, stopped) = oneshot::channel();
         let (started, runtime) = mpsc::channel();
         let work = move || {
@@ -32,7 +32,6 @@ impl Worker {
             crate::signals::block_all();
             match Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => {
-                    runtime.spawn(task);
                     let _ = started.send(Ok(runtime.handle().clone()));
                     let _ = runtime.block_on(stopped);
                     runtime.shutdown_timeout(CLOSING_TIME);
@@ -47,6 +46,10 @@ impl Worker {
             running,
             thread,
         })
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
     }
 
     /// Blocks until `task` is done. It is given up, with `None`, after `limit` or if it panics.
