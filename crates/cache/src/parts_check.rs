@@ -1,12 +1,12 @@
 //! Checks the `parts` line of each newest document.
 //!
 //! A document that fails is reported, and served all the same. A quorum has signed it, so clients that hold the text
-//! must get it, or they would be split by which caches they ask. The check comes after serving has begun, and delays nobody.
+//! must get it, or they would be split by which caches they ask. The check waits for the archive's thread, so followers get the document first.
 
 use std::{convert::Infallible, future::pending};
 
 use lanternway_server::{Archive, Finding};
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::sync::watch;
 
 /// What is wrong with the newest document that it has checked.
 #[derive(Default)]
@@ -18,8 +18,10 @@ impl PartsCheck {
         loop {
             if let Some(document) = archive.newest() {
                 let period = document.period();
-                let checked = spawn_blocking(move || document.body().check_parts()).await;
-                let finding = checked.ok().and_then(Result::err).map(|cause| {
+                let checked = archive
+                    .work(move |_| document.lean_body().check_parts())
+                    .await;
+                let finding = checked.err().map(|cause| {
                     Finding::bad(format!(
                         "period {period} is signed, but {cause}; tell the authorities' operators"
                     ))

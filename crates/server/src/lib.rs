@@ -21,7 +21,7 @@ pub use follow::Follower;
 pub use follow::damaged::refetch_damaged;
 pub use follow::fallbacks::{FallbackNews, ask_fallbacks};
 pub use follow::history::fill_history;
-pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
+pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, glances, search_step};
 pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
 pub use sealing_key::{read_sealing_key, temporary_sealing_key};

@@ -395,7 +395,7 @@ impl Archive {
     /// Runs blocking work on the archive's thread, unless the caller has gone by then.
     ///
     /// Every thread that handles a whole document keeps megabytes of heap afterwards, so one does all.
-    pub(crate) async fn work<T: Send + 'static>(
+    pub async fn work<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {

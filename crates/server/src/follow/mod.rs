@@ -14,11 +14,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures_util::FutureExt as _;
 use futures_util::future::select_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt as _, StreamExt as _};
 use http::StatusCode;
 use lanternway_codec::DecodeError;
-use lanternway_format::{Document, Network, Period, STALE_PERIODS, Trust, VerifyError};
+use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust, VerifyError};
 use lanternway_net::http::HttpError;
 use lanternway_net::wire::NOW_QUERY;
 use lanternway_net::{Backoff, Endpoint, wire};
@@ -27,7 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Archive, Gate};
 use search::{Answer, Search};
-use sources::{Kind, Sources, search_step};
+use sources::{Kind, Sources, glances, search_step};
 use transfer::{ANSWER_TIMEOUT, Request, Transfers};
 
 /// How long one source's word that it has a document counts against those that say there is none.
@@ -119,6 +120,7 @@ impl Follower {
                 .map(|kind| Box::pin(self.wait_on(&transfers, kind, &sources, held.as_ref())));
             let document = tokio::select! {
                 (document, ..) = select_all(waits) => document,
+                Some(document) = self.glance(&transfers, &sources, held.as_ref()) => document,
                 document = self.search_when_overdue(&transfers, &sources, held.as_ref()) => document,
             };
             tracing::info!(period = document.period().0, digest = %document.digest(), "serving a new document");
@@ -163,6 +165,30 @@ impl Follower {
             sleep_until(asked + pause).await;
             if asked.elapsed() > wire::LONG_POLL / 2 + pause {
                 retry.reset();
+            }
+        }
+    }
+
+    /// Asks other caches between the next document's cut and its deadline.
+    async fn glance(
+        &self,
+        transfers: &Transfers,
+        sources: &Sources<Endpoint>,
+        held: Option<&Document>,
+    ) -> Option<Document> {
+        let (schedule, period) = (self.archive.schedule(), held?.period().next());
+        let (cut, now) = (schedule.cut(period), self.archive.now());
+        let times = glances(self.step(), schedule.deadline(period).since(cut));
+        let ask = |time: Timestamp| async move {
+            sleep(time.since(now)).await;
+            let source = sources.pick(Kind::Cache, &mut rand::rng())?;
+            (self.ask_next(transfers, source, held, Patience::None).await).ok()?
+        };
+        let coming = times.map(|time| cut + time).filter(|time| *time > now);
+        let mut asking = FuturesUnordered::from_iter(coming.map(ask));
+        loop {
+            if let Some(document) = asking.next().await? {
+                return Some(document);
             }
         }
     }
@@ -299,6 +325,7 @@ impl Follower {
                 return Ok(None);
             };
 
+            let _turn = transfers.checking.lock().await;
             let (base, trust) = (base.cloned(), self.trust().clone());
             let check = move |archive: &Archive| {
                 let decoded = lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes);

@@ -2,7 +2,8 @@
 //!
 //! Each cache waits on a few others, and on authorities with a chance that falls as the network
 //! grows, so an authority has about the same number of followers at any size. All are drawn afresh
-//! each period, so no cache stays among bad neighbours. If the document is overdue all the same,
+//! each period, so no cache stays among bad neighbours. Of thousands of caches, a few draw only silent
+//! ones, so from the cut on each also glances at others. If the document is overdue all the same,
 //! a search asks one source after another, and every fourth is an authority.
 
 use std::time::Duration;
@@ -15,6 +16,8 @@ pub const FOLLOWERS_PER_AUTHORITY: usize = 96;
 /// Up to three authorities may be down, and then a cache hears from other caches.
 const MAX_AUTHORITY_WAITS: f64 = 2.0;
 const CACHE_WAITS: usize = 4;
+/// After the cut. In a calm round nearly every cache has the document by then.
+const FIRST_GLANCE: Duration = Duration::from_secs(2);
 const CACHES_SEARCHED_PER_AUTHORITY: usize = 3;
 
 /// The servers that a cache may ask. `S` is an address, or a number in a simulation.
@@ -74,6 +77,14 @@ impl<S: Clone> Sources<S> {
         }
         order
     }
+}
+
+/// How long after the cut a cache that lacks the document asks one more cache, until it is `due`.
+///
+/// Each pause is an eighth of the time so far, so a late round costs a cache only dozens of requests, and authorities none.
+pub fn glances(step: Duration, due: Duration) -> impl Iterator<Item = Duration> {
+    let next = move |time: &Duration| Some(*time + step.max(*time / 8));
+    std::iter::successors(Some(FIRST_GLANCE), next).take_while(move |time| *time < due)
 }
 
 /// How long a search waits for one source before it also asks the next.

@@ -40,6 +40,8 @@ pub(super) struct Transfers {
     /// How long a body has the link to itself, and how long it may pause and still be moving.
     patience: Duration,
     running: Mutex<Vec<Weak<Turn>>>,
+    /// Held while a body is checked. Several sources send the same one at once, and the first good copy ends the rest.
+    pub(super) checking: tokio::sync::Mutex<()>,
 }
 
 struct Turn {
@@ -53,6 +55,7 @@ impl Transfers {
         Self {
             patience,
             running: Mutex::default(),
+            checking: tokio::sync::Mutex::default(),
         }
     }
 

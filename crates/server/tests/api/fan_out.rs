@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use lanternway_server::{FOLLOWERS_PER_AUTHORITY, Limits, Sources, search_step};
+use lanternway_server::{FOLLOWERS_PER_AUTHORITY, Kind, Limits, Sources, glances, search_step};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -17,6 +17,8 @@ const PERIOD: Duration = Duration::from_secs(60);
 const CACHE_UPLINKS: [u64; 8] = [2000, 3000, 5000, 8000, 10_000, 12_500, 16_000, 43_500];
 /// What TCP sends in its first round trip.
 const FIRST_WINDOW_BYTES: u64 = 14_000;
+/// From the cut to publication.
+const ROUND_MS: u64 = 1000;
 /// From publication to the deadline, when a search starts.
 const OVERDUE_MS: u64 = 14_000;
 /// Long enough for a whole search.
@@ -104,6 +106,11 @@ fn spread(
     for &cache in &good {
         for kind in sources.waits(true, &mut random) {
             followers[*sources.pick(kind, &mut random).unwrap()].push(cache);
+        }
+        for time in glances(search_step(PERIOD), PERIOD / 4) {
+            let source = *sources.pick(Kind::Cache, &mut random).unwrap();
+            let time_ms = time.as_millis() as u64 - ROUND_MS;
+            events.push(Reverse((time_ms, cache, Event::Asks { source })));
         }
         for (turn, source) in (1..).zip(sources.search(&mut random)) {
             events.push(Reverse((
@@ -201,5 +208,17 @@ fn bad_caches_cannot_keep_it_from_good_ones() {
 /// An authority needs up to a second from the sixth signature until it sends.
 #[test]
 fn every_one_of_two_thousand_caches_serves_a_grown_list_within_four_seconds() {
-    assert!(worst(GROWN, 2000, 0.0, 0).1 < 4000);
+    for (bad_share, silent_authorities) in [(0.0, 0), (0.05, 3), (0.3, 3)] {
+        assert!(worst(GROWN, 2000, bad_share, silent_authorities).1 < 4000);
+    }
+}
+
+/// An authority's link alone needs over 3 s for its followers.
+#[test]
+fn they_serve_it_before_the_deadline_when_a_quarter_of_the_relays_change_keys() {
+    let hop = Hop {
+        bytes: 420_000,
+        ..GROWN
+    };
+    assert!(worst(hop, 2000, 0.05, 3).1 < OVERDUE_MS);
 }

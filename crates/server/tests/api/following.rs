@@ -40,6 +40,8 @@ pub struct Between {
     pub refuses: (&'static str, AtomicUsize),
     /// With this, they say that the source is busy.
     pub is_busy: bool,
+    /// It holds long polls, and never answers them.
+    pub ignores_polls: bool,
     pub sent_bytes: AtomicUsize,
     pub link_is_free: Mutex<Option<Instant>>,
 }
@@ -54,6 +56,9 @@ impl Between {
                 let length = stream.read(&mut head).await?;
                 let head = String::from_utf8_lossy(&head[..length]);
                 let path = head.split(' ').nth(1).unwrap_or("/");
+                if this.ignores_polls && !path.ends_with(wire::NOW_QUERY) {
+                    return std::future::pending().await;
+                }
                 let mut reply = fetch(upstream, path).await;
                 let (prefix, left) = &this.refuses;
                 let one_fewer = |left: usize| left.checked_sub(1);
@@ -362,4 +367,32 @@ async fn expired_keys_cannot_shut_a_new_cache_out_with_a_withdrawn_handover() {
         .await;
         following.abort();
     }
+}
+
+#[tokio::test]
+async fn a_cache_whose_polls_all_go_unanswered_gets_the_document_long_before_its_deadline() {
+    let ((listener, other), authority) = (listener().await, free_address());
+    // The cut of period 3 is now, and its deadline in a quarter of an hour.
+    let genesis = Clock::system().now() - HOUR * 19 / 12;
+    let test = TestNetwork::with(genesis, HOUR, |file| {
+        authorities_at(authority, file);
+        file.fallbacks = vec![format!("http://{other}")];
+    });
+    let documents = chain(&test, 1..=3, relays(10));
+    let [_authority, source, cache] = [authority, free_address(), free_address()]
+        .map(|address| Host::closed(address, &test, &documents[..2], Limits::default()));
+    let between = Between {
+        ignores_polls: true,
+        ..Between::default()
+    };
+    let serving = tokio::spawn(Arc::new(between).serve(listener, source.address));
+    let following = follow(&test, &cache);
+    eventually("it has caught up", async || cache.gate.is_open()).await;
+    source.archive.insert(documents[2].clone()).unwrap();
+    eventually("it has the next", async || {
+        cache.archive.periods().len() == 3
+    })
+    .await;
+    following.abort();
+    serving.abort();
 }
