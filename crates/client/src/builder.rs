@@ -128,7 +128,7 @@ impl Builder {
     /// Holds each list whole, also where relays [prove their keys](crate::Directory::proves_keys).
     ///
     /// That gives the signed text, the annex and every relay's id. It is off because no path needs them there, and
-    /// a new client would fetch about nine times the bytes. Turn it on in a program that shows or serves lists.
+    /// a new client would fetch about seven times the bytes. Turn it on in a program that shows or serves lists.
     /// See `journal/the-map-client.md`.
     pub fn whole_lists(mut self) -> Self {
         self.settings.holding.is_whole = true;

@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, requires = "out")]
     annex: bool,
     /// Hold only the map if the network's relays prove their keys, as the libraries do
-    // A new client then fetches about a ninth of the bytes. It is off because programs that read `--out`
+    // A new client then fetches about a seventh of the bytes. It is off because programs that read `--out`
     // expect relays' ids and keys. Turn it on for one that checks key proofs. See journal/the-map-client.md.
     #[arg(long, conflicts_with = "annex")]
     map: bool,
