@@ -1,5 +1,6 @@
 //! The documents from before the run, so that clients can be behind from its first period on.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
@@ -93,9 +94,12 @@ pub fn sign(
     others.extend(crowd::founders(&stage.scenario.crowds));
     let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
     let mut parent: Option<Document> = None;
+    // Few weights change in a period, and each takes a hash for every scanner.
+    let mut voted = HashMap::new();
     let mut sign_next = |population: &Population| {
         let relays = population.listed().map(|relay| Entry {
-            weight: voted_weight(relay, &scanners),
+            weight: *(voted.entry((relay.profile.identity, relay.weight)))
+                .or_insert_with(|| voted_weight(relay, &scanners)),
             ..relay.entry()
         });
         let mut body = signing.body(
