@@ -370,3 +370,29 @@ fn an_overload_of_streams_does_not_multiply_its_connections() {
     // Without backing off there are ten.
     assert!(warm(&report, 0, "requests_a_client") < 6.0, "{report}");
 }
+
+/// Clients whose deltas are a full flight of datagrams and half as much again.
+const SLEEPERS: &str = "
+run = { quick = true, periods = 1, relays = 8000, caches = 4, history = 24 }
+caches.popularity = 'uniform'
+clients.count = 200
+clients.cold = 0.0
+clients.window = '2s'
+clients.behind = [{ periods = [13, 24], share = 1 }]
+clients.round_trip_ms = [30, 250]
+";
+
+#[test]
+fn a_cache_that_dies_after_the_start_of_a_delta_is_not_waited_for() {
+    let silence = fault("kind = 'silence', caches = [1], at = 'top+1s'");
+    let waits = &simulate(&format!("{SLEEPERS}{silence}"), 1)["waits"]["warm"];
+    assert!(waits["max"].as_f64().unwrap() < 2.5, "{waits}");
+}
+
+#[test]
+fn a_slow_client_asks_nobody_else_while_its_answer_is_coming() {
+    let slow = "clients.speeds = [{ downlink = 30, share = 1 }]";
+    let period = simulate(&format!("{SLEEPERS}{slow}"), 1);
+    assert_eq!(period["failed_requests"]["hedged"], Value::Null, "{period}");
+    assert_eq!(period["waits"]["warm"]["unfinished"], 0);
+}

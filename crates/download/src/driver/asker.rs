@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_net::Datagrams;
-use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, Progress};
+use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_REPLY_BYTES, Progress};
 use lanternway_net::http::HttpError;
 use lanternway_net::pull::FirstFlight;
 use lanternway_net::seal::{self, Ask, Question, SealError};
@@ -17,6 +17,8 @@ use crate::machine::{Answer, Event};
 
 /// A server's queue may put this long between two parts of a reply.
 const PAUSE_BETWEEN_PARTS: Duration = Duration::from_millis(40);
+/// What a fragment takes on the slowest link.
+const SLOWEST_FRAGMENT: Duration = Duration::from_millis(330);
 /// How often the gaps in one reply are asked for again.
 const MAX_REPAIRS: usize = 2;
 /// A server that has restarted answers a join with a new token. One that keeps doing so is left.
@@ -37,6 +39,8 @@ pub(super) struct Asker<'a> {
     round_trip: Option<Duration>,
     /// A question for a range joins by itself, since the machine has chosen its server already.
     joins: bool,
+    /// A server could go on sending fragments for ever. None of an outline is told: it is too short to measure a link by.
+    fragments_to_tell: usize,
     rejoins: usize,
     has_place: bool,
     was_refused: bool,
@@ -44,6 +48,9 @@ pub(super) struct Asker<'a> {
     arrived_bytes: usize,
     repair_at: Option<Instant>,
     repairs: usize,
+    last_fragment: Option<Instant>,
+    /// How long the client's own link may hold the next one.
+    spacing: Duration,
 }
 
 impl<'a> Asker<'a> {
@@ -62,6 +69,11 @@ impl<'a> Asker<'a> {
             offered: Duration::ZERO,
             round_trip: None,
             joins: !super::is_for_all(ask),
+            fragments_to_tell: if ask.held > 0 {
+                MAX_REPLY_BYTES.div_ceil(DATAGRAM_BYTES)
+            } else {
+                0
+            },
             rejoins: 0,
             has_place: false,
             was_refused: false,
@@ -69,6 +81,8 @@ impl<'a> Asker<'a> {
             arrived_bytes: 0,
             repair_at: None,
             repairs: 0,
+            last_fragment: None,
+            spacing: Duration::ZERO,
         }
     }
 
@@ -101,7 +115,11 @@ impl<'a> Asker<'a> {
         }
         let mut buffer = [0; DATAGRAM_BYTES];
         loop {
-            let repair_at = self.repair_at.filter(|_| self.repairs < MAX_REPAIRS);
+            let next_fragment = self.last_fragment.map(|last| last + self.spacing);
+            let repair_at = self
+                .repair_at
+                .and(self.repair_at.max(next_fragment))
+                .filter(|_| self.repairs < MAX_REPAIRS);
             tokio::select! {
                 biased;
                 length = self.socket.recv(&mut buffer) => {
@@ -161,6 +179,14 @@ impl<'a> Asker<'a> {
         match self.exchange.handle(datagram) {
             Progress::Partial => {
                 let round_trip = self.measure(datagram).round_trip();
+                let gap = self
+                    .last_fragment
+                    .replace(Instant::now())
+                    .map(|last| last.elapsed());
+                if self.fragments_to_tell > 0 {
+                    self.fragments_to_tell -= 1;
+                    self.outbox.tell(Event::Fragment(datagram.len() as u64));
+                }
                 let mut patience = PAUSE_BETWEEN_PARTS + round_trip / 2;
                 // An outline is sent whole, however few parts came.
                 let needed_parts = (self.exchange.missing_parts().max()).map_or(0, |last| last + 1);
@@ -170,6 +196,9 @@ impl<'a> Asker<'a> {
                     (self.parts, patience) = (needed_parts, patience + round_trip);
                 }
                 self.repair_at = self.repair_at.max(Some(Instant::now() + patience));
+                // A needless repair of several parts would fill a slow link for seconds.
+                let unknown = SLOWEST_FRAGMENT * u32::from(needed_parts > 1);
+                self.spacing = gap.map_or(unknown, |gap| (gap * 3 / 2).min(SLOWEST_FRAGMENT));
             }
             Progress::Offered { wait, knock } => self.handle_offer(wait, knock).await?,
             Progress::Placed(wait) if self.has_place => self.outbox.tell(Event::Queue(wait)),

@@ -4,9 +4,11 @@
 //! only makes a slow link slower. But a full link stays full. When the flow falls below half of
 //! what it has lately been, the link has room, and whatever is late is the cache's doing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::links::GRACE;
+use super::message::LinkId;
 
 /// The rate is an average over about this long. It forgets, since a policer lets a first burst pass.
 const MEMORY: Duration = Duration::from_secs(3);
@@ -19,6 +21,8 @@ const QUEUE_BYTES: f64 = 65_536.0;
 #[derive(Default)]
 pub(super) struct Inflow {
     heard: Option<Duration>,
+    /// The links whose next bytes have been counted already, fragment by fragment.
+    counted: BTreeSet<LinkId>,
     /// The bytes that have come and the seconds that they took. Both fade with time.
     bytes: f64,
     seconds: f64,
@@ -29,8 +33,27 @@ pub(super) struct Inflow {
 }
 
 impl Inflow {
+    /// A reply in datagrams can be read only once it is whole. Counted only then, it would leave a slow link
+    /// looking idle while it came, and a fast one looking full for seconds afterwards.
+    pub fn handle_fragment(
+        &mut self,
+        link: LinkId,
+        length: u64,
+        now: Duration,
+        patience: Duration,
+    ) {
+        self.counted.insert(link);
+        self.add(length, now, patience);
+    }
+
+    pub fn handle_bytes(&mut self, link: LinkId, length: u64, now: Duration, patience: Duration) {
+        if !self.counted.remove(&link) {
+            self.add(length, now, patience);
+        }
+    }
+
     /// A gap longer than `patience` says nothing of the link, and counts as no longer.
-    pub fn handle_bytes(&mut self, length: u64, now: Duration, patience: Duration) {
+    fn add(&mut self, length: u64, now: Duration, patience: Duration) {
         let patience = (patience + self.queue_time()).max(2 * self.time_for(length));
         // The time that the first bytes took on the link can't be seen, so they don't count.
         if let Some(heard) = self.heard.replace(now) {

@@ -141,6 +141,9 @@ pub enum Event {
         /// The bytes.
         bytes: Bytes,
     },
+    /// A datagram of this length has brought part of a delta's answer, which can't be read yet.
+    /// Its question is then on time, so a driver must tell of no more than one reply has.
+    Fragment(u64),
     /// The reply in datagrams is longer than expected, and the rest has been asked for.
     Continued,
     /// What the server says. A body may follow.

@@ -124,12 +124,17 @@ impl<'a> Download<'a> {
             {
                 Event::Answer(Answer::Unchanged(None))
             }
+            Event::Fragment(length) => {
+                let patience = session.patience();
+                (session.inflow).handle_fragment(id, length, session.now, patience);
+                Event::Continued
+            }
             event => event,
         };
         let wire_bytes = event.wire_bytes();
         if wire_bytes > 0 {
             session.report.wire_bytes += wire_bytes;
-            (session.inflow).handle_bytes(wire_bytes, session.now, session.patience());
+            (session.inflow).handle_bytes(id, wire_bytes, session.now, session.patience());
         }
         if let Event::Introduced(bytes) = &event {
             // A usable list has each authority's key, on a quorum's word.
