@@ -16,7 +16,7 @@ use std::{
 };
 
 use lanternway_files::{config::FileError, go_on, merge_order};
-use lanternway_format::{Body, MergeOrder};
+use lanternway_format::{Body, MergeOrder, Period};
 use lanternway_merge::plan_after;
 use lanternway_protocol::Input;
 use tokio::sync::watch;
@@ -41,6 +41,8 @@ pub struct Files {
     keys: KeyFolder,
     history: HistoryFile,
     order_given: Option<MergeOrder>,
+    /// That of the list against which the sanctions were last checked.
+    checked_period: Option<Period>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
 
@@ -62,7 +64,7 @@ impl Files {
             started_with,
             config_read: LastRead::default(),
             scanner: Scanner::default(),
-
+            checked_period: None,
             order_given: None,
         };
         files.poll();
@@ -86,13 +88,18 @@ impl Files {
             }
         }
         let mut policy = Policy::clone(&self.state.policy.borrow());
-        if self.poll_config(&mut policy) | self.poll_bandwidth(&mut policy) {
+        let is_config_new = self.poll_config(&mut policy);
+        if is_config_new | self.poll_bandwidth(&mut policy) {
             self.state.policy.send_replace(Arc::new(policy));
         }
         let names = self.check_peer_names(&self.state.policy.borrow().config);
         self.state.record().note("peer addresses", names);
-        let sanctions = self.check_sanctions(&self.state.policy.borrow().config);
-        self.state.record().note("sanctions", sanctions);
+        let period = self.list.borrow().as_ref().map(|list| list.period);
+        // It reads every entry.
+        if std::mem::replace(&mut self.checked_period, period) != period || is_config_new {
+            let sanctions = self.check_sanctions(&self.state.policy.borrow().config);
+            self.state.record().note("sanctions", sanctions);
+        }
         self.network.poll(&self.state);
         self.keys.poll(&self.state);
         if go_on::take(&self.started_with.keys) {

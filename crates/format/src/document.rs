@@ -170,7 +170,7 @@ impl<E: Listed> Body<E> {
     }
 
     fn position(&self, id: Fingerprint) -> Option<usize> {
-        self.entries.binary_search_by_key(&id, E::id).ok()
+        crate::search::position(&self.entries, id, E::id)
     }
 }
 

@@ -35,6 +35,7 @@ mod receipt;
 mod revocation;
 mod sanction;
 mod sealing;
+mod search;
 mod signed;
 mod span;
 mod testimony;

@@ -275,7 +275,8 @@ impl Vote {
             })
         };
         // A voter that doesn't know it to be an exit hasn't held it to its range's share of the exits.
-        let begins_to_exit = profile.policy.allows_any() && !before.profile.policy.allows_any();
+        let (was, is) = (&before.profile.policy, &profile.policy);
+        let begins_to_exit = was != is && is.allows_any() && !was.allows_any();
         let is_known =
             |it: &Digest| all.exiting.contains(it) && self.uploads.binary_search(it).is_ok();
         if all.version >= Version::V4
