@@ -13,13 +13,15 @@ use crate::{
     link::Links,
     prober::{Prober, Target},
     state::State,
-    threads::NAP,
 };
 
 /// How long inputs are handled before a tick. A turn is longer after a slow tick, or ticks would
 /// take most of the time just when there is a backlog.
 const SHORTEST_TURN: Duration = Duration::from_millis(2);
 const LONGEST_TURN: Duration = Duration::from_millis(40);
+
+/// How long uploads are left to gather. Each turn costs a tick, three syncs and a packet to each peer.
+const NAP: Duration = Duration::from_millis(40);
 
 /// The system clock may step, so a wait is never longer than this.
 const MAX_WAIT: Duration = Duration::from_secs(1);

@@ -10,9 +10,12 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::PublicKey;
-use lanternway_protocol::{Input, Lane};
+use lanternway_format::{PublicKey, binary};
+use lanternway_protocol::{Input, Lane, message::MessageKind};
 use tokio::sync::OwnedSemaphorePermit;
+
+/// A batch this long is about half full. Its origin has a burst, and a nap would only lower its rate.
+const BURST_BYTES: usize = 6 << 10;
 
 /// Where an input came from. Each source bounds what it queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,12 +25,6 @@ pub enum Source {
     Uploads,
     Probes,
     Peer(PublicKey, Lane),
-}
-
-impl Source {
-    fn ends_a_nap(self) -> bool {
-        matches!(self, Self::Local | Self::Peer(_, Lane::Round | Lane::Bulk))
-    }
 }
 
 #[derive(Default)]
@@ -61,6 +58,22 @@ pub struct Item {
     pub _room: Option<OwnedSemaphorePermit>,
 }
 
+impl Item {
+    fn ends_a_nap(&self) -> bool {
+        match (self.source, &self.inputs[..]) {
+            // It takes the round's lane only to come before its sender's vote.
+            (Source::Peer(_, Lane::Round), [Input::Message { bytes, .. }]) => {
+                binary::peek(bytes) != Some(MessageKind::Told)
+            }
+            (Source::Peer(_, Lane::Uploads), [Input::Message { bytes, .. }]) => {
+                bytes.len() >= BURST_BYTES
+            }
+            (Source::Uploads | Source::Probes, _) => false,
+            _ => true,
+        }
+    }
+}
+
 /// The authority is stopping.
 #[derive(Debug)]
 pub struct Closed;
@@ -71,12 +84,14 @@ impl Inbox {
         let level = state.level;
         let queue = state.queues.entry(source).or_default();
         queue.spent = queue.spent.max(level);
-        queue.items.push_back(Item {
+        let item = Item {
             source,
             inputs,
             _room: room,
-        });
-        state.is_napping &= !source.ends_a_nap();
+        };
+        let ends_a_nap = item.ends_a_nap();
+        queue.items.push_back(item);
+        state.is_napping &= !ends_a_nap;
         if !state.is_napping {
             drop(state);
             self.filled.notify_one();
@@ -105,7 +120,7 @@ impl Inbox {
         };
         let item = queue.items.pop_front();
         state.level = queue.spent;
-        state.is_drowsy = item.as_ref().is_some_and(|it| !it.source.ends_a_nap());
+        state.is_drowsy = item.as_ref().is_some_and(|it| !it.ends_a_nap());
         Ok(item)
     }
 
@@ -144,6 +159,8 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use lanternway_protocol::Message;
+
     use super::*;
 
     #[test]
@@ -161,6 +178,30 @@ mod tests {
             inbox.charge(source, Duration::from_millis(cost_ms));
         }
         assert_eq!(floods, 5);
+    }
+
+    #[test]
+    fn word_of_stamps_and_short_batches_can_wait_and_a_burst_cannot() {
+        let ends_a_nap = |lane, bytes| {
+            let from = PublicKey::default();
+            let (source, inputs) = (
+                Source::Peer(from, lane),
+                vec![Input::Message { from, bytes }],
+            );
+            Item {
+                source,
+                inputs,
+                _room: None,
+            }
+            .ends_a_nap()
+        };
+        assert!(!ends_a_nap(
+            Lane::Round,
+            Message::Told(Default::default()).encode()
+        ));
+        assert!(ends_a_nap(Lane::Round, Message::Ping { nonce: 0 }.encode()));
+        assert!(!ends_a_nap(Lane::Uploads, vec![0; BURST_BYTES - 1].into()));
+        assert!(ends_a_nap(Lane::Uploads, vec![0; BURST_BYTES].into()));
     }
 
     #[test]

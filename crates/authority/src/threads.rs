@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Error;
 
 /// How long work that can wait is left to gather.
-pub const NAP: Duration = Duration::from_millis(10);
+const NAP: Duration = Duration::from_millis(10);
 
 pub struct Threads {
     stop: CancellationToken,
