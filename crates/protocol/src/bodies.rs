@@ -50,7 +50,7 @@ impl Coded {
 
 pub(crate) fn encode(base: Option<&Document>, target: &UnverifiedDocument) -> Bytes {
     let base = base.filter(|base| base.period() < target.period());
-    lanternway_codec::encode(base.map(|base| &**base.body()), target).into()
+    lanternway_codec::encode_from(base.map(|base| &**base), target).into()
 }
 
 /// Whether it is a delta from a document that we don't hold.
