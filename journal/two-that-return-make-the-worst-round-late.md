@@ -1,6 +1,6 @@
-# Two that return just before the cut make the worst round late
+# Two that return just before the cut made the worst round late
 
-Found by a model that made the simulator judge six from the cut. It is open.
+Found by a model that made the simulator judge six from the cut.
 
 ## How it shows
 
@@ -14,8 +14,10 @@ The two sign without the votes, and must then fetch the document. A peer answers
 ## Fix
 
 I tried leaving each peer no more than 256 uploads to answer. That cut the certificates that one peer sends from 10.8 MB to 6.2 MB, and both were still late, so it was not kept.
-Asking for no uploads once the round is decided, or sending a document ahead of certificates, was not tried.
+
+The document now goes ahead of the certificates. From its decision until the deadline, an authority answers for a document or a part on the round's lane. That lane is kept free for the round's steps, of which only a signature is then left.
+After the deadline it takes the bulk lane again, or parts that were asked for just before a cut would delay a vote. The test passes with this change alone, so asking for no uploads once the round is decided was not tried.
 
 ## Test
 
-`the_worst_round_is_on_time_if_two_of_the_six_return_just_before_its_cut` is expected to fail. Its control passes.
+`the_worst_round_is_on_time_if_two_of_the_six_return_just_before_its_cut` was an expected failure, and passes. It was not played on real processes.

@@ -198,7 +198,11 @@ impl Round {
 
     /// Whether a commit of ours may help to decide this round, or it is decided.
     pub fn has_committed(&self) -> bool {
-        self.progress.commit.is_some() || self.progress.decided.is_some()
+        self.progress.commit.is_some() || self.is_decided()
+    }
+
+    pub fn is_decided(&self) -> bool {
+        self.progress.decided.is_some()
     }
 
     /// The seats whose votes we have heard of.
