@@ -1,5 +1,7 @@
 # One authority is enough for a receipt
 
+The rule for what the origin brings [has since been tightened](a-list-dated-ahead-passed-through-the-origin.md).
+
 ## The problem
 
 An agent takes a receipt only once [six authorities confirm its list](six-authorities-confirm-the-list-for-a-receipt.md). It asked them as a client would, with a sealed question and a range of the document.

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use lanternway_format::admission::{Prefix, Width};
 use lanternway_format::{
     Digest, Epoch, Member, Period, Profile, Receipt, ReceiptError, Revoked, SignedDescriptor,
-    Timestamp, Trust, Word,
+    Stamp, Timestamp, Trust, Word,
 };
 use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{EndpointError, Transport, wire};
@@ -171,12 +171,27 @@ pub(crate) fn check(
         let newest = receipt.batch.period.previous();
         return Err(UploadError::NewCommittee { newest });
     }
-    // An origin may repeat a receipt from just before the last hand-over.
-    if epoch.next() < known {
+    if is_former(trust, epoch) {
         return Err(UploadError::FormerCommittee(epoch));
     }
     // A list that we lack may have made a revocation final. No honest origin counts that key by now.
     Ok(receipt.verify_for(trust, descriptor, Revoked::ByNow)?)
+}
+
+/// An origin may repeat a receipt from just before the last hand-over, and no earlier one.
+fn is_former(trust: &Trust, epoch: Epoch) -> bool {
+    epoch.next() < trust.committee().epoch()
+}
+
+/// Whether a receipt fails [`check`] by this list and by every later one.
+pub(crate) fn is_disowned(trust: &Trust, receipt: &Receipt) -> bool {
+    let committee = trust.committee_at(receipt.batch.epoch);
+    let is_revoked = |stamp: &Stamp| {
+        let member = committee.and_then(|it| it.member(stamp.endorsement.seat));
+        let key = &stamp.endorsement.certificate;
+        member.is_some_and(|it| trust.is_revoked(&it.identity, key, Revoked::ByNow))
+    };
+    is_former(trust, receipt.batch.epoch) || receipt.stamps.iter().any(is_revoked)
 }
 
 /// A server's words, made safe for a terminal or a log.

@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use crate::testimony::{Stance, Witness};
-use crate::{PATIENCE, published};
+use crate::{PATIENCE, published, upload};
 
 /// The owner's list can't be awaited, and a command's exit waits for it.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -130,7 +130,33 @@ async fn poll(
             () = sleep(LOOK_INTERVAL) => {}
         }
     }
-    Verdict::Confirmed
+    let rests_on_origin = tally.count_direct(Stance::Confirms) < committee.quorum();
+    match rests_on_origin && is_refuted(transport, &founding, receipt, &tally.heard).await {
+        true => Verdict::Unconfirmed,
+        false => Verdict::Confirmed,
+    }
+}
+
+/// Whether one of those who named another list gives it, and it disowns the receipt's stampers.
+///
+/// One is enough, since liars can invent no revocation or hand-over. They can only stall their own downloads.
+async fn is_refuted(
+    transport: &dyn Transport,
+    founding: &Trust,
+    receipt: &Receipt,
+    heard: &[(&Member, Stance)],
+) -> bool {
+    let fetches = heard.iter().filter_map(|(holder, stance)| match *stance {
+        Stance::Names(period) => Some(learned(transport, founding, holder, period)),
+        Stance::Confirms => None,
+    });
+    let mut fetching = FuturesUnordered::from_iter(fetches);
+    while let Some(fetched) = fetching.next().await {
+        if fetched.is_some_and(|other| upload::is_disowned(&other, receipt)) {
+            return true;
+        }
+    }
+    false
 }
 
 /// `base`, once it has learned from this holder's list of this period.
@@ -149,7 +175,7 @@ async fn learned(
 
 #[derive(Default)]
 struct Tally<'a> {
-    heard: Vec<Stance>,
+    heard: Vec<(&'a Member, Stance)>,
     passed_on: Vec<(&'a Witness<'a>, Stance)>,
     /// Who has named another list, and hasn't been asked for it.
     untried: Vec<(&'a Member, Period)>,
@@ -157,7 +183,7 @@ struct Tally<'a> {
 
 impl<'a> Tally<'a> {
     fn add(&mut self, member: &'a Member, stance: Stance) {
-        self.heard.push(stance);
+        self.heard.push((member, stance));
         if let Stance::Names(period) = stance {
             self.untried.push((member, period));
             // Or a liar could time its answer so as to be asked first each time.
@@ -166,16 +192,17 @@ impl<'a> Tally<'a> {
     }
 
     /// How many have said this. What the origin passed on may be signed with stolen keys. So it counts only for
-    /// those that are out of reach, and not once an honest one has said directly that our list isn't the latest.
+    /// those that are out of reach, and not once an honest one has directly said something else.
     fn count(&self, trust: &Trust, stance: Stance) -> usize {
-        let disputes =
-            |it: &&Stance| matches!(it, Stance::Names(it) if *it >= trust.newest_period());
-        let is_disputed = self.heard.iter().filter(disputes).count() > trust.committee().liars();
+        let direct = self.count_direct(stance);
+        let is_disputed = self.heard.len() - direct > trust.committee().liars();
         let passed_on = (self.passed_on.iter())
-            .filter(|(witness, _)| !is_disputed && !witness.was_reached())
-            .map(|(_, said)| said);
-        let said = self.heard.iter().chain(passed_on);
-        said.filter(|it| **it == stance).count()
+            .filter(|(witness, said)| !is_disputed && !witness.was_reached() && *said == stance);
+        direct + passed_on.count()
+    }
+
+    fn count_direct(&self, stance: Stance) -> usize {
+        self.heard.iter().filter(|(_, it)| *it == stance).count()
     }
 
     /// The place in `untried` of a holder of the list that most have named.

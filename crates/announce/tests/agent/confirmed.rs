@@ -37,6 +37,8 @@ struct World {
     key_offset: u16,
     /// The seats that sign testimonies. The others run release 0.4.
     upgraded: Range<u16>,
+    /// Whether no authority gives out a list.
+    sheds_downloads: bool,
 }
 
 impl World {
@@ -54,6 +56,7 @@ impl World {
             reached: 0..9,
             key_offset: 0,
             upgraded: 0..0,
+            sheds_downloads: false,
         };
         world.chain = vec![world.revoking(NOW)];
         world
@@ -117,7 +120,7 @@ impl World {
             let forged = self.forged.map(|it| self.unaware(it));
             let mut lists = forged.iter().chain(held);
             let list = lists.find(|it| path == wire::document_path(it.period().0));
-            list.map(|it| it.text().to_vec())
+            (list.filter(|_| !self.sheds_downloads)).map(|it| it.text().to_vec())
         };
         let status = if reply.is_some() { 200 } else { 400 };
         let reply = Response::builder()

@@ -153,6 +153,7 @@ async fn four_stolen_keys_are_outweighed_by_one_of_their_owners_or_by_three_othe
     world.liars_list = Some(world.unaware(NOW));
     let held = world.liars_list.clone();
     // The limit in docs/promises.md.
+    world.sheds_downloads = true;
     assert_eq!(
         world.through(&[0, 6, 7], forging, held.clone()).await,
         Ok(Origin::Liar)
@@ -163,4 +164,47 @@ async fn four_stolen_keys_are_outweighed_by_one_of_their_owners_or_by_three_othe
     // Even an owner of release 0.4 that can't open the question, as when the list has the forgers' sealing keys.
     (world.upgraded, world.key_offset) = (0..2, 20);
     assert_unchecked(world.through(&[0, 2], forging, held).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_others_also_outweigh_a_list_that_is_dated_ahead_of_theirs() {
+    for period in [NOW.next(), Period(1000)] {
+        let mut world = World::upgraded(2..6);
+        (world.liars_list, world.sheds_downloads) = (Some(world.unaware(period)), true);
+        let held = world.liars_list.clone();
+        assert_unchecked(world.through(&[0, 6, 7, 8], forging, held).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_list_from_any_honest_authority_refutes_four_stolen_keys() {
+    for period in [Period(REVOKED - 1), NOW, NOW.next()] {
+        let mut world = World::upgraded(2..6);
+        (world.liars_list, world.dated) = (Some(world.unaware(period)), NOW);
+        let held = world.liars_list.clone();
+        let alone = world.through(&[0], forging, held.clone()).await;
+        assert_eq!(alone, Ok(Origin::Liar), "{period}");
+        let outcome = world.through(&[0, 6], forging, held).await;
+        assert_ne!(outcome, Ok(Origin::Liar), "{period}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_that_name_other_lists_keep_no_receipt_from_an_agent_that_reaches_one_more() {
+    for (period, sheds_downloads) in [(50, false), (50, true), (1000, true)] {
+        let mut world = World::upgraded(5..6);
+        world.liars_list = Some(world.unaware(Period(period)));
+        world.sheds_downloads = sheds_downloads;
+        let held = world.chain.last().cloned();
+        let outcome = world.through(&[0, 1, 2], faithfully, held).await;
+        assert_eq!(outcome, Ok(Origin::Honest));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_reaches_four_gives_up_a_void_list() {
+    let world = World::upgraded(5..6);
+    let void = Some(world.unaware(Period(1000)));
+    let outcome = world.through(&[2, 6, 7, 8], faithfully, void).await;
+    assert_eq!(outcome, Ok(Origin::Honest));
 }
