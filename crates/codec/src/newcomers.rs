@@ -3,9 +3,9 @@
 //! They travel in order of address, which puts an operator's relays side by side. Each is described by how it differs
 //! from its *neighbour*, the entry before it in that order.
 
-use std::collections::HashMap;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
+use foldhash::{HashMap, HashMapExt as _};
 use lanternway_format::{
     ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, LeanFields, PublicKey, Role,
 };

@@ -2,10 +2,11 @@
 
 use std::{
     borrow::Borrow,
-    collections::HashMap,
     net::{SocketAddr, SocketAddrV4},
     sync::Arc,
 };
+
+use foldhash::{HashMap, HashMapExt as _};
 
 use super::EntryKeys;
 use crate::{
