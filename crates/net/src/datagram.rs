@@ -208,6 +208,11 @@ impl Exchange {
         first.into_iter().chain(missing.map(|(number, _)| number))
     }
 
+    /// Whether the end of the reply has come, whatever is missing before it.
+    pub fn has_last_fragment(&self) -> bool {
+        self.fragments.last().is_some_and(Option::is_some)
+    }
+
     /// Takes a datagram from the server. They may come in any order.
     pub fn handle(&mut self, datagram: &[u8]) -> Progress {
         let own = self.id();

@@ -396,3 +396,19 @@ fn a_slow_client_asks_nobody_else_while_its_answer_is_coming() {
     assert_eq!(period["failed_requests"]["hedged"], Value::Null, "{period}");
     assert_eq!(period["waits"]["warm"]["unfinished"], 0);
 }
+
+#[test]
+fn one_lost_fragment_costs_a_distant_client_one_round_trip() {
+    let keys = [
+        "clients.packet_loss=0.005",
+        "clients.round_trip_ms=[280,280]",
+        "run.relays=16000",
+    ];
+    let report = report(SLEEPERS, keys.map(|key| ["--set", key]).as_flattened());
+    let p95 = &report["periods"][0]["waits"]["warm"]["quantiles"][13];
+    // Two round trips bring the delta, and the third repairs it.
+    assert!(
+        p95[0] == 0.95 && p95[1].as_f64().unwrap() < 4.0 * 0.28,
+        "{p95}"
+    );
+}

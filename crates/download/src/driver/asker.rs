@@ -45,6 +45,8 @@ pub(super) struct Asker<'a> {
     has_place: bool,
     was_refused: bool,
     flight: Option<FirstFlight>,
+    /// Whether the flight is over. What a repair brings says nothing of the link's speed.
+    is_measured: bool,
     arrived_bytes: usize,
     repair_at: Option<Instant>,
     repairs: usize,
@@ -78,6 +80,7 @@ impl<'a> Asker<'a> {
             has_place: false,
             was_refused: false,
             flight: None,
+            is_measured: false,
             arrived_bytes: 0,
             repair_at: None,
             repairs: 0,
@@ -145,7 +148,10 @@ impl<'a> Asker<'a> {
     /// Asks for what comes next: an offer, the reply, or the gaps in it.
     async fn repeat(&mut self) -> Result<(), Offence> {
         if let Some(flight) = &mut self.flight {
-            flight.has_gap = true;
+            // A policer cuts a flight short. One part in several is likelier to be a chance loss, and pacing the rest
+            // as for a policer would cost round trips.
+            flight.has_gap |= 3 * self.exchange.missing_parts().count() > self.parts.into();
+            self.is_measured = true;
             return self.ask_for(self.exchange.missing_parts()).await;
         }
         if !self.joins {
@@ -195,7 +201,11 @@ impl<'a> Asker<'a> {
                     self.ask_for(self.parts..needed_parts).await?;
                     (self.parts, patience) = (needed_parts, patience + round_trip);
                 }
-                self.repair_at = self.repair_at.max(Some(Instant::now() + patience));
+                self.repair_at = match self.exchange.has_last_fragment() {
+                    // Nothing more is queued, so what is missing was lost, or at most overtaken.
+                    true => Some(Instant::now() + PAUSE_BETWEEN_PARTS),
+                    false => self.repair_at.max(Some(Instant::now() + patience)),
+                };
                 // A needless repair of several parts would fill a slow link for seconds.
                 let unknown = SLOWEST_FRAGMENT * u32::from(needed_parts > 1);
                 self.spacing = gap.map_or(unknown, |gap| (gap * 3 / 2).min(SLOWEST_FRAGMENT));
@@ -238,7 +248,9 @@ impl<'a> Asker<'a> {
         let sent = self.round_trip.map_or(self.sent[0], |it| now - it);
         let flight = (self.flight).get_or_insert_with(|| FirstFlight::new(sent, now));
         self.arrived_bytes += fragment.len();
-        flight.add(now, self.arrived_bytes);
+        if !self.is_measured {
+            flight.add(now, self.arrived_bytes);
+        }
         *flight
     }
 }
