@@ -50,7 +50,7 @@ fn ten_seconds_in_line_cost_one_place_one_padded_question_and_no_authority() {
 fn silence_beside_a_line_opens_no_stream() {
     let run = Net::of(&[Lined(2 * SECOND), Silent, Silent, Silent, Silent]).warm(0);
     assert_eq!(run.report.source, Some(address(0).into()));
-    assert_eq!((run.report.requests, run.seen_by.len()), (3, 3));
+    assert_eq!((run.report.requests, run.seen_by.len()), (4, 4));
 }
 
 #[test]
@@ -134,10 +134,17 @@ fn knocks_at_a_silent_server_grow_rarer() {
 }
 
 #[test]
-fn a_fallback_that_restarts_is_left_to_clients_without_guards() {
-    let mut net = Net::of(&[Down, Down, Down, Silent, Down]);
-    net.change = Some((3 * SECOND, 3, Honest));
-    let knocks = net.warm(0).knocks;
-    let count = |cache| knocks.iter().filter(|(_, to)| *to == cache).count();
-    assert!(count(4) <= 2 && count(0) > 6, "{knocks:?}");
+fn a_client_in_a_long_line_hears_its_other_guards_at_once() {
+    let long = Lined(8 * SECOND);
+    let run = Net::of(&[long, long, long, Lined(5 * SECOND)]).warm(0);
+    assert_eq!(
+        (run.took, run.joined),
+        (5 * SECOND + 6 * ROUND_TRIP, vec![0, 3])
+    );
+}
+
+#[test]
+fn a_silent_server_is_knocked_at_before_any_stream_to_it_opens() {
+    let run = Net::of(&[StreamsOnly]).warm(0);
+    assert!(run.knocks[0].0 < run.requests[0].0, "{:?}", run.knocks);
 }

@@ -310,9 +310,9 @@ impl Offer {
         }
         if let Some(fetch) = fetch.filter(|_| is_checked) {
             let holder = self.holders.iter_mut().find(|it| it.source == sender);
-            if let Some(holder) = holder.filter(|_| !fetch.was_late) {
+            if let Some(holder) = holder {
                 // The last block may be too short to tell a rate.
-                if fetch.received_bytes > FIRST_WINDOW_BYTES / 2 {
+                if !fetch.was_late && fetch.received_bytes > FIRST_WINDOW_BYTES / 2 {
                     holder.proved_bytes_per_s = fetch.bytes_per_s(GRACE, session);
                 }
                 if fetch.carrier == Carrier::Pull {

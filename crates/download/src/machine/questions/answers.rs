@@ -6,8 +6,8 @@ use lanternway_format::Period;
 use lanternway_net::http::HttpError;
 use lanternway_net::seal::SealError;
 
-use super::Questions;
 use super::question::{Question, State};
+use super::{MAX_REST, Questions};
 use crate::machine::message::{Answer, Event, Head, LinkId, Subject};
 use crate::machine::offers::Description;
 use crate::machine::roster::{SourceId, SourceState};
@@ -83,12 +83,14 @@ impl Questions {
         let source = question.source;
         question.ignored_since = (question.is_late() && wait.is_zero()).then_some(question.asked);
         question.state = State::Offered(wait);
-        (self.last_offered, session.roster[source].state) = (session.now, SourceState::Lined);
+        // Any line may be a lie, and a server that lures the client with a short wait buys no more than that.
+        self.rests_until = self.rests_until.max(session.now) + wait.min(MAX_REST);
+        session.roster[source].state = SourceState::Lined;
         session.roster[source].had_line = true;
         session.record(source, Offence::Busy);
-        // Datagrams pass after all, and a stream would only add to the server's load.
+        // Datagrams pass after all, and a stream would only add to a server's load.
         self.close(session, |it| {
-            it.source == source && it.way != Way::Datagram && it.is_late()
+            it.way != Way::Datagram && (it.source == source || it.is_late())
         });
     }
 

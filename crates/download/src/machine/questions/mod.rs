@@ -20,15 +20,15 @@ use super::session::Session;
 use crate::{Guards, Offence, Way, Witnesses};
 
 /// The most that one offer keeps a client from asking on. Each liar costs it this long.
-const MAX_REST: Duration = Duration::from_secs(2);
+const MAX_REST: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Questions {
     open: Vec<Question>,
     /// When a source was last asked.
     last_asked: Duration,
-    /// When a line was last offered.
-    last_offered: Duration,
+    /// Until when the offers so far let a client that has a place rest.
+    rests_until: Duration,
     /// Who has been asked again on a stream, after a refusal by datagram.
     streamed: Vec<SourceId>,
     /// How many sources have refused since one was asked in their place. Silence costs its own time.
@@ -136,10 +136,6 @@ impl Questions {
             && !session.links.are_datagrams_blocked();
         if by_datagram {
             self.send_datagram(source, knocks, session);
-            // Datagrams may be blocked, and it takes two servers to show that.
-            if self.count(State::Late) > 0 && !session.links.datagram_answered {
-                session.prepare(source);
-            }
             return true;
         }
         self.open_stream(source, State::OnTime, true, session);
@@ -199,26 +195,22 @@ impl Questions {
     }
 
     /// Whether the client has a place, and needn't ask anyone else for now. It keeps that place whatever
-    /// it hears, and takes a second only to halve what is left.
-    ///
-    /// A line may be the longest of all, or a lie. So each offer buys only as long again as the client
-    /// has waited, up to a limit.
+    /// it hears, and takes a second only to save a quarter of what is left.
     fn rests_in_line(&mut self, session: &mut Session) -> bool {
         let Some(turn) = self.open.iter().filter_map(Question::turn).min() else {
             return false;
         };
         let gain = turn.saturating_sub(session.now + session.patience());
-        self.join_within(gain / 2, session);
-        // A first offer is taken unseen only if it has no wait, so this server has broken its word.
-        if session.report.requests == 1 && !gain.is_zero() {
-            return false;
-        }
+        self.join_within(gain * 3 / 4, session);
         // Each look costs a full link an offer. Shortly before the turn, a lie will soon show by itself.
         let is_near = gain <= (session.now / 2).min(MAX_REST)
             && !(self.open.iter()).any(|it| it.joined.is_some() && it.is_late());
-        let rest = self.last_offered.max(3 * session.patience()).min(MAX_REST);
         let witnesses = session.roster.count(|it| it.is_witness() && it.had_line);
-        is_near || witnesses >= Witnesses::ALL.count || !session.is_past(self.last_offered + rest)
+        // Otherwise long lines fill with clients that have a better guard, and those that have none wait behind them.
+        let tries_guard = gain > 3 * session.patience() && session.roster.has_unasked_guard();
+        is_near
+            || witnesses >= Witnesses::ALL.count
+            || !tries_guard && !session.is_past(self.rests_until)
     }
 
     /// Whether to hear one more source before joining the only line on offer. One busy server may merely
@@ -231,9 +223,7 @@ impl Questions {
         let (Some(only), None) = (lines.next(), lines.next()) else {
             return false;
         };
-        // After a setback the next is less likely to be idle.
-        let short = session.patience() * u32::from(session.report.requests > 1);
-        matches!(only.state, State::Offered(wait) if wait > short)
+        matches!(only.state, State::Offered(wait) if !wait.is_zero())
             && only.asked == self.last_asked
             && session.roster.has_unasked_peer(only.source)
     }
@@ -270,21 +260,16 @@ impl Questions {
     /// Padding is then wasted, and a crowd's would fill the servers' inbound links.
     fn expects_no_answer(&self, session: &Session) -> bool {
         let setbacks = session.roster.silent() + session.roster.count(Source::is_busy);
-        setbacks >= Guards::ACTIVE
-            || self.count(State::Placed) > 0 && session.report.requests > 1
-            || self.offers().any(|(wait, _)| wait > session.patience())
+        let joined = self.open.iter().filter_map(|it| it.joined);
+        let mut waits = self.offers().map(|(wait, _)| wait).chain(joined);
+        setbacks >= Guards::ACTIVE || waits.any(|wait| wait > session.patience())
     }
 
     /// A silent server may be swamped, so the pauses grow. One that is down can't be, and may soon be back.
     fn repeat_if_due(&mut self, index: usize, session: &mut Session) {
         let question = &mut self.open[index];
-        // If all caches restart, the few witnesses must be left to clients that have no guards.
-        let is_spared = !session.roster[question.source].is_guard
-            && session.roster.independent().any(|it| it.is_guard)
-            && question.state == State::Down;
         if question.way == Way::Datagram
-            && !is_spared
-            && (question.is_late() || question.state == State::Down)
+            && question.is_unanswered()
             && session.is_past(question.repeats_at)
         {
             let silence = session

@@ -5,6 +5,7 @@ use std::time::Duration;
 use lanternway_net::datagram::MAX_PROVED_WAIT;
 
 use crate::Way;
+use crate::machine::links::GRACE;
 use crate::machine::message::LinkId;
 use crate::machine::roster::SourceId;
 use crate::machine::session::Session;
@@ -51,7 +52,7 @@ pub(super) enum State {
 
 impl Question {
     pub fn new(id: LinkId, source: SourceId, state: State, session: &mut Session) -> Self {
-        session.is_past(session.now + session.patience());
+        session.is_past(session.now + session.patience() - 2 * GRACE);
         Self {
             id,
             source,
@@ -63,7 +64,8 @@ impl Question {
             promised: None,
             joined: None,
             ignored_since: None,
-            repeats_at: session.now + session.patience(),
+            // If only the question was lost, the knock is then answered before any stream has opened.
+            repeats_at: session.now + session.patience() - 2 * GRACE,
             state,
         }
     }
@@ -80,7 +82,10 @@ impl Question {
 
     /// When it is late, if it should have had to `wait` so long. An honest promise may slip a little.
     pub fn due(&self, wait: Duration, session: &Session) -> Duration {
-        self.since + wait * 5 / 4 + session.patience()
+        // A join of a long line is worth repeating first. Two places would often bring two replies.
+        let unconfirmed = self.joined.filter(|_| self.promised.is_none());
+        let repeats = (unconfirmed.unwrap_or_default() / 4).min(2 * session.patience());
+        self.since + wait * 5 / 4 + session.patience() + repeats
     }
 
     /// When its turn should come, if it has a place or has just asked for one.
@@ -91,6 +96,13 @@ impl Question {
 
     pub fn is_late(&self) -> bool {
         matches!(self.state, State::Late | State::Overdue)
+    }
+
+    /// Whether its server owes it a word.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_late()
+            || self.state == State::Down
+            || self.state == State::OnTime && self.since == self.asked
     }
 
     /// Whether the download is worth keeping up for its sake.
