@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use lanternway_format::{DocumentId, LeanDocument, Period, Timestamp};
 
 use crate::{Client, Directory, Refresh, RefreshError, Via};
-use lanternway_download::Offence;
 use lanternway_download::pace::{self, Miss, Retries};
+use lanternway_download::{Offence, Watches};
 
 /// Timers stand still while a machine sleeps and ignore a clock that is set, so look this often.
 const MAX_SLEEP: Duration = Duration::from_secs(5);
@@ -74,7 +74,7 @@ impl Client {
         observe: &mut impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
         let schedule = *self.schedule();
-        let mut retries = None;
+        let (mut retries, mut watches) = (None, Watches::default());
         loop {
             self.reconsider_time().await;
             if retries.is_none() {
@@ -86,7 +86,10 @@ impl Client {
             }
             let pacer = retries.get_or_insert_with(Retries::default);
             let attempt = pacer.next_try(&schedule, self.period_reached(), self.now());
-            let (result, miss) = self.download(attempt).await;
+            if watches.stand_in_for(attempt).await {
+                continue;
+            }
+            let (result, miss) = self.download(attempt, &watches).await;
             let is_split = (result.as_ref()).is_ok_and(|it| it.report.other_base.is_some());
             observe(result);
             if self.period_reached() >= Some(attempt.wanted) {
@@ -125,7 +128,11 @@ impl Client {
                 ))
             });
             // A clock that was far ahead and is then set right must not put the retry off.
-            let _ = tokio::time::timeout(retry.since(now), self.sleep_until(retry)).await;
+            tokio::select! {
+                biased;
+                () = watches.call() => {}
+                _ = tokio::time::timeout(retry.since(now), self.sleep_until(retry)) => {}
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
 use lanternway_download::{
-    self as download, Caches, Guards, Job, Offence, Outcome, Report, Witnesses,
+    self as download, Caches, Guards, Job, Offence, Outcome, Report, Watches, Witnesses,
 };
 
 /// What a refresh that left a usable list did.
@@ -56,7 +56,7 @@ impl Client {
             time_to_top: None,
         };
         let (began, first) = (Instant::now(), present());
-        let (mut via, mut report) = self.run_download(first).await;
+        let (mut via, mut report) = self.run_download(first, None).await;
         // What servers said before the top says nothing of the new period. Once is enough, or a link
         // that takes a period for a list would never be done.
         let second = present();
@@ -66,17 +66,21 @@ impl Client {
             Outcome::TimedOut => false,
         };
         if was_answered && second.wanted > first.wanted && report.held < Some(second.wanted) {
-            let (later_via, later) = self.run_download(second).await;
+            let (later_via, later) = self.run_download(second, None).await;
             (via, report) = (via.max(later_via), joined(report, later));
         }
         self.conclude(via, report, began).await
     }
 
     /// Also returns what the download found out about the wanted list.
-    pub(crate) async fn download(&self, attempt: Try) -> (Result<Refresh, RefreshError>, Miss) {
+    pub(crate) async fn download(
+        &self,
+        attempt: Try,
+        watches: &Watches,
+    ) -> (Result<Refresh, RefreshError>, Miss) {
         let _downloading = self.0.downloading.lock().await;
         let began = Instant::now();
-        let (via, report) = self.run_download(attempt).await;
+        let (via, report) = self.run_download(attempt, Some(watches)).await;
         let miss = Miss::of(&report);
         (self.conclude(via, report, began).await, miss)
     }
@@ -125,7 +129,11 @@ impl Client {
         }
     }
 
-    pub(crate) async fn download_from_base(&self, attempt: Try) -> (Via, Report) {
+    pub(crate) async fn download_from_base(
+        &self,
+        attempt: Try,
+        watches: Option<&Watches>,
+    ) -> (Via, Report) {
         let settings = &self.0.settings;
         let (caches, trust, base, newest, parent) = {
             let held = &mut *self.held();
@@ -160,6 +168,7 @@ impl Client {
             held_bytes: self.held().lists.newest().map_or(0, |it| it.text_bytes()),
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
+            watches,
             policy: &settings.policy,
             ..Job::new(
                 &caches,
@@ -222,7 +231,7 @@ impl Client {
             *stored = guards;
         }
         if assembler.needs_whole {
-            let (via, later) = Box::pin(self.download_from_base(attempt)).await;
+            let (via, later) = Box::pin(self.download_from_base(attempt, watches)).await;
             return (via.max(assembler.via), joined(report, later));
         }
         if assembler.doubted > assembler.newest {

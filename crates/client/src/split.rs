@@ -6,7 +6,7 @@
 
 use lanternway_codec::DecodeError;
 use lanternway_download::pace::Try;
-use lanternway_download::{Offence, OtherBase, Outcome, Report};
+use lanternway_download::{Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{DocumentId, LeanDocument};
 
 use crate::client::Held;
@@ -110,7 +110,11 @@ impl Client {
     }
 
     /// One download, and a second for a snapshot if the servers hold another base.
-    pub(crate) async fn run_download(&self, attempt: Try) -> (Via, Report) {
+    pub(crate) async fn run_download(
+        &self,
+        attempt: Try,
+        watches: Option<&Watches>,
+    ) -> (Via, Report) {
         // The last refresh may have been dropped in the middle.
         self.held().splits.disputed = None;
         let newest = self.held().lists.newest().map(|it| it.id());
@@ -130,7 +134,7 @@ impl Client {
             };
             return (Via::Unchanged, report);
         }
-        let (via, mut report) = self.download_from_base(attempt).await;
+        let (via, mut report) = self.download_from_base(attempt, watches).await;
         if report.other_base.is_none() {
             return (via, report);
         }
@@ -138,7 +142,7 @@ impl Client {
             excuse_misfits(&mut report);
             return (via, report);
         }
-        let (later_via, later) = self.download_from_base(attempt).await;
+        let (later_via, later) = self.download_from_base(attempt, None).await;
         let splits = &self.held().splits;
         // Those who only claimed it stay to blame if their snapshot shows a lie, or is withheld.
         if (splits.disputed.as_ref()).is_none_or(|it| splits.find(it.id()).is_some()) {

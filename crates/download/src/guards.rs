@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::{Caches, Server};
 
 /// Late lists are polled for at this many guards in turn, so that one stale guard costs one poll.
-const POLLED_GUARDS: usize = 3;
+pub(super) const POLLED_GUARDS: usize = 3;
 
 /// A client's directory guards, and its order of the fallbacks.
 ///
@@ -185,7 +185,7 @@ impl Guards {
 
     /// A poll found nothing, so the next asks another guard.
     pub(super) fn handle_absence(&mut self, caches: &Caches) {
-        let polled = self.usable(caches).take(POLLED_GUARDS).last().cloned();
+        let polled = self.polled(caches).last().cloned();
         let polled = polled.or_else(|| {
             self.witnesses
                 .iter()
@@ -196,6 +196,11 @@ impl Guards {
         if let Some(server) = polled {
             self.handle_delivery(&server);
         }
+    }
+
+    /// The guards that take turns to be polled for a late list.
+    pub(super) fn polled<'a>(&'a self, caches: &'a Caches) -> impl Iterator<Item = &'a Endpoint> {
+        self.usable(caches).take(POLLED_GUARDS)
     }
 
     fn usable<'a>(&'a self, caches: &'a Caches) -> impl Iterator<Item = &'a Endpoint> {

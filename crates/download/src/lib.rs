@@ -29,7 +29,7 @@ use bytes::Bytes;
 use lanternway_format::{Form, Period};
 
 pub use self::caches::{Caches, Server};
-pub use self::driver::{run, run_observed};
+pub use self::driver::{Watches, run, run_observed};
 pub use self::guards::Guards;
 pub use self::machine::Prefix;
 pub use self::policy::Policy;
@@ -63,6 +63,8 @@ pub struct Job<'a> {
     pub witnesses: Witnesses,
     /// How soon the wanted list comes into use, if it is being fetched ahead.
     pub time_to_top: Option<Duration>,
+    /// Where a running client waits for a late list between downloads.
+    pub watches: Option<&'a Watches>,
     /// Patience and limits.
     pub policy: &'a Policy,
     /// Seeds the choice of caches, and the pauses.
@@ -101,6 +103,7 @@ impl<'a> Job<'a> {
             present: wanted,
             witnesses: Witnesses::ALL,
             time_to_top: None,
+            watches: None,
             policy: &Policy::DIRECT,
             seed: crate::random::random(),
         }

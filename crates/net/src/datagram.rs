@@ -3,10 +3,13 @@
 //! A source address can be forged, so no datagram may earn more than three times its own length.
 //! A request is therefore padded, and names one *part* of the reply: three *fragments*. A client
 //! that expects a longer reply sends up to five parts at once, and the rest once it knows of them.
+//! Padding fills a popular server's inbound link, so the last pays only for the fragments expected.
 //!
 //! Only a proved address may wait long for a busy server. So that server makes an [`offer`] with a
 //! [`Token`], and a client that has nowhere better to go [joins](Exchange::join) its line. A client that
 //! expects an offer anyway [knocks](Exchange::knock) for it, which needs no padding.
+//!
+//! A client that was told "nothing newer" may [watch](Exchange::watch), and is then [called](call) when there is.
 //!
 //! A client drives an [`Exchange`]. A server reads each datagram as an [`Incoming`].
 
@@ -17,7 +20,7 @@ use bytes::Bytes;
 use crate::pull::Token;
 use crate::seal::{Answer, QUESTION_BYTES, Question};
 
-/// The length of every question's datagram, and the most of any other. Any IPv6 path carries it whole.
+/// The length of a question's datagram, and the most of any. Any IPv6 path carries it whole.
 pub const DATAGRAM_BYTES: usize = 1216;
 /// The most parts in a reply. Their 18,240 bytes hold twelve usual periods' changes, and are a
 /// quarter more than one TCP connection sends before it first waits.
@@ -26,6 +29,10 @@ pub const MAX_PARTS: u8 = 5;
 pub const MAX_LINE_WAIT: Duration = Duration::from_secs(30);
 /// The same for a client of release 0.4, which [proves](prove) its address with a padded question.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
+/// How long a server keeps a [watch](Exchange::watch) that isn't renewed.
+pub const WATCH_LEASE: Duration = Duration::from_secs(60);
+/// How many times its own length a datagram from an unproved address may earn.
+pub const AMPLIFICATION: usize = 3;
 /// The longest sealed reply that goes in datagrams.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAGMENTS * FRAGMENT_BYTES;
 /// How much of a sealed reply one part carries.
@@ -33,7 +40,9 @@ pub const PART_BYTES: usize = FRAGMENTS_PER_PART * FRAGMENT_BYTES;
 /// The length of a [`probe`].
 pub const PROBE_BYTES: usize = 16;
 
-const FRAGMENTS_PER_PART: usize = 3;
+const FRAGMENTS_PER_PART: usize = AMPLIFICATION;
+/// The length of a part that pays for one fragment.
+const SHORTEST_PART_BYTES: usize = DATAGRAM_BYTES.div_ceil(AMPLIFICATION);
 const MAX_FRAGMENTS: usize = MAX_PARTS as usize * FRAGMENTS_PER_PART;
 /// The kind and the [`Id`].
 const REPLY_HEAD_BYTES: usize = 9;
@@ -49,6 +58,7 @@ const QUESTION: u8 = 0x01;
 const PROBE: u8 = 0x02;
 pub(crate) const PULL: u8 = 0x03;
 const JOIN: u8 = 0x04;
+const WATCH: u8 = 0x05;
 const FRAGMENT: u8 = 0x81;
 const WAIT: u8 = 0x82;
 const BUSY: u8 = 0x83;
@@ -58,11 +68,14 @@ pub(crate) const STATUS: u8 = 0x86;
 const PROVE: u8 = 0x87;
 const OFFER: u8 = 0x88;
 const PLACED: u8 = 0x89;
+const CALL: u8 = 0x8a;
 /// The first bytes of the requests that follow an answer, and don't begin a visit.
 pub const CONTINUING_KINDS: [u8; 2] = [JOIN, PULL];
 
 /// Follows the token in the question of a client that reads an [`offer`].
 const READS_LINES: u8 = 1;
+/// Where a question then says how many fragments its last part doesn't pay for.
+const SPARE_OFFSET: usize = 2 + QUESTION_BYTES + size_of::<Token>() + 1;
 // What can follow a probe's id.
 const BESIDE_A_PULL: u8 = 1;
 const KNOCK: u8 = 2;
@@ -74,6 +87,14 @@ pub type Id = [u8; 8];
 pub fn parts_for(body_bytes: usize) -> u8 {
     let parts = (body_bytes.saturating_add(SEALING_BYTES)).div_ceil(PART_BYTES);
     parts.try_into().unwrap_or(u8::MAX)
+}
+
+/// How many fragments of the last of those parts such a delta leaves unused. The first part is always
+/// paid for in full, as release 0.4 ignores a short one.
+fn spare_fragments(body_bytes: usize) -> usize {
+    let fragments = (body_bytes.saturating_add(SEALING_BYTES)).div_ceil(FRAGMENT_BYTES);
+    let fragments = fragments.clamp(FRAGMENTS_PER_PART, MAX_FRAGMENTS);
+    fragments.next_multiple_of(FRAGMENTS_PER_PART) - fragments
 }
 
 /// The request that a server's datagram belongs to, for a client with several on one socket.
@@ -132,6 +153,8 @@ pub enum Progress {
     },
     /// The client has a place, and this long to wait.
     Placed(Duration),
+    /// The server has what was [watched](Exchange::watch) for, and this proves the address. It may be forged.
+    Called(Token),
     /// The server has another key, or is flooded with datagrams: a stream may still work.
     /// Anyone on the path could say so too.
     Unreadable,
@@ -148,6 +171,15 @@ impl Exchange {
             has_line: false,
             edition: 0,
             fragments: Vec::new(),
+        }
+    }
+
+    /// The same, from an address and port that `token` proves. It can [join](Self::join) at once.
+    pub fn proved(question: Question, token: Token) -> Self {
+        Self {
+            token,
+            has_line: true,
+            ..Self::new(question)
         }
     }
 
@@ -175,6 +207,22 @@ impl Exchange {
         datagram
     }
 
+    /// The datagrams that begin the exchange, padded for a delta of this length.
+    pub fn first_requests(&self, body_bytes: usize) -> Vec<Vec<u8>> {
+        let (parts, spare) = (
+            parts_for(body_bytes).min(MAX_PARTS),
+            spare_fragments(body_bytes),
+        );
+        Vec::from_iter((0..parts).map(|part| {
+            let mut datagram = self.request(part).to_vec();
+            datagram[SPARE_OFFSET] = spare as u8;
+            if part + 1 == parts {
+                datagram.truncate((FRAGMENTS_PER_PART - spare) * SHORTEST_PART_BYTES);
+            }
+            datagram
+        }))
+    }
+
     /// The datagram that asks only for an offer. Knocks have numbers, so that each can be timed.
     pub fn knock(&self, number: u8) -> [u8; PROBE_BYTES] {
         let mut id = self.id();
@@ -193,6 +241,12 @@ impl Exchange {
         }
         let mask = parts.fold(0, |mask, part| mask | 1 << part);
         vec![[&[JOIN, mask][..], self.question.bytes(), &self.token].concat()]
+    }
+
+    /// The datagram that asks for a [`call`] once the question has another answer than "nothing newer".
+    /// It draws an offer until it has a good token, and then a confirmation. A join with no parts ends it.
+    pub fn watch(&self) -> Vec<u8> {
+        [&[WATCH][..], self.question.bytes(), &self.token].concat()
     }
 
     /// Whether the server will say that a [`join`](Self::join) has a place.
@@ -241,6 +295,7 @@ impl Exchange {
                 knock,
             },
             (PLACED, 0, &[high, low]) => Progress::Placed(wait(high, low).min(MAX_LINE_WAIT)),
+            (CALL, 0, token) => token.try_into().map_or(Progress::Ignored, Progress::Called),
             (UNREADABLE, 0, []) => Progress::Unreadable,
             (FRAGMENT, 0, [place, edition, bytes @ ..]) => {
                 self.add((place >> 4).into(), (place & 15).into(), *edition, bytes)
@@ -293,6 +348,8 @@ pub enum Incoming<'a> {
         token: Option<Token>,
         /// Whether its client reads an [`offer`].
         reads_lines: bool,
+        /// How much of the sealed reply's last part its client doesn't pay for.
+        spare_bytes: usize,
     },
     /// Asks for a place in the line.
     Join {
@@ -300,6 +357,13 @@ pub enum Incoming<'a> {
         question: &'a [u8; QUESTION_BYTES],
         /// Bit `p` asks for part `p`. With none, the client leaves the line.
         parts: u8,
+        /// What may prove its address.
+        token: Token,
+    },
+    /// Asks for a [`call`].
+    Watch {
+        /// As above.
+        question: &'a [u8; QUESTION_BYTES],
         /// What may prove its address.
         token: Token,
     },
@@ -313,13 +377,18 @@ impl<'a> Incoming<'a> {
     /// `None` for anything else: a [pull](crate::pull::Pull::parse), or what gets no reply.
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
         match (datagram, datagram.len()) {
-            ([QUESTION, part @ ..MAX_PARTS, rest @ ..], DATAGRAM_BYTES) => {
+            (
+                [QUESTION, part @ ..MAX_PARTS, rest @ ..],
+                length @ SHORTEST_PART_BYTES..=DATAGRAM_BYTES,
+            ) if *part > 0 || length == DATAGRAM_BYTES => {
+                let spare = usize::from(datagram[SPARE_OFFSET]).min(FRAGMENTS_PER_PART - 1);
                 let (question, rest) = rest.split_first_chunk()?;
                 Some(Self::Question {
                     question,
                     part: *part,
                     token: Some(*rest.first_chunk()?).filter(|token| *token != Token::default()),
                     reads_lines: rest[size_of::<Token>()] == READS_LINES,
+                    spare_bytes: spare * FRAGMENT_BYTES,
                 })
             }
             ([JOIN, parts, rest @ ..], _) if parts >> MAX_PARTS == 0 => {
@@ -330,6 +399,11 @@ impl<'a> Incoming<'a> {
                     parts,
                     token,
                 })
+            }
+            ([WATCH, rest @ ..], _) => {
+                let (question, rest) = rest.split_first_chunk()?;
+                let token = *rest.first_chunk()?;
+                Some(Self::Watch { question, token })
             }
             ([PROBE, rest @ ..], PROBE_BYTES) => match datagram[REPLY_HEAD_BYTES] {
                 // Release 0.4 sends this one, and gives up pulling if it is answered.
@@ -363,6 +437,14 @@ pub fn reply_part(question: &[u8; QUESTION_BYTES], reply: &[u8], part: u8) -> Ve
     datagrams
 }
 
+/// How many bytes of these datagrams, which lie end to end, may be sent if `most_bytes` have been paid for.
+pub fn earned(datagrams: &[u8], most_bytes: usize) -> usize {
+    match datagrams.len() <= most_bytes {
+        true => datagrams.len(),
+        false => most_bytes - most_bytes % DATAGRAM_BYTES,
+    }
+}
+
 /// The datagram that turns a question away unread.
 pub fn busy(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
     full(question_id(question))
@@ -381,6 +463,11 @@ pub fn offer(id: Id, wait: Duration, token: Token) -> Vec<u8> {
 /// The datagram that confirms a place.
 pub fn placed(id: Id, wait: Duration) -> Vec<u8> {
     [&reply_head(PLACED, id)[..], &millis(wait)].concat()
+}
+
+/// The datagram that tells a watching client to ask now, with `token`.
+pub fn call(id: Id, token: Token) -> Vec<u8> {
+    [&reply_head(CALL, id)[..], &token].concat()
 }
 
 /// The datagram that says that a question was not read, and is better sent over a stream.

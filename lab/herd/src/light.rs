@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_download::pace::{Miss, Retries};
-use lanternway_download::{self as download, Guards, Job, Receiver, Rejection};
+use lanternway_download::{self as download, Guards, Job, Receiver, Rejection, Watches};
 use lanternway_format::Period;
 use lanternway_net::{http, wire};
 use rand::rngs::SmallRng;
@@ -29,7 +29,7 @@ pub(crate) async fn run(
 ) -> Ending {
     let (schedule, policy) = (library.network.schedule(), assignment.policy());
     let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
-    let mut retries = Retries::default();
+    let (mut retries, mut watches) = (Retries::default(), Watches::default());
     let mut comparer = Comparer {
         library,
         base: assignment.held.clone(),
@@ -38,11 +38,11 @@ pub(crate) async fn run(
     };
     loop {
         let newest = comparer.newest.clone();
-        let attempt = retries.next_try(
-            schedule,
-            newest.as_deref().map(Held::period),
-            assignment.now(),
-        );
+        let (now, newest_period) = (assignment.now(), newest.as_deref().map(Held::period));
+        let attempt = retries.next_try(schedule, newest_period, now);
+        if watches.stand_in_for(attempt).await {
+            continue;
+        }
         let job = Job {
             starts_with_map: false,
             caches: newest
@@ -57,6 +57,7 @@ pub(crate) async fn run(
             present: attempt.wanted,
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
+            watches: Some(&watches),
             policy: &policy,
             seed: rng.random(),
         };
@@ -98,7 +99,7 @@ pub(crate) async fn run(
             usable,
             rng.random(),
         );
-        tokio::time::sleep(retry.since(now)).await;
+        let _ = tokio::time::timeout(retry.since(now), watches.call()).await;
     }
 }
 

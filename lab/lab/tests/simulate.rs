@@ -162,6 +162,33 @@ fn a_calm_herd_is_served_within_its_targets() {
 }
 
 #[test]
+fn padding_brings_no_collapse_on_true_paths() {
+    let popular = ["caches.popularity={log-normal=5}"];
+    let tenfold = [
+        "caches={uplinks=[400],popularity='uniform'}",
+        "clients.cold=0",
+    ];
+    for (keys, most_s) in [(&popular[..], 1.2), (&tenfold, 8.0)] {
+        let report = herd_with(
+            &[
+                keys,
+                &[
+                    "clients.simple_paths=false",
+                    "run.relays=8000",
+                    "run.seed=1",
+                ],
+            ]
+            .concat(),
+        );
+        let wait_s = warm(&report, 0, "p99");
+        assert!(
+            warm(&report, 0, "unfinished") == 0.0 && wait_s <= most_s,
+            "{wait_s} s in {keys:?}"
+        );
+    }
+}
+
+#[test]
 fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
     let busiest = |kind| {
         fault(&format!(
@@ -224,13 +251,13 @@ fn a_herd_is_served_through_floods() {
 }
 
 #[test]
-fn running_clients_use_a_late_list_within_six_seconds() {
+fn running_clients_use_a_late_list_within_three_seconds() {
     let outage =
         fault("kind = 'partition', authorities = [1, 3, 5, 7], at = 'cut', until = 'top+19s'");
     let period = simulate(&format!("{HERD}clients.fetch_ahead = true\n{outage}"), 1);
     assert!(period["waits"]["ahead"]["p50"].as_f64().unwrap() > 20.0);
     assert!(
-        period["late_list_s"].as_f64().unwrap() < 6.0,
+        period["late_list_s"].as_f64().unwrap() < 3.0,
         "{}",
         period["late_list_s"]
     );

@@ -57,13 +57,12 @@ pub(super) struct Asker<'a> {
 
 impl<'a> Asker<'a> {
     pub fn new(
-        question: Question,
+        exchange: Exchange,
         ask: &Ask,
         socket: &'a dyn Datagrams,
         outbox: Outbox<'a>,
     ) -> Self {
         Self {
-            exchange: Exchange::new(question),
             socket,
             outbox,
             parts: ask.extent.as_ref().map_or(1, |extent| extent.parts),
@@ -76,6 +75,7 @@ impl<'a> Asker<'a> {
             } else {
                 0
             },
+            exchange,
             rejoins: 0,
             has_place: false,
             was_refused: false,
@@ -93,28 +93,42 @@ impl<'a> Asker<'a> {
         self.exchange.question()
     }
 
+    /// It begins with a knock, unless its address is proved or it is `padded_for` a delta of some length.
     /// If the socket fails, the machine is told, and may have the question repeated.
-    pub async fn run(&mut self, mut knocks: bool, orders: &mut Orders) -> Result<Reply, Offence> {
+    pub async fn run(
+        &mut self,
+        mut padded_for: Option<usize>,
+        orders: &mut Orders,
+    ) -> Result<Reply, Offence> {
         loop {
-            match self.ask(knocks, orders).await {
+            match self.ask(padded_for, orders).await {
                 Err(offence @ Offence::Http(HttpError::Connect(_))) => {
                     self.outbox.tell(Event::Failed(offence));
                     if orders.recv().await.is_none() {
                         return std::future::pending().await;
                     }
-                    knocks = true;
+                    padded_for = None;
                 }
                 result => return result,
             }
         }
     }
 
-    async fn ask(&mut self, knocks: bool, orders: &mut Orders) -> Result<Reply, Offence> {
-        if knocks {
-            self.repeat().await?;
-        } else {
+    async fn ask(
+        &mut self,
+        padded_for: Option<usize>,
+        orders: &mut Orders,
+    ) -> Result<Reply, Offence> {
+        if self.sent.is_empty() && self.exchange.confirms_places() {
             self.sent.push(self.outbox.mailbox.now());
-            self.ask_for(0..self.parts).await?;
+            self.join().await?;
+        } else if let Some(body_bytes) = padded_for {
+            self.sent.push(self.outbox.mailbox.now());
+            for datagram in self.exchange.first_requests(body_bytes) {
+                send(self.socket, &datagram).await?;
+            }
+        } else {
+            self.repeat().await?;
         }
         let mut buffer = [0; DATAGRAM_BYTES];
         loop {
@@ -215,7 +229,7 @@ impl<'a> Asker<'a> {
             Progress::Busy if !std::mem::replace(&mut self.was_refused, true) => {
                 self.outbox.tell(Event::Answer(Answer::Busy(Vec::new())))
             }
-            Progress::Busy | Progress::Placed(_) | Progress::Ignored => {}
+            Progress::Busy | Progress::Placed(_) | Progress::Called(_) | Progress::Ignored => {}
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
             Progress::Done(answer, body) => {
                 let flight = self.measure(datagram);

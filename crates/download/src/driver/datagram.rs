@@ -3,13 +3,13 @@
 use std::io;
 use std::task::{Context, Waker};
 
-use lanternway_net::datagram;
+use lanternway_net::datagram::{self, Exchange};
 use lanternway_net::http::HttpError;
 use lanternway_net::seal::{AnswerKind, Ask, SealError};
 use lanternway_net::{Datagrams, Transport, race};
 
 use super::asker::Asker;
-use super::{Orders, Outbox, pull};
+use super::{Orders, Outbox, Watches, pull};
 use crate::machine::Event;
 use crate::{Offence, Policy, Server};
 
@@ -18,15 +18,25 @@ pub(super) async fn exchange(
     transport: &dyn Transport,
     server: &Server,
     ask: Ask,
-    knocks: bool,
+    padded_for: Option<usize>,
+    watches: Option<&Watches>,
     mut orders: Orders,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let key = server.key.ok_or(SealError::WeakKey)?;
     let question = transport.agree(&key)?.seal(&ask);
-    let socket = open(transport, server).await?;
-    let mut asker = Asker::new(question, &ask, &*socket, outbox);
-    let (answer, body, flight) = asker.run(knocks, &mut orders).await?;
+    let (socket, exchange) = match watches.and_then(|it| it.take(&server.endpoint)) {
+        Some(call) => (call.socket, Exchange::proved(question, call.token)),
+        None => (
+            open(transport, server).await?.into(),
+            Exchange::new(question),
+        ),
+    };
+    let mut asker = Asker::new(exchange, &ask, &*socket, outbox);
+    let (answer, body, flight) = asker.run(padded_for, &mut orders).await?;
+    if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, &answer.kind) {
+        watches.add(&server.endpoint, socket.clone(), asker.question());
+    }
     let wire_bytes = body.len();
     let body = match &answer.kind {
         AnswerKind::Blocks(blocks) => {

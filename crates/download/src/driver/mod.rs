@@ -6,6 +6,7 @@ mod plain;
 mod portal;
 mod pull;
 mod stream;
+mod watches;
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -23,6 +24,7 @@ use lanternway_net::{Endpoint, Transport};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+pub use self::watches::Watches;
 use super::machine::{Action, Answer, Download, Event, Head, LinkId, Request, Subject};
 use super::{Guards, Job, Offence, Policy, Receiver, Report, Server};
 
@@ -62,12 +64,14 @@ pub async fn run_observed(
         answer_bytes: 0.into(),
         stream_was_refused: false.into(),
     };
-    let mut download = Download::new(Job { policy, ..job }, guards);
+    let job = Job { policy, ..job };
+    job.watches.inspect(|it| it.begin(&job));
+    let mut download = Download::new(job, guards);
     let mut links = Vec::new();
     let mut timer = pin!(tokio::time::sleep_until(start));
     while let Some(timeout) = download.poll_timeout() {
         while let Some(action) = download.poll_action() {
-            perform(action, &mut links, transport, policy, &mailbox);
+            perform(action, &mut links, transport, job, &mailbox);
         }
         let pull_timeout = send_pulls(&links, &mailbox);
         timer
@@ -95,6 +99,7 @@ pub async fn run_observed(
     drop(links);
     let mut report = download.finish();
     report.wire_bytes += mailbox.answer_bytes.load(Ordering::Relaxed);
+    job.watches.inspect(|it| it.finish(&job, guards, &report));
     report
 }
 
@@ -179,15 +184,25 @@ fn perform<'a>(
     action: Action,
     links: &mut Vec<Link<'a>>,
     transport: &'a dyn Transport,
-    policy: &'a Policy,
+    job: Job<'a>,
     mailbox: &'a Mailbox,
 ) {
-    let ask_by_datagram = |id, server: Server, held, parts, range, knocks| {
+    let ask_by_datagram = |id, server: Server, held, expected_bytes, range, knocks: bool| {
         let (outbox, (sender, orders)) = (Outbox { id, mailbox }, mpsc::unbounded_channel());
-        let ask = mailbox.ask(held, parts, range);
+        let ask = mailbox.ask(held, parts_for(expected_bytes).min(MAX_PARTS), range);
+        let padded_for = (!knocks).then_some(expected_bytes);
         mailbox.puller().open_sealed(id, crate::random::random());
         outbox.link(Input::Orders(sender), async move {
-            datagram::exchange(transport, &server, ask, knocks, orders, outbox).await
+            datagram::exchange(
+                transport,
+                &server,
+                ask,
+                padded_for,
+                job.watches,
+                orders,
+                outbox,
+            )
+            .await
         })
     };
     match action {
@@ -198,12 +213,11 @@ fn perform<'a>(
             expected_bytes,
             knocks,
         } => {
-            let parts = parts_for(expected_bytes).min(MAX_PARTS);
             links.push(ask_by_datagram(
                 id,
                 server,
                 held,
-                parts,
+                expected_bytes,
                 Extent::ALL,
                 knocks,
             ));
@@ -221,7 +235,7 @@ fn perform<'a>(
                 // A link that has ended isn't opened again: why it ended is in the mailbox.
                 _ if mailbox.puller().has_opened(id) => {}
                 Subject::Delta { held, .. } => {
-                    links.push(ask_by_datagram(id, server, held, 1, range.clone(), false));
+                    links.push(ask_by_datagram(id, server, held, 0, range.clone(), false));
                 }
                 Subject::Snapshot { period, form } => {
                     let (outbox, (sender, orders)) =
@@ -246,7 +260,7 @@ fn perform<'a>(
         Action::Connect { id, server } => {
             let (outbox, (sender, request)) = (Outbox { id, mailbox }, oneshot::channel());
             links.push(outbox.link(Input::Request(sender), async move {
-                stream::exchange(transport, &server, policy, request, outbox).await
+                stream::exchange(transport, &server, job.policy, request, outbox).await
             }));
         }
         Action::Ask { id, request } => {

@@ -15,7 +15,8 @@ use lanternway_net::seal::Hint;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::{Caches, Guards, Job, Server, Witnesses};
+use crate::guards::POLLED_GUARDS;
+use crate::{Caches, Guards, Job, Server, Watches, Witnesses};
 
 /// How many servers may see a cold client while nothing fails.
 pub const MAX_SEEN_BY: usize = 12;
@@ -96,6 +97,8 @@ pub(super) struct Roster<'a> {
     hints: Vec<(Hint, SourceId)>,
     follows_hints: bool,
     witnesses: Witnesses,
+    /// How many guards must deny the list, however few witnesses are to be asked.
+    least_denials: usize,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
@@ -108,6 +111,9 @@ impl<'a> Roster<'a> {
         }
         let mut unseen_guards = guards.active(job.caches, job.newest, &mut rng);
         unseen_guards.reverse();
+        // A guard that calls is asked first. The others are heard too, or liars could take all the turns.
+        let caller = job.watches.and_then(Watches::ended);
+        unseen_guards.sort_by_key(|guard| Some(guard) == caller.as_ref());
         Self {
             guards,
             rng,
@@ -120,6 +126,7 @@ impl<'a> Roster<'a> {
                 .base
                 .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
             witnesses: job.witnesses,
+            least_denials: caller.map_or(1, |_| POLLED_GUARDS),
             last_was_hint_or_retry: false,
             retries: 0,
         }
@@ -136,10 +143,10 @@ impl<'a> Roster<'a> {
             _ => 1,
         };
         let absent = self.denials();
-        if absent >= guards_needed {
+        if absent >= guards_needed.max(self.least_denials) {
             self.unseen_guards.clear();
         }
-        if absent > 0 && self.witnesses.count == 0 {
+        if absent > 0 && self.witnesses.count == 0 && self.unseen_guards.is_empty() {
             return None;
         }
         let id = self.next_guard().or_else(|| self.next_other())?;

@@ -25,8 +25,10 @@ pub(super) const SLOW: Duration = Duration::from_secs(6);
 pub(super) const VERY_SLOW: Duration = Duration::from_secs(30);
 
 /// A period's changes in a time of much churn. A delta is expected to have this much for each period
-/// that it spans, and twice more. Too little padding costs a round trip, and too much a datagram or two.
+/// that it spans. Too little padding costs a round trip, and too much fills a popular cache's inbound link.
 const PERIOD_BYTES: usize = 1750;
+/// It is expected to have this much more, for its signatures and for one period that surprises.
+const SURPLUS_BYTES: usize = 2950;
 
 pub(super) struct Session<'a> {
     pub job: Job<'a>,
@@ -166,7 +168,9 @@ impl<'a> Session<'a> {
     /// that pad the question, so this follows only the lag's bucket.
     pub fn expected_bytes(&self, held: u64) -> usize {
         let lag = *lags(self.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
-        PERIOD_BYTES * if held > 0 { lag + 2 } else { 1 }
+        // The few clients that have lost seconds to silent guards are the slowest, and risk no round trip.
+        let periods = lag + usize::from(self.roster.silent() > 1);
+        SURPLUS_BYTES + PERIOD_BYTES * if held > 0 { periods } else { 0 }
     }
 
     /// How to ask `source` for the update on a stream. A known key is never done without.

@@ -24,13 +24,15 @@ fn one_period_behind() -> Site {
 }
 
 /// What the path saw, with each question once. A client that is one period behind sends it in two
-/// parts, which must come from one port and differ only in their number.
+/// parts, which must come from one port and differ only in their number and their padding.
 fn exchanges(site: &Site) -> Vec<Seen> {
     let is_second =
         |seen: &Seen| matches!(seen, Seen::Datagram { bytes, .. } if bytes[..2] == [1, 1]);
     let (seconds, rest): (Vec<_>, Vec<_>) = site.seen().into_iter().partition(is_second);
     for mut second in seconds {
         if let Seen::Datagram { bytes, .. } = &mut second {
+            assert_eq!(bytes.len(), 406);
+            bytes.resize(DATAGRAM_BYTES, 0);
             bytes[1] = 0;
         }
         assert!(rest.contains(&second));
@@ -47,8 +49,8 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
             // Every client says in the same way that it would take a token, and has none.
             let (token, zeros) = padding.split_at(8);
             assert_eq!(token, [0xff; 8]);
-            // Every client says that it reads lines.
-            assert!(zeros[0] == 1 && zeros[1..].iter().all(|byte| *byte == 0));
+            // Every client says that it reads lines, and spares two fragments.
+            assert!(zeros[..2] == [1, 2] && zeros[2..].iter().all(|byte| *byte == 0));
             question.to_vec()
         }
         Seen::Stream { request, reply } => {

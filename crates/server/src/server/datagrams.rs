@@ -39,7 +39,8 @@ pub(super) async fn serve(
         &Seats::default(),
         &downloads.uplink,
     );
-    let questions = Questions::new(port, pulls, downloads, key, seats);
+    let watchers_seats = &Seats::default();
+    let questions = Questions::new(port, pulls, downloads, key, seats, watchers_seats);
     let datagrams = Datagrams {
         pulls,
         questions,
@@ -48,6 +49,8 @@ pub(super) async fn serve(
     };
     let (mut batch, mut line) = (Batch::new(), FuturesUnordered::new());
     let (mut flights, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let mut watches = FuturesUnordered::new();
+    watches.push(datagrams.questions.call_watchers().map(drop).left_future());
     loop {
         let has_read = !uplink.owes_slice()
             && tokio::select! {
@@ -56,6 +59,7 @@ pub(super) async fn serve(
                 Some(()) = line.next() => continue,
                 Some(()) = flights.next() => continue,
                 Some(()) = transfers.next() => continue,
+                Some(()) = watches.next() => continue,
                 () = uplink.due() => false,
             };
         let (began, is_slice) = (Instant::now(), !has_read || batch.was_last());
@@ -63,8 +67,13 @@ pub(super) async fn serve(
             uplink.begin_slice();
         }
         for (mut peer, bytes) in batch.datagrams().take_while(|_| has_read) {
-            if let Some(incoming) = Incoming::parse(bytes) {
-                line.extend(datagrams.ask(peer, incoming));
+            let incoming = Incoming::parse(bytes);
+            if let Some(Incoming::Watch { question, token }) = incoming {
+                peer.is_proved = pulls.is_proved(peer, token);
+                let watch = datagrams.questions.watch(peer, *question);
+                watches.extend(watch.map(|it| it.right_future()));
+            } else if let Some(incoming) = incoming {
+                line.extend(datagrams.ask(peer, incoming, bytes.len()));
                 // It goes, or joins the backlog, before the next is judged by that.
                 advance(&mut line);
             } else if let Some(pull) = Pull::parse(bytes) {
@@ -83,6 +92,7 @@ pub(super) async fn serve(
         advance(&mut line);
         advance(&mut flights);
         advance(&mut transfers);
+        advance(&mut watches);
         tokio::task::yield_now().await;
         if is_slice {
             uplink.end_slice(began.elapsed());
@@ -103,26 +113,29 @@ impl<'a> Datagrams<'a> {
         &self,
         mut peer: Peer,
         incoming: Incoming<'_>,
+        datagram_bytes: usize,
     ) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
-        let (&question, parts, token, kind) = match incoming {
+        let (&question, parts, token, kind, spare_bytes) = match incoming {
             Incoming::Join {
                 question,
                 parts,
                 token,
-            } => (question, parts, Some(token), Kind::Join),
+            } => (question, parts, Some(token), Kind::Join, 0),
             Incoming::Question {
                 question,
                 part,
                 token,
                 reads_lines,
+                spare_bytes,
             } => {
                 let kind = match token {
                     _ if reads_lines => Kind::Padded,
                     Some(_) => Kind::Impatient,
                     None => Kind::Tokenless,
                 };
-                (question, 1 << part, token, kind)
+                (question, 1 << part, token, kind, spare_bytes)
             }
+            Incoming::Watch { .. } => return None,
             Incoming::Knock(id) => {
                 self.questions.answer_knock(peer, id);
                 return None;
@@ -138,6 +151,11 @@ impl<'a> Datagrams<'a> {
             question,
             parts,
             kind,
+            spare_bytes,
+            earned_bytes: match kind {
+                Kind::Join => usize::MAX,
+                _ => datagram::AMPLIFICATION * datagram_bytes,
+            },
         })
     }
 
@@ -145,7 +163,7 @@ impl<'a> Datagrams<'a> {
     fn pull(&self, peer: Peer, pull: Pull) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
         let question = pull.question[..].try_into().ok();
         let pulls = self.pulls.pass_on(peer, pull)?;
-        let opened = async move { self.questions.open_for_pull(peer, question?).await };
+        let opened = async move { self.questions.open_proved(peer, question?).await };
         Some(self.pulls.serve(peer, pulls, Box::pin(opened)))
     }
 

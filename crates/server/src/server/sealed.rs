@@ -162,18 +162,20 @@ async fn refuse_with(
     reply
 }
 
-/// The sealed reply to a question that came in a datagram. It always fits in datagrams.
+/// The sealed reply to a question that came in a datagram. It always fits in datagrams,
+/// and a delta leaves `spare_bytes` of the last part empty.
 ///
 /// `party` is who the sender claims to be, and the reply may go only to the address that `token` is for.
 pub(super) async fn reply_for_datagrams(
     downloads: &Downloads,
     opened: &Opened,
     party: Party,
+    spare_bytes: usize,
     token: impl FnOnce() -> Token,
 ) -> Vec<u8> {
     let parts = opened.ask.extent.as_ref().map(|extent| extent.parts);
     let parts = parts.unwrap_or(MAX_PARTS).clamp(1, MAX_PARTS);
-    let fits = |length| datagram::parts_for(length) <= parts;
+    let fits = |length| datagram::parts_for(length + spare_bytes) <= parts;
     let reply = |kind, body: &[u8]| opened.reply(&answer(downloads, kind), body);
     let mut delta = match offer(downloads, &opened.ask, fits).await {
         Offer::Delta(delta) => delta,
@@ -197,7 +199,8 @@ pub(super) async fn reply_for_datagrams(
     };
     let token = token();
     let longest = answer(downloads, delta.announce(wait.unwrap_or_default(), token));
-    let room_bytes = ReplyWriter::room_after(&longest, usize::from(parts) * PART_BYTES);
+    let room_bytes =
+        ReplyWriter::room_after(&longest, usize::from(parts) * PART_BYTES - spare_bytes);
     let wait = match wait {
         _ if outline.length as usize <= room_bytes => Duration::ZERO,
         Ok(wait) => wait,

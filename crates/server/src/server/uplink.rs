@@ -42,6 +42,11 @@ impl Uplink {
         self.scheduler().backlog_bytes()
     }
 
+    /// How long the link takes over these bytes.
+    pub(super) fn time_for(&self, bytes: usize) -> Duration {
+        self.scheduler().time_for(bytes)
+    }
+
     /// What [`admit`](Self::admit) would promise.
     pub(super) fn expected_wait(&self, party: Party, class: Class) -> Result<Duration, Refusal> {
         self.wait_within(party, class, 1.0)

@@ -315,3 +315,13 @@ async fn a_client_of_release_0_4_gets_a_place_only_within_two_seconds() {
         assert_eq!(crowd.served(&old), served);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_part_that_comes_alone_does_not_let_its_join_pass_the_line() {
+    let (mut crowd, one) = (Crowd::new(Short::Link).await, strangers(9000..9001));
+    crowd.send(&one, |it| it.request(1).into()).await;
+    crowd.queue(&strangers(0..3000)).await;
+    crowd.queue(&one).await;
+    crowd.listen(1.0).await;
+    assert!(matches!(crowd.last(one[0]), Progress::Placed(_)));
+}

@@ -9,7 +9,7 @@ use http::StatusCode;
 use lanternway_format::{Document, Period, Role};
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
 use lanternway_net::http::post;
-use lanternway_net::seal::{AnswerKind, Ask, Outline, Question, SealingKey};
+use lanternway_net::seal::{AnswerKind, Ask, Extent, Outline, Question, SealingKey};
 use lanternway_net::wire;
 use lanternway_server::Limits;
 use tokio::net::UdpSocket;
@@ -282,4 +282,41 @@ async fn a_probe_tells_the_wait_of_a_large_reply() {
     let server = host.address.into();
     let _queued = lanternway_net::http::send(&lanternway_net::Tcp, &server, request).await;
     eventually("it is long", async || wait().await > Duration::from_secs(1)).await;
+}
+
+#[tokio::test]
+async fn a_reply_fits_the_padding_to_the_fragment() {
+    let (host, _) = host(Limits::default());
+    for (expected_bytes, sent_bytes, fragments) in
+        [(4700, 1622, 4), (5900, 2028, 5), (7000, 2432, 6)]
+    {
+        let ask = Ask::update(1).padded(4, 2, Extent::ALL);
+        let mut exchange = Exchange::new(Question::new(&server_key().public(), &ask).unwrap());
+        let (socket, requests) = (
+            connect(host.address).await,
+            exchange.first_requests(expected_bytes),
+        );
+        assert_eq!(requests.concat().len(), sent_bytes);
+        for request in requests {
+            socket.send(&request).await.unwrap();
+        }
+        for _ in 1..fragments {
+            assert_eq!(exchange.handle(&receive(&socket).await), Progress::Partial);
+        }
+        assert!(matches!(
+            exchange.handle(&receive(&socket).await),
+            Progress::Done(..)
+        ));
+    }
+}
+
+#[tokio::test]
+async fn a_short_part_of_a_long_reply_draws_only_what_it_pays_for() {
+    let (host, _) = host(Limits::default());
+    let (socket, exchange) = (connect(host.address).await, Exchange::new(question(2)));
+    socket.send(&exchange.request(1)[..810]).await.unwrap();
+    // The tenth byte has a fragment's index.
+    assert_eq!(receive(&socket).await[9] >> 4, 3);
+    socket.send(&exchange.request(0)).await.unwrap();
+    assert_eq!(receive(&socket).await[9] >> 4, 0);
 }

@@ -144,6 +144,10 @@ impl Session {
                 (Some(Incoming::Question { question, part, .. }), _) => {
                     asked = Some((question, 1 << part))
                 }
+                // It will never call, so that its clients wait for as long as they can be made to.
+                (Some(Incoming::Watch { question, .. }), _) => {
+                    self.send(&datagram::placed(question_id(question), Duration::ZERO))
+                }
                 (None, None) | (Some(Incoming::Join { parts: 0, .. }), _) => {}
                 (Some(Incoming::Join { question, .. }), _) if promises => {
                     self.send(&datagram::placed(question_id(question), FALSE_PROMISE))

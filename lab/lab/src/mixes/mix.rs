@@ -13,7 +13,7 @@ const UPLINKS: [&[u32]; 4] = [
     &[2_500, 5_000, 12_500, 30_000],
     &[1_250, 1_250, 5_000, 5_000, 50_000],
 ];
-const BAD_CACHES: [&str; 12] = [
+const BAD_CACHES: [&str; 13] = [
     "dawdling",
     "accomplices",
     "always-busy",
@@ -26,6 +26,7 @@ const BAD_CACHES: [&str; 12] = [
     "expanding",
     "false-hints",
     "silent",
+    "false-promises",
 ];
 const LONGEST_LAG: u32 = 24;
 
@@ -215,7 +216,7 @@ fn outage(rng: &mut StdRng) -> Trait {
     ) else {
         return Trait::default();
     };
-    let (which, share) = (pick(&["lot", "busiest"], rng), rng.random_range(0.03..0.25));
+    let (which, share) = (pick(&["lot", "busiest"], rng), rng.random_range(0.03..0.35));
     let at_ms = rng.random_range(0..3000);
     let when = format!("at = \"top+{at_ms}ms\"\nfor = \"{length}\"");
     Trait {

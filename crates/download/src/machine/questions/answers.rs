@@ -8,6 +8,7 @@ use lanternway_net::seal::SealError;
 
 use super::question::{Question, State};
 use super::{MAX_REST, Questions};
+use crate::machine::links::GRACE;
 use crate::machine::message::{Answer, Event, Head, LinkId, Subject};
 use crate::machine::offers::Description;
 use crate::machine::roster::{SourceId, SourceState};
@@ -45,8 +46,11 @@ impl Questions {
                 }
                 Ok(None)
             }
-            Event::Offered { wait, .. } => {
-                self.handle_offer(index, wait, session);
+            Event::Offered { wait, round_trip } => {
+                // It may answer a knock that followed the question.
+                let was_ignored =
+                    question.is_late() || question.asked + round_trip + GRACE < session.now;
+                self.handle_offer(index, wait, was_ignored, session);
                 Ok(None)
             }
             Event::Failed(Offence::Http(HttpError::Connect(_)))
@@ -75,13 +79,19 @@ impl Questions {
         session.blame(source, offence);
     }
 
-    fn handle_offer(&mut self, index: usize, wait: Duration, session: &mut Session) {
+    fn handle_offer(
+        &mut self,
+        index: usize,
+        wait: Duration,
+        was_ignored: bool,
+        session: &mut Session,
+    ) {
         let question = &mut self.open[index];
         if question.joined.is_some() || question.has_line() || question.state == State::Refused {
             return;
         }
         let source = question.source;
-        question.ignored_since = (question.is_late() && wait.is_zero()).then_some(question.asked);
+        question.ignored_since = (was_ignored && wait.is_zero()).then_some(question.asked);
         question.state = State::Offered(wait);
         // Any line may be a lie, and a server that lures the client with a short wait buys no more than that.
         self.rests_until = self.rests_until.max(session.now) + wait.min(MAX_REST);

@@ -214,7 +214,8 @@ impl Questions {
     }
 
     /// Whether to hear one more source before joining the only line on offer. One busy server may merely
-    /// be popular, and the next idle. One with no wait is being flooded, and wants only the proof.
+    /// be popular, and the next idle. One with no wait is being flooded, and wants only the proof,
+    /// unless it has ignored the question.
     fn compares(&self, session: &Session) -> bool {
         let mut lines = self
             .open
@@ -223,7 +224,7 @@ impl Questions {
         let (Some(only), None) = (lines.next(), lines.next()) else {
             return false;
         };
-        matches!(only.state, State::Offered(wait) if !wait.is_zero())
+        matches!(only.state, State::Offered(wait) if !wait.is_zero() || only.ignored_since.is_some())
             && only.asked == self.last_asked
             && session.roster.has_unasked_peer(only.source)
     }

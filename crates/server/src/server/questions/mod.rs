@@ -6,10 +6,11 @@
 
 mod memory;
 mod turn;
+mod watchers;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher as _, RandomState};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use super::scheduler::{Class, Party, Refusal, Unqueued, datagram_cost};
 use super::seats::Seats;
 use super::uplink::Transfer;
 use memory::{Known, Memory};
+use watchers::Watchers;
 
 type Question = [u8; QUESTION_BYTES];
 /// A keyed hash of a question and its sender. A reply holds its address's token, so the same question
@@ -37,6 +39,7 @@ pub(super) struct Questions<'a> {
     downloads: &'a Downloads,
     key: &'a Arc<SealingKey>,
     seats: &'a Seats,
+    watchers: Watchers<'a>,
     started: Instant,
     hasher: RandomState,
     state: Mutex<State>,
@@ -46,7 +49,7 @@ struct State {
     places: HashMap<Key, Arc<Place>>,
     memory: Memory,
     /// What replies have lately cost, by how many parts were first asked for.
-    usual_bytes: [usize; MAX_PARTS as usize + 1],
+    usual_bytes: [turn::Mean; MAX_PARTS as usize + 1],
 }
 
 /// What later datagrams can change of a question that waits.
@@ -54,6 +57,8 @@ struct Place {
     key: Key,
     /// A bit for each part that is wanted. With none, it has left.
     parts: AtomicU8,
+    /// The most that all its datagrams may draw.
+    earned_bytes: AtomicUsize,
     /// Its client has left, or is to be told the wait.
     nudged: Notify,
 }
@@ -66,6 +71,10 @@ pub(super) struct Request {
     /// A bit for each part that it asks for.
     pub(super) parts: u8,
     pub(super) kind: Kind,
+    /// How much of the reply's last part is to stay empty.
+    pub(super) spare_bytes: usize,
+    /// The most that it may draw.
+    pub(super) earned_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,6 +114,7 @@ impl<'a> Questions<'a> {
         downloads: &'a Downloads,
         key: &'a Arc<SealingKey>,
         seats: &'a Seats,
+        watchers_seats: &'a Seats,
     ) -> Self {
         Self {
             port,
@@ -112,12 +122,13 @@ impl<'a> Questions<'a> {
             downloads,
             key,
             seats,
+            watchers: Watchers::new(watchers_seats),
             started: Instant::now(),
             hasher: RandomState::new(),
             state: Mutex::new(State {
                 places: HashMap::new(),
                 memory: Memory::default(),
-                usual_bytes: [PART_BYTES; _],
+                usual_bytes: std::array::from_fn(turn::Mean::for_parts),
             }),
         }
     }
@@ -135,6 +146,9 @@ impl<'a> Questions<'a> {
                 self.refuse(&request, Refusal::Busy, is_repair);
             }
             return None;
+        }
+        if request.parts == 0 {
+            self.watchers.forget(request.peer);
         }
         if let Some(place) = self.state().places.get(&key) {
             place.update(&request);
@@ -158,6 +172,7 @@ impl<'a> Questions<'a> {
         let place = Arc::new(Place {
             key,
             parts: request.parts.into(),
+            earned_bytes: request.earned_bytes.into(),
             nudged: Notify::new(),
         });
         self.state().places.insert(key, place.clone());
@@ -283,12 +298,18 @@ impl<'a> Questions<'a> {
 
 impl Place {
     fn update(&self, request: &Request) {
+        let earned_bytes = self.earned_bytes().saturating_add(request.earned_bytes);
+        self.earned_bytes.store(earned_bytes, Relaxed);
         if request.kind == Kind::Join {
             self.parts.store(request.parts, Relaxed);
             self.nudged.notify_one();
         } else {
             self.parts.fetch_or(request.parts, Relaxed);
         }
+    }
+
+    fn earned_bytes(&self) -> usize {
+        self.earned_bytes.load(Relaxed)
     }
 
     fn parts(&self) -> u8 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt as _;
-use lanternway_net::datagram::{self, MAX_PARTS};
+use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
 use lanternway_net::seal::Opened;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +30,24 @@ pub(super) struct Waiting {
     pub(super) transfer: Transfer,
 }
 
+/// What replies have lately cost. Promises rest on it, so the first few count in full.
+pub(super) struct Mean {
+    bytes: usize,
+    count: usize,
+}
+
+impl Mean {
+    pub(super) fn for_parts(parts: usize) -> Self {
+        let bytes = (parts * PART_BYTES).saturating_sub(PART_BYTES / 2);
+        Self { bytes, count: 1 }
+    }
+
+    fn add(&mut self, bytes: usize) {
+        self.count = AVERAGED_REPLIES.min(self.count + 1);
+        self.bytes = (self.bytes * (self.count - 1) + bytes).div_ceil(self.count);
+    }
+}
+
 impl Questions<'_> {
     /// Ends when the question has been answered, or its client has left.
     pub(super) async fn serve(&self, waiting: &mut Waiting) {
@@ -40,7 +58,7 @@ impl Questions<'_> {
             known,
         } = waiting;
         transfer.ticket.opens_question = known.is_none();
-        let guessed_bytes = self.state().usual_bytes[request.parts.count_ones() as usize];
+        let guessed_bytes = self.state().usual_bytes[request.parts.count_ones() as usize].bytes;
         let ticket = transfer.ticket;
         tokio::select! {
             biased;
@@ -51,8 +69,8 @@ impl Questions<'_> {
         Box::pin(self.answer(waiting, guessed_bytes)).await;
     }
 
-    /// The question of a pull. Opening it takes a turn, unless it is remembered.
-    pub(in crate::server) async fn open_for_pull(
+    /// The question of a pull or a watch. Opening it takes a turn, unless it is remembered.
+    pub(in crate::server) async fn open_proved(
         &self,
         peer: Peer,
         question: Question,
@@ -152,12 +170,14 @@ impl Questions<'_> {
         if paid_bytes == 0 {
             paid_bytes = transfer.turn(datagram_cost(reply.len())).await;
         }
-        let parts = place.parts();
+        // A spare part that came alone must not count as sent, or its client's join would pass for a repair.
+        let parts = place.parts() & ((1 << reply.len().div_ceil(PART_BYTES)) - 1);
         let wanted = (0..MAX_PARTS).filter(|part| parts & 1 << part != 0);
-        let datagrams = Vec::from_iter(
+        let mut datagrams = Vec::from_iter(
             wanted.map(|part| datagram::reply_part(&request.question, &reply, part)),
         )
         .concat();
+        datagrams.truncate(datagram::earned(&datagrams, place.earned_bytes()));
         let bytes = datagram_cost(datagrams.len());
         transfer.settle(paid_bytes, bytes);
         (self.downloads.metrics.sent_bytes).inc_by(datagrams.len() as u64);
@@ -168,8 +188,7 @@ impl Questions<'_> {
             .memory
             .note_sent(place.key, opened.clone(), reply, parts);
         if transfer.ticket.class != Class::FirstFlight {
-            let usual = &mut state.usual_bytes[request.parts.count_ones() as usize];
-            *usual = (*usual * (AVERAGED_REPLIES - 1) + bytes).div_ceil(AVERAGED_REPLIES);
+            state.usual_bytes[request.parts.count_ones() as usize].add(bytes);
         }
     }
 
@@ -181,9 +200,15 @@ impl Questions<'_> {
             sleep(START_UP_POLL).await;
         }
         let token = || self.pulls.token(request.peer);
-        sealed::reply_for_datagrams(self.downloads, opened, request.peer.party(), token)
-            .await
-            .into()
+        sealed::reply_for_datagrams(
+            self.downloads,
+            opened,
+            request.peer.party(),
+            request.spare_bytes,
+            token,
+        )
+        .await
+        .into()
     }
 
     /// How much longer questions may be held.

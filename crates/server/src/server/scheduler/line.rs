@@ -8,6 +8,13 @@ use super::{Class, Order, Ticket};
 
 /// The part of the link that a class keeps when those ahead of it would fill it.
 const KEPT_SHARE: f64 = 0.125;
+/// Snapshots keep only this much in a *rush*, which is while the deltas that wait would take the link
+/// [`RUSH_S`]. A cold client can go to any cache, and if all are full, the last snapshot ends at the same time
+/// whichever goes first.
+const RUSH_SHARE: f64 = KEPT_SHARE / 4.0;
+const RUSH_S: f64 = 0.25;
+/// A rush that has kept a snapshot waiting this long may be a flood that never ends.
+const MAX_RUSH_S: f64 = 20.0;
 /// Bursts pass, so a promise assumes that earlier classes keep their present rate only this long.
 const EXPECTED_BURST_S: f64 = 1.5;
 /// The times over which rates are averaged: for promises, and for refusals.
@@ -17,6 +24,7 @@ const LASTING_S: f64 = 10.0;
 pub(super) struct Line<T> {
     queues: [Queue<T>; Class::COUNT],
     decayed_s: f64,
+    rush_bytes: usize,
 }
 
 struct Queue<T> {
@@ -37,7 +45,7 @@ pub(super) struct Waiter<T> {
 }
 
 impl<T> Line<T> {
-    pub(super) fn new(now_s: f64) -> Self {
+    pub(super) fn new(now_s: f64, link_bytes_per_s: f64) -> Self {
         Self {
             queues: std::array::from_fn(|_| Queue {
                 waiters: BTreeMap::new(),
@@ -47,6 +55,7 @@ impl<T> Line<T> {
                 owed_bytes: 0.0,
             }),
             decayed_s: now_s,
+            rush_bytes: (RUSH_S * link_bytes_per_s) as usize,
         }
     }
 
@@ -72,13 +81,15 @@ impl<T> Line<T> {
         let backlog = self.queues[class as usize].bytes as f64;
         let ahead: f64 = self.sum_ahead(class, |queue| queue.bytes as f64);
         let passing = self.sum_ahead(class, |queue| queue.recent_bytes) / RECENT_S;
-        let behind = self.queues[class as usize + 1..].iter();
-        let keepers = behind.filter(|queue| !queue.waiters.is_empty()).count();
-        let unkept = bytes_per_s * (1.0 - KEPT_SHARE * keepers as f64);
+        let shares = self.kept_shares();
+        let behind = self.queues.iter().zip(shares).skip(class as usize + 1);
+        let keepers = behind.filter(|(queue, _)| !queue.waiters.is_empty());
+        let unkept = bytes_per_s * (1.0 - keepers.map(|(_, share)| share).sum::<f64>());
         let spare = spare(unkept, passing);
         let during_burst = backlog.min(spare * EXPECTED_BURST_S);
         let after_burst = backlog - during_burst + ahead;
-        (during_burst / spare + after_burst / unkept).min(backlog / (bytes_per_s * KEPT_SHARE))
+        (during_burst / spare + after_burst / unkept)
+            .min(backlog / (bytes_per_s * shares[class as usize]))
     }
 
     /// How long the replies of one class take to send. Long ones get only what the classes ahead
@@ -135,13 +146,13 @@ impl<T> Line<T> {
     pub(super) fn spend(&mut self, class: Class, bytes: usize) {
         let bytes = bytes as f64;
         self.count(class, bytes);
-        let (queue, later) = self.queues[class as usize..]
-            .split_first_mut()
-            .expect("a queue for each class");
+        let shares = self.kept_shares();
+        let mut later = self.queues.iter_mut().zip(shares).skip(class as usize);
+        let (queue, share) = later.next().expect("a queue for each class");
         // Having had an idle link to itself doesn't count against a class later.
-        queue.owed_bytes = (queue.owed_bytes - bytes * (1.0 - KEPT_SHARE)).max(-bytes);
-        for queue in later.iter_mut().filter(|queue| !queue.waiters.is_empty()) {
-            queue.owed_bytes += bytes * KEPT_SHARE;
+        queue.owed_bytes = (queue.owed_bytes - bytes * (1.0 - share)).max(-bytes);
+        for (queue, share) in later.filter(|(queue, _)| !queue.waiters.is_empty()) {
+            queue.owed_bytes += bytes * share;
         }
     }
 
@@ -152,6 +163,18 @@ impl<T> Line<T> {
             queue.recent_bytes *= recent;
             queue.lasting_bytes *= lasting;
         }
+    }
+
+    fn kept_shares(&self) -> [f64; Class::COUNT] {
+        let queue = |class: Class| &self.queues[class as usize];
+        let is_recent = |(since, _): &Order| self.decayed_s - since.as_secs_f64() < MAX_RUSH_S;
+        let mut shares = [KEPT_SHARE; _];
+        if queue(Class::Datagram).bytes + queue(Class::Medium).bytes > self.rush_bytes
+            && (queue(Class::Large).waiters.keys().next()).is_none_or(is_recent)
+        {
+            shares[Class::Large as usize] = RUSH_SHARE;
+        }
+        shares
     }
 
     fn sum_ahead(&self, class: Class, value: impl Fn(&Queue<T>) -> f64) -> f64 {

@@ -208,7 +208,7 @@ impl<T> Scheduler<T> {
             gauge: Gauge::new(bytes_per_s),
             processor: Processor::new(),
             shares: Shares::new(bytes_per_s),
-            common: Line::new(0.0),
+            common: Line::new(0.0, bytes_per_s),
             aside: BTreeMap::new(),
         }
     }
@@ -222,6 +222,11 @@ impl<T> Scheduler<T> {
     /// The bytes that wait for the link.
     pub(super) fn backlog_bytes(&self) -> usize {
         self.common.bytes() + self.aside.values().map(Line::bytes).sum::<usize>()
+    }
+
+    /// How long the link takes over these bytes.
+    pub(super) fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)
     }
 
     /// Whether nothing waits, so that there is no need to [`poll`](Self::poll).
@@ -542,7 +547,9 @@ impl<T> Scheduler<T> {
         let Ticket { party, class, .. } = waiter.ticket;
         if let Some(range) = place {
             let line = self.aside.entry(range);
-            return line.or_insert_with(|| Line::new(self.now_s)).insert(waiter);
+            return line
+                .or_insert_with(|| Line::new(self.now_s, self.bytes_per_s))
+                .insert(waiter);
         }
         for range in party.ranges() {
             *self.shares.queued_bytes(range, class) += waiter.weight;

@@ -53,7 +53,8 @@ fn questions_pass_snapshots_which_keep_an_eighth_of_the_processor() {
         }
         turns
     };
-    run(500);
+    // Until then it passes for a rush.
+    run(2500);
     let turns = run(500);
     let share = f64::from(turns[Class::Large as usize]) / f64::from(turns.iter().sum::<u32>());
     assert!((0.11..0.14).contains(&share), "{share}");

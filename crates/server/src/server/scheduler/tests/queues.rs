@@ -40,7 +40,7 @@ fn three_times_too_many_small_replies_wait_little_and_leave_large_ones_an_eighth
 }
 
 #[test]
-fn long_deltas_pass_snapshots_which_keep_their_share_and_all_finish_when_promised() {
+fn long_deltas_pass_snapshots_which_stand_back_in_a_rush_and_all_finish_when_promised() {
     let mut link = Link::new();
     let mut ask = |class, bytes| link.ask_as_stranger(class, bytes).unwrap();
     (0..100).for_each(|_| _ = ask(Class::Large, SNAPSHOT_BYTES));
@@ -48,12 +48,32 @@ fn long_deltas_pass_snapshots_which_keep_their_share_and_all_finish_when_promise
     asked.push(ask(Class::Large, SNAPSHOT_BYTES));
     link.idle(2000);
     let large_s = link.sent_s(|ticket| ticket.class == Class::Large);
-    assert!((0.24..0.28).contains(&large_s), "{large_s}");
+    assert!((0.06..0.08).contains(&large_s), "{large_s}");
     link.idle(5000);
     for index in asked {
         let promised_s = link.replies[index].ticket.expected_wait.as_secs_f64();
-        assert!((promised_s..promised_s * 1.2 + 0.05).contains(&link.took_s(index)));
+        // The first deltas got their promises before there was a rush.
+        let earliest_s = promised_s * if promised_s < 0.3 { 0.9 } else { 1.0 };
+        assert!((earliest_s..promised_s * 1.2 + 0.05).contains(&link.took_s(index)));
     }
+}
+
+#[test]
+fn snapshots_get_their_eighth_back_when_a_rush_lasts() {
+    let mut link = Link::new();
+    link.fill_with_snapshots();
+    let [before_s, after_s] = [20_000, 2000].map(|ms| {
+        link.run(ms, |link, tick| {
+            if tick % 8 == 0 {
+                link.ask_as_stranger(Class::Medium, 130_000).unwrap();
+            }
+        });
+        link.sent_s(|ticket| ticket.class == Class::Large)
+    });
+    assert!(
+        (0.24..0.28).contains(&(after_s - before_s)),
+        "{before_s}, {after_s}"
+    );
 }
 
 #[test]

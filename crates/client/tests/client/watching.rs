@@ -1,0 +1,240 @@
+//! A running client waits for a late list at guards that call, or only say that they will. In virtual time.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use lanternway_format::Period;
+use lanternway_net::datagram::{self, DATAGRAM_BYTES, Incoming, question_id};
+use lanternway_net::seal::{Answer, AnswerKind, QUESTION_BYTES};
+use lanternway_net::{Connecting, Datagrams, Endpoint, Moving, Opening, Transport};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep_until};
+
+use self::Conduct::*;
+use crate::mock::address;
+use crate::scripted::*;
+use crate::world::PERIOD;
+
+const POLL: Duration = Duration::from_secs(4);
+const FALLBACK: u16 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Conduct {
+    Honest,
+    /// Ignores watches.
+    Release04,
+    /// Its first call is lost.
+    Lossy,
+    /// Denies the list for ever, and confirms every watch.
+    Lulling,
+    /// Denies the list for ever, and answers every watch with a call.
+    Calling,
+    /// Goes silent a second before the list comes.
+    Dying,
+}
+
+/// Guards 0 to 3, and honest fallbacks.
+struct Servers {
+    guards: [Conduct; 4],
+    delta: Vec<u8>,
+    published: Instant,
+    published_s: u64,
+    /// Who got each question, and who got any watch.
+    asked: Mutex<Vec<u16>>,
+    watched: Mutex<BTreeSet<u16>>,
+}
+
+struct Wires(Arc<Servers>);
+
+struct Socket {
+    servers: Arc<Servers>,
+    number: u16,
+    replies: UnboundedSender<Vec<u8>>,
+    incoming: tokio::sync::Mutex<UnboundedReceiver<Vec<u8>>>,
+}
+
+impl Socket {
+    fn handle(&self, request: &[u8]) {
+        let servers = &self.servers;
+        let conduct = *(servers.guards.get(usize::from(self.number))).unwrap_or(&Honest);
+        let now = Instant::now();
+        let has_list = now >= servers.published && !matches!(conduct, Lulling | Calling);
+        match Incoming::parse(request) {
+            _ if conduct == Dying && now + SECOND >= servers.published => {}
+            Some(
+                Incoming::Question {
+                    question, part: 0, ..
+                }
+                | Incoming::Join {
+                    question,
+                    parts: 1..,
+                    ..
+                },
+            ) => self.answer(question, has_list),
+            Some(Incoming::Watch { question, .. }) => {
+                servers.watched.lock().unwrap().insert(self.number);
+                let call = datagram::call(question_id(question), [1; 8]);
+                match conduct {
+                    Release04 => return,
+                    _ if has_list || conduct == Calling => return self.reply(now, call),
+                    Honest => self.reply(servers.published, call),
+                    _ => {}
+                }
+                self.reply(now, datagram::placed(question_id(question), Duration::ZERO));
+            }
+            _ => {}
+        }
+    }
+
+    fn answer(&self, question: &[u8; QUESTION_BYTES], has_list: bool) {
+        let (servers, now) = (&self.servers, Instant::now());
+        servers.asked.lock().unwrap().push(self.number);
+        let (period, length, wait_ms) = (101, servers.delta.len() as u32, 0);
+        let (kind, body) = match has_list {
+            true => (
+                AnswerKind::Body {
+                    period,
+                    length,
+                    wait_ms,
+                },
+                &servers.delta[..],
+            ),
+            false => (AnswerKind::Unchanged { newest: 100 }, &[][..]),
+        };
+        let now_s = servers.published_s + (now - servers.published).as_secs()
+            - (servers.published - now).as_secs();
+        let reply = (key(self.number).open(question).unwrap()).reply(&Answer { now_s, kind }, body);
+        for fragment in datagram::reply_part(question, &reply, 0).chunks(DATAGRAM_BYTES) {
+            self.reply(now, fragment.to_vec());
+        }
+    }
+
+    fn reply(&self, at: Instant, datagram: Vec<u8>) {
+        let replies = self.replies.clone();
+        tokio::spawn(async move {
+            sleep_until(at + ROUND_TRIP).await;
+            let _closed = replies.send(datagram);
+        });
+    }
+}
+
+impl Datagrams for Socket {
+    fn send<'a>(&'a self, datagram: &'a [u8]) -> Moving<'a> {
+        self.handle(datagram);
+        Box::pin(std::future::ready(Ok(datagram.len())))
+    }
+
+    fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a> {
+        Box::pin(async {
+            let datagram = self.incoming.lock().await.recv().await.unwrap();
+            let length = datagram.len().min(buffer.len());
+            buffer[..length].copy_from_slice(&datagram[..length]);
+            Ok(length)
+        })
+    }
+}
+
+impl Transport for Wires {
+    fn connect<'a>(&'a self, _: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(std::future::pending())
+    }
+
+    fn carries_datagrams(&self) -> bool {
+        true
+    }
+
+    fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
+        let (replies, incoming) = unbounded_channel();
+        let socket = Socket {
+            servers: self.0.clone(),
+            number: server.port.wrapping_sub(address(0).port()),
+            replies,
+            incoming: incoming.into(),
+        };
+        Box::pin(async { Ok(Box::new(socket) as _) })
+    }
+}
+
+/// The worst of many runs.
+#[derive(Debug, Default)]
+struct Worst {
+    /// From the list's publication until it is in use.
+    delay: Duration,
+    questions: usize,
+    watched: usize,
+}
+
+/// The list comes 20 to 30 s after the top. Each run draws another order of the guards.
+async fn wait_at(guards: [Conduct; 4]) -> Worst {
+    let mut worst = Worst::default();
+    let stage = Stage::new(PERIOD, FALLBACK..FALLBACK + 4);
+    let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+    let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
+    for late_ms in (20_000..30_000).step_by(250) {
+        let stage = stage.anew();
+        let published = stage.top_of(101) + Duration::from_millis(late_ms);
+        let servers = Arc::new(Servers {
+            guards,
+            delta: lanternway_codec::encode_lean(Some(&old.lean()), &new.lean()).to_vec(),
+            published: Instant::now() + published.since(stage.now()),
+            published_s: published.as_secs(),
+            asked: Mutex::default(),
+            watched: Mutex::default(),
+        });
+        let client = stage.client().transport(Wires(servers.clone()));
+        let client = client.holding(old.clone()).build().unwrap();
+        tokio::select! {
+            never = client.clone().follow() => match never {},
+            _ = client.directory_after(Some(Period(100))) => {}
+        }
+        let watched = servers.watched.lock().unwrap();
+        assert!(watched.iter().all(|it| *it < FALLBACK), "{watched:?}");
+        worst = Worst {
+            delay: worst.delay.max(servers.published.elapsed()),
+            questions: worst.questions.max(servers.asked.lock().unwrap().len()),
+            watched: worst.watched.max(watched.len()),
+        };
+    }
+    worst
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_watches_replace_the_polls_and_bring_the_list_at_once() {
+    let worst = wait_at([Honest; 4]).await;
+    assert!(
+        worst.delay < 3 * ROUND_TRIP && worst.questions <= 10 && worst.watched == 3,
+        "{worst:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_guards_that_never_call_hide_nothing() {
+    let worst = wait_at([Lulling, Lulling, Honest, Honest]).await;
+    assert!(worst.delay < 3 * ROUND_TRIP, "{worst:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_call_costs_one_interval() {
+    let worst = wait_at([Lulling, Lulling, Lossy, Lossy]).await;
+    assert!(worst.delay < POLL + SECOND, "{worst:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_hide_a_list_for_three_polls_at_most_if_the_third_guard_cannot_call() {
+    for liars in [[Lulling; 2], [Calling; 2], [Lulling, Calling]] {
+        for others in [[Release04; 2], [Release04, Lossy]] {
+            let worst = wait_at([liars[0], liars[1], others[0], others[1]]).await;
+            assert!(
+                worst.delay < 3 * POLL + SECOND && worst.questions < 32,
+                "{liars:?}, {others:?}: {worst:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_dies_beside_two_liars_is_replaced_within_four_polls() {
+    let worst = wait_at([Lulling, Lulling, Dying, Release04]).await;
+    assert!(worst.delay < 4 * POLL, "{worst:?}");
+}

@@ -1,0 +1,146 @@
+//! Clients that wait for a late list, in virtual time.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lanternway_net::datagram::{Exchange, Progress, WATCH_LEASE};
+use lanternway_net::seal::{Ask, Question};
+use lanternway_server::Limits;
+use tokio::time::sleep;
+
+use crate::carried::{NOW, Wire, client};
+use crate::support::*;
+
+struct Crowd {
+    wire: Arc<Wire>,
+    clients: BTreeMap<SocketAddr, Exchange>,
+}
+
+fn question() -> Question {
+    Question::new(&server_key().public(), &Ask::update(NOW)).unwrap()
+}
+
+fn calls(heard: &[Progress]) -> usize {
+    heard
+        .iter()
+        .filter(|it| matches!(it, Progress::Called(_)))
+        .count()
+}
+
+impl Crowd {
+    fn new(wire: &Arc<Wire>, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
+        let question = question();
+        let exchange = |address| (address, Exchange::new(question.clone()));
+        Self {
+            wire: wire.clone(),
+            clients: addresses.into_iter().map(exchange).collect(),
+        }
+    }
+
+    /// Each sends these datagrams. Returns all that is heard in the next moment.
+    async fn send(&mut self, datagrams: impl Fn(&Exchange) -> Vec<Vec<u8>>) -> Vec<Progress> {
+        let each = self
+            .clients
+            .iter()
+            .flat_map(|(from, it)| std::iter::repeat(*from).zip(datagrams(it)));
+        let replies = self.wire.exchange(Vec::from_iter(each)).await;
+        let read = |(to, reply): (_, Vec<u8>)| self.clients.get_mut(&to).unwrap().handle(&reply);
+        replies.into_iter().map(read).collect()
+    }
+
+    async fn watch(&mut self) -> Vec<Progress> {
+        self.send(|it| vec![it.watch()]).await
+    }
+
+    /// Returns how many are confirmed.
+    async fn begin(&mut self) -> usize {
+        self.watch().await;
+        let heard = [self.watch().await, self.listen(3).await].concat();
+        heard
+            .iter()
+            .filter(|it| matches!(it, Progress::Placed(_)))
+            .count()
+    }
+
+    async fn listen(&mut self, moments: usize) -> Vec<Progress> {
+        let mut heard = Vec::new();
+        for _ in 0..moments {
+            heard.extend(self.send(|_| Vec::new()).await);
+        }
+        heard
+    }
+
+    async fn publish(&mut self) -> Vec<Progress> {
+        self.wire.publish.lock().unwrap().as_mut().unwrap()();
+        self.listen(10).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_costs_one_agreement_however_long_it_lasts_and_its_call_lets_the_client_join() {
+    let mut crowd = Crowd::new(&Wire::with_server(), [client(2, 2)]);
+    for _ in 0..10 {
+        assert_eq!(crowd.begin().await, 1);
+        sleep(WATCH_LEASE / 2).await;
+    }
+    assert_eq!(crowd.wire.agreements.load(Relaxed), 1);
+    let [Progress::Called(token)] = crowd.publish().await[..] else {
+        panic!("no call");
+    };
+    crowd
+        .clients
+        .insert(client(2, 2), Exchange::proved(question(), token));
+    let heard = crowd.send(|it| it.join([0])).await;
+    assert!(matches!(heard.last(), Some(Progress::Done(_, body)) if !body.is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_is_called_who_is_unproved_has_left_or_has_stopped_renewing() {
+    for case in ["unproved", "left", "stopped"] {
+        let mut crowd = Crowd::new(&Wire::with_server(), [client(2, 2)]);
+        crowd.watch().await;
+        if case != "unproved" {
+            assert_eq!(crowd.begin().await, 1);
+        }
+        match case {
+            "left" => drop(crowd.send(|it| it.join([])).await),
+            "stopped" => sleep(WATCH_LEASE * 3 / 2).await,
+            _ => {}
+        }
+        assert_eq!(crowd.publish().await, [], "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_keep_pace_with_the_link_but_a_renewal_draws_one_at_once() {
+    let (wire, gate) = Wire::with_closed_server(Limits {
+        capacity_kb_s: 100,
+        ..Limits::default()
+    });
+    gate.open();
+    let mut crowd = Crowd::new(&wire, (2..52).map(|range| client(range, 2)));
+    crowd.begin().await;
+    crowd.listen(100).await;
+    let confirmed = crowd.watch().await.len();
+    assert_eq!(confirmed, 50);
+    // The link carries about 12 deltas in that time.
+    let at_first = calls(&crowd.publish().await);
+    assert!((12..40).contains(&at_first), "{at_first}");
+    let later = [crowd.watch().await, crowd.listen(1).await].concat();
+    assert!(at_first + calls(&later) >= confirmed, "{}", later.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_range_has_half_of_the_watches_at_most() {
+    let (wire, mut confirmed) = (Wire::with_server(), 0);
+    for first in (1..33_000).step_by(250) {
+        let ports = first..first + 250;
+        confirmed += Crowd::new(&wire, ports.map(|port| client(222, port)))
+            .begin()
+            .await;
+    }
+    assert_eq!(confirmed, 32_768);
+    assert_eq!(Crowd::new(&wire, [client(2, 2)]).begin().await, 1);
+}
