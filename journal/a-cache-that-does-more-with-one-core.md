@@ -76,3 +76,8 @@ More than four cores were not tried.
 
 Simulated at 1b7eb1bc, on simple paths and seed 1, with the line at both ends. `default` at half a core gives 0.504 s warm and 1.26 s cold, against targets of 0.52 and 1.4.
 `small-caches` at a quarter gives **0.98 s** warm, against 0.55. Its caches work for 20 of the 25 s that they have in the wave. Of those, 4 s go on 50,000 connections, though no client ends on a stream.
+
+## The snapshot's roofline
+
+A later profile of `one_cache.py cpu`, on a busy machine, had 55 sends and 12 waits for each snapshot. The kernel took half of the time, and 28% was the receiver's work that loopback charges to the sender. No function of ours took over 1.1%, and copying 4%.
+So the kernel alone costs 1.0 of the 2.0 ms, which is above the target of 0.83. On [separate machines](the-herd-on-separate-machines.md) the caches no longer wait for their processors, so I stopped there.
