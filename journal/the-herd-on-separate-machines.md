@@ -7,3 +7,4 @@ But that stand-in was fitted to the old code. Loopback charges a packet's receiv
 
 So does the cure hold where each cache has its own kernel and pays for its own packets, and if not, what is the bottleneck there? One machine can't say.
 Twenty caches and 100,000 clients load each cache as the whole network does, so they are enough to find a bottleneck. The target's own size, which is twice that, is run once on the finished code.
+That run has a second question. Does a herd that waits for a late list delay the authorities? On one machine the herd's generators starve them of cores, so it can't tell.
