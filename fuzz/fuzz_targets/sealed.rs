@@ -48,7 +48,9 @@ fn serve(request: &[u8]) {
     if let Some(Incoming::Question { question, part, .. }) = Incoming::parse(request) {
         assert!(KEY.open(question).is_err() || question == QUESTION.bytes());
         let reply = datagram::reply_part(question, &[0; datagram::MAX_REPLY_BYTES], part);
-        assert!(datagram::earned(&reply, datagram::AMPLIFICATION * request.len()) <= 3 * request.len());
+        assert!(
+            datagram::earned(&reply, datagram::AMPLIFICATION * request.len()) <= 3 * request.len()
+        );
     }
 }
 
