@@ -45,7 +45,7 @@ The lab's program has its own `fsync` and `fdatasync`, which sleep first. A prel
 | Seed 2 | 7.4 | 7.6 | 6.6 |
 | Seed 3 | 7.5 | 6.6 | **13.8, and the checker found one authority 0.3 s late** |
 
-That last round was decided only in its third view.
+That last round was decided only in its third view. In its run a vote, a check and a merge each took up to 1.5 s, five times as long as in seed 1's, so I suspect the overloaded machine. Its logs were not kept.
 
 ## What remains
 
