@@ -3,10 +3,12 @@
 import re
 import struct
 from base64 import b64decode
+from collections import Counter
 from dataclasses import dataclass
 from hashlib import sha256
+from ipaddress import IPv4Address, IPv6Address
 
-from commitments import in_map_order, node, parts_line, spell, split, tree_root
+from commitments import address, in_map_order, node, parts_line, spell, split, tree_root
 from midstate import finish
 
 FIRST_WORD = "lanternway-map"
@@ -53,6 +55,36 @@ def climb(leaf: bytes, position: int, count: int, path: list[bytes]) -> bytes:
     if position < half:
         return node(climb(leaf, position, half, path[:-1]), path[-1])
     return node(path[-1], climb(leaf, position - half, count - half, path[:-1]))
+
+
+def spell_address(word: str, kind: type[IPv4Address | IPv6Address]) -> str:
+    if word == "-":
+        return word
+    raw = address(word)
+    host, port = kind(raw[1:-2]), int.from_bytes(raw[-2:])
+    if isinstance(host, IPv4Address):
+        return f"{host}:{port}"
+    return f"[::ffff:{host.ipv4_mapped}]:{port}" if host.ipv4_mapped else f"[{host}]:{port}"
+
+
+def check_spelling(entries: list[str]) -> None:
+    """Only values are hashed, and with no lengths. So each must have its one text."""
+    lines, ranks = [entry.split("\n")[0].split(" ") for entry in entries], Counter[str]()
+    last_first = sorted(lines, key=lambda words: b64decode(words[1] + "=="), reverse=True)
+    first_members = {words[9]: words[1] for words in last_first} | {"-": "-"}
+    for role, name, key, ipv4, ipv6, _, weight, _, _, family, *_ in lines:
+        stand_in = b64decode("unknown+") + address(ipv4).ljust(7, b"\0") + ranks[ipv4].to_bytes(3)
+        ranks[ipv4] += 1
+        expected = [
+            spell(stand_in if role == "relay" else b64decode(name + "==")),
+            spell(b64decode(key + "=")),
+            spell_address(ipv4, IPv4Address),
+            spell_address(ipv6, IPv6Address),
+            str(int(weight)),
+            first_members[family],
+        ]
+        if [name, key, ipv4, ipv6, weight, family] != expected or (len(name), len(key)) != (22, 43):
+            raise ValueError("misspelt entry")
 
 
 def read_map(body: str) -> Map:

@@ -16,7 +16,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from commitments import check_frontier, check_log, check_parts
-from maps import FIRST_WORD, read_map
+from maps import FIRST_WORD, check_spelling, read_map
 
 UNITS = {
     "nanos nsec ns": Fraction(1, 10**9),
@@ -173,7 +173,9 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
         check("document", certificate[0], identity, period, digest, signature)
     count = sum(int(words[2]) >= floors.get(words[0], 0) for words in signatures)
     require(count >= quorum, f"{count} signatures count, and {quorum} are needed")
-    if not held:
+    if held:
+        check_spelling(held.entries)
+    else:
         check_parts(body)
     require(now >= start, "not valid yet")
     require(now <= end + 3 * length, "expired")
