@@ -75,18 +75,20 @@ impl Directory {
     /// The relay whose [first address](LeanEntry::address) is this one, if paths may use it.
     pub fn relay_at(&self, address: SocketAddr) -> Result<Option<&LeanEntry>, AgeError> {
         self.document()?;
-        Ok(self.listed_at(address).filter(|relay| relay.is_usable()))
+        Ok(self.listed_at(address))
     }
 
-    /// Anyone can claim an address, and an old identity stays listed for a time. Neither is `Running`.
+    /// Anyone can claim an address, and an old identity stays listed for a time. Neither is `Running`, and
+    /// neither may stand for a guard: it could put that guard out of reach, and so have another drawn.
     pub(crate) fn listed_at(&self, address: SocketAddr) -> Option<&LeanEntry> {
         let merit = |it: &&LeanEntry| (self.admits(Hop::Guard, it), it.is_usable(), it.weight);
-        match self.choices.map() {
+        let best = match self.choices.map() {
             Some(map) => map.relays_at(address).max_by_key(merit),
             None => (self.choices.body().relays())
                 .filter(|relay| relay.address() == Some(address))
                 .max_by_key(merit),
-        }
+        };
+        best.filter(|relay| relay.is_usable())
     }
 
     /// What this list says of a relay that may be from another.

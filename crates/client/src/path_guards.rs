@@ -125,7 +125,7 @@ impl PathGuards {
             let listed = guard.find(directory);
             if let Some(relay) = listed {
                 guard.addresses = relay.addresses().collect();
-                if has_ids && relay.is_usable() {
+                if has_ids {
                     guard.id = relay.id;
                 }
             }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use lanternway_client::{
-    Builder, ChoiceError, Client, Directory, Hop, LeanEntry, ProofError, Target,
+    Builder, ChoiceError, Client, Directory, Family, Hop, LeanEntry, ProofError, Reach, Target,
 };
 use lanternway_format::testing::{self, TestNetwork, entry, key};
 use lanternway_format::{AgeError, Entry, Flags, LeanDocument, Period, Role, Timestamp};
@@ -234,6 +234,27 @@ fn entries_that_only_claim_a_guards_address_do_not_take_its_place() {
     assert_eq!(guards(&directory), drawn);
     let guard = first_hop(&directory);
     assert!(client.keys_of(&guard, &proof(&list, &guard)).is_ok());
+}
+
+#[test]
+fn claims_to_departed_guards_addresses_cause_no_new_guard() {
+    let (folder, mut relays) = (tempfile::tempdir().unwrap(), relays());
+    let guards_in = |period, relays| {
+        let builder = holding(&list(period, relays, true)).state_dir(folder.path());
+        let client = builder.reach(Reach::default().family(Family::Ipv6)).build();
+        guards(&client.unwrap().directory().unwrap())
+    };
+    let drawn = guards_in(1, relays.clone());
+    let (departed, staying): (Vec<_>, Vec<_>) = drawn.into_iter().partition(SocketAddr::is_ipv4);
+    // Each claimant has only the IPv4 address, which this client can't reach.
+    for (address, number) in departed.into_iter().zip(0..) {
+        let claimant = at(&mut relays, address);
+        claimant.profile.identity = key("claimant", number).public();
+        (claimant.flags, claimant.second_confirmed) = (Flags::VALID, false);
+    }
+    assert_eq!(guards_in(2, relays.clone()), staying);
+    relays.retain(|it| it.flags != Flags::VALID);
+    assert_eq!(guards_in(3, relays), staying);
 }
 
 #[test]
