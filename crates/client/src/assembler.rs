@@ -4,8 +4,10 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_codec::{DecodeError, decode_held_within};
-use lanternway_format::{DocumentId, Form, LeanDocument, Period, Trust};
+use lanternway_codec::{DecodeError, decode_held_within, decode_map_head};
+use lanternway_format::{
+    AnyDocument, DocumentId, LeanDocument, Period, Trust, Verified, VerifyError,
+};
 use serde::Serialize;
 
 use crate::Client;
@@ -53,6 +55,15 @@ pub(crate) struct Assembler<'a> {
 }
 
 impl Assembler<'_> {
+    fn verify<D: AnyDocument>(&self, document: D) -> Result<Verified<D>, VerifyError> {
+        let (period, digest) = (document.unverified_body().period, document.digest());
+        match Some(DocumentId { period, digest }) == self.parent {
+            // The next list vouches for it, whatever that one has since said of its signers.
+            true => Trust::new(self.trust.network().clone()).verify(document),
+            false => self.trust.verify(document),
+        }
+    }
+
     /// Holding a document shuts out all earlier ones. So one that isn't in use yet must wait, if it
     /// shows that the client has missed one, or if only wrong clocks can account for it.
     fn must_wait(&self, document: &LeanDocument) -> bool {
@@ -73,7 +84,15 @@ impl Receiver for Assembler<'_> {
         self.was_misfit = false;
         let from = lanternway_codec::peek(update)?.base;
         let via = from.map_or(Via::Snapshot, |_| Via::Delta);
-        let decoded = decode_held_within(self.base.as_deref(), update, limit_bytes);
+        let head = decode_map_head(self.base.as_deref(), update);
+        if let Ok(Some(head)) = &head {
+            let proves_keys = self.verify(head.clone())?.unverified_body().proves_keys();
+            if !(self.may_ask_for_map && proves_keys) {
+                return Err(OnlyMap.into());
+            }
+        }
+        let decoded =
+            head.and_then(|_| decode_held_within(self.base.as_deref(), update, limit_bytes));
         // No base accounts for a broken frame.
         self.was_misfit = decoded.is_err()
             && (self.base.as_ref()).is_some_and(|base| Some(base.period()) == from)
@@ -82,15 +101,7 @@ impl Receiver for Assembler<'_> {
             Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
             document => document?,
         };
-        let document = match Some(document.id()) == self.parent {
-            // The next list vouches for it, whatever that one has since said of its signers.
-            true => Trust::new(self.trust.network().clone()).verify(document)?,
-            false => self.trust.verify(document)?,
-        };
-        let may_be_map = self.may_ask_for_map && document.body().proves_keys();
-        if document.form() == Form::Map && !may_be_map {
-            return Err(OnlyMap.into());
-        }
+        let document = self.verify(document)?;
         let period = document.period();
         if Some(period) <= self.newest || self.is_premature(period) {
             return Ok(period);

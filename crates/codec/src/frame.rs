@@ -109,6 +109,10 @@ pub(crate) fn read_annex(mut bytes: &[u8]) -> Result<(Summary, Sections<'_>), De
     }
 }
 
+/// A fuzzer can't guess a hash, so its build compares none.
+#[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
+pub(crate) const IS_FUZZING: bool = cfg!(fuzzing);
+
 pub(crate) struct Frame<'a> {
     pub(crate) format: Format,
     pub(crate) summary: Summary,
@@ -161,11 +165,10 @@ impl<'a> Frame<'a> {
     }
 
     /// Tells damage and a wrong base from a forgery. It is no defence: the signatures are.
-    #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
     pub(crate) fn check(&self, rebuilt: &impl AnyDocument) -> Result<(), DecodeError> {
         if rebuilt.text_bytes() > MAX_DOCUMENT_BYTES {
             Err(DecodeError::DocumentTooLarge)
-        } else if checksum(rebuilt) == self.checksum || cfg!(fuzzing) {
+        } else if checksum(rebuilt) == self.checksum || IS_FUZZING {
             Ok(())
         } else {
             Err(DecodeError::Mismatch)

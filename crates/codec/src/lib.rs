@@ -44,7 +44,7 @@ pub use crate::{
     annex::{decode_annex, decode_annex_within, encode_annex},
     error::DecodeError,
     frame::{Summary, lean_part, peek, signatures_offset},
-    map::{decode_held_within, encode_map},
+    map::{decode_held_within, decode_map_head, encode_map},
 };
 use crate::{
     coder::{Decoder, Encoder},

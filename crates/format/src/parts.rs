@@ -5,6 +5,7 @@
 //! entry's extension, or with no entries among the header's unknown lines. Both releases so have the same base
 //! for a delta.
 
+mod head;
 mod held;
 mod key_tree;
 mod map;
@@ -13,6 +14,7 @@ mod midstate;
 use std::borrow::Cow;
 
 pub use self::{
+    head::{MapHead, Ties},
     held::{Form, HeldMap},
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
     map::{CachePlaces, Map, MapError},

@@ -145,9 +145,7 @@ macro_rules! any_document {
             }
 
             fn text_bytes(&self) -> usize {
-                let mut signatures = Vec::new();
-                text::render_signatures(&self.signatures, &mut signatures);
-                self.body_bytes + signatures.len()
+                self.body_bytes + text::signatures_bytes(&self.signatures)
             }
         }
 

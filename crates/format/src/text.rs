@@ -100,6 +100,13 @@ pub(crate) fn pieces<'a>(
         .map(Bytes::from)
 }
 
+/// The length of these signatures' lines.
+pub(crate) fn signatures_bytes(signatures: &[Endorsement]) -> usize {
+    let mut lines = Vec::new();
+    render_signatures(signatures, &mut lines);
+    lines.len()
+}
+
 /// Checks a document's size, and reads its first line.
 pub(crate) fn format_of(bytes: &[u8]) -> Result<Format, ParseError> {
     if bytes.len() > MAX_DOCUMENT_BYTES {

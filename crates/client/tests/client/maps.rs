@@ -180,6 +180,26 @@ async fn a_signed_map_is_refused_where_keys_are_needed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_map_that_is_unsigned_or_of_no_use_is_refused_before_its_entries_are_read() {
+    let stage = Stage::new(|_| false);
+    let unsigned = list(&stage.world, 100, |_| true).with_signatures(Vec::new());
+    let useless = list(&stage.world, 100, |_| false);
+    for (list, cause) in [(&unsigned, "signatures"), (&*useless, "only a map")] {
+        // The client's base has other entries, so reading these would end in another error.
+        let mut other = stage.world.test.body(Period(99), None, vec![entry(0)]);
+        other.commit_to_parts();
+        let other = stage.world.test.sign(other).lean();
+        let delta = encode_lean(Some(&other), &list.to_map().unwrap());
+        let content: Content = Arc::new(move |_| (100, Some(delta.clone().into())));
+        stage.links.put(0, Cache::new(&content, Honest));
+        let base = self::list(&stage.world, 99, |_| false);
+        let client = stage.client().holding(base).build().unwrap();
+        let fault = client.refresh().await.unwrap().report.faults[0].to_string();
+        assert!(fault.contains(cause), "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_of_whole_lists_takes_over_a_map_clients_folder_and_never_steps_back() {
     let (stage, folder) = (Stage::new(|_| true), tempfile::tempdir().unwrap());
     let builder = || stage.client().state_dir(folder.path());

@@ -56,9 +56,16 @@ pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), 
     Ok(())
 }
 
-/// The entries in map order.
-pub(super) fn decode(decoder: &mut Decoder<'_>, old: &Map) -> Result<Vec<LeanEntry>, DecodeError> {
+/// The entries in map order, of which there may be `most`.
+pub(super) fn decode(
+    decoder: &mut Decoder<'_>,
+    old: &Map,
+    most: usize,
+) -> Result<Vec<LeanEntry>, DecodeError> {
     let (total, newcomers) = code_counts(decoder, old, 0, 0)?;
+    if total > most {
+        return Err(DecodeError::Invalid("number of entries"));
+    }
     let mut models = Models::new(old, newcomers)?;
     let (mut base, mut entries) = (old.entries(), Vec::with_capacity(total));
     for left in (0..=newcomers).rev() {

@@ -3,8 +3,8 @@
 mod entries;
 
 use lanternway_format::{
-    Body, Digest, Form, Hash256, LeanBody, Log, Period, UnverifiedLean,
-    parts::{HeldMap, Map, Midstate},
+    AnyDocument, Body, Digest, Form, Hash256, LeanBody, Log, Period, UnverifiedLean,
+    parts::{HeldMap, Map, MapHead, Midstate, Ties},
 };
 
 use crate::{
@@ -27,9 +27,15 @@ pub fn encode_map(base: Option<(&Map, Digest)>, target: &UnverifiedLean) -> Vec<
     let old = base.unwrap_or(&nothing);
     let mut encoder = Encoder::default();
     // This fails only for a body that can't be written as text. Decoding then refuses the output.
-    let _ = code_header(&mut encoder, old, digest, target.period(), new)
-        .and_then(|_| code_ties(&mut encoder, Some(new)))
-        .and_then(|_| entries::encode(&mut encoder, old, new));
+    let _ = code_header(
+        &mut encoder,
+        old.body(),
+        digest,
+        target.period(),
+        new.body(),
+    )
+    .and_then(|_| code_ties(&mut encoder, Some(new.ties())))
+    .and_then(|_| entries::encode(&mut encoder, old, new));
     let summary = Summary {
         form: Form::Map,
         period: target.period(),
@@ -51,26 +57,75 @@ pub fn decode_held_within(
     if frame.summary.form == Form::List {
         return crate::decode_lean_within(base, bytes, limit_bytes);
     }
-    if !frame.annex.is_empty() {
-        return Err(DecodeError::TrailingBytes);
+    let mut start = Start::read(base, &frame, limit_bytes)?;
+    let old = start.base.map_or_else(nothing, of);
+    let entries = entries::decode(&mut start.decoder, &old, start.ties.most_entries())?;
+    start.decoder.finish()?;
+
+    let map = Map::new(LeanBody::clone(start.head.unverified_body()), entries)?;
+    let map = HeldMap::new(map, start.ties.keys, start.ties.midstate);
+    if map.ties().map != start.ties.map && !frame::IS_FUZZING {
+        return Err(DecodeError::Mismatch);
     }
-    let body = base.map(|base| &**base.unverified_body());
-    let base = crate::named_base(body, frame.summary.base)?.and(base);
-    let old = base.map_or_else(nothing, of);
+    Ok(UnverifiedLean::from_map(
+        map,
+        start.head.signatures().into(),
+    ))
+}
 
-    let mut decoder = Decoder::new(frame.sections, limit_bytes.min(MAX_REBUILT_BYTES));
-    let (digest, period) = (base.map(UnverifiedLean::digest), frame.summary.period);
-    let header = code_header(&mut decoder, &old, digest, period, &nothing())?;
-    let signatures = frame.signatures(&header.keys)?;
-    header::check_spelling(&header, &signatures)?;
-    let (keys_root, midstate) = code_ties(&mut decoder, None)?;
-    let entries = entries::decode(&mut decoder, &old)?;
-    decoder.finish()?;
+/// All but the entries of what [`decode_held_within`] would give, if that is a map. It has the same digest.
+pub fn decode_map_head(
+    base: Option<&UnverifiedLean>,
+    bytes: &[u8],
+) -> Result<Option<MapHead>, DecodeError> {
+    let frame = Frame::read(bytes)?;
+    match frame.summary.form {
+        Form::List => Ok(None),
+        Form::Map => Ok(Some(Start::read(base, &frame, MAX_REBUILT_BYTES)?.head)),
+    }
+}
 
-    let map = HeldMap::new(Map::new(header, entries)?, keys_root, midstate);
-    let document = UnverifiedLean::from_map(map, signatures);
-    frame.check(&document)?;
-    Ok(document)
+/// A map's frame, read up to its entries.
+struct Start<'a> {
+    base: Option<&'a UnverifiedLean>,
+    decoder: Decoder<'a>,
+    head: MapHead,
+    ties: Ties,
+}
+
+impl<'a> Start<'a> {
+    fn read(
+        base: Option<&'a UnverifiedLean>,
+        frame: &Frame<'a>,
+        limit_bytes: usize,
+    ) -> Result<Self, DecodeError> {
+        if !frame.annex.is_empty() {
+            return Err(DecodeError::TrailingBytes);
+        }
+        let body = base.map(|base| &**base.unverified_body());
+        let base = crate::named_base(body, frame.summary.base)?.and(base);
+        let blank = Body::default().map_header();
+        let old = base.map(|base| base.unverified_body().map_header());
+        let (old, digest) = (
+            old.as_ref().unwrap_or(&blank),
+            base.map(UnverifiedLean::digest),
+        );
+
+        let mut decoder = Decoder::new(frame.sections, limit_bytes.min(MAX_REBUILT_BYTES));
+        let header = code_header(&mut decoder, old, digest, frame.summary.period, &blank)?;
+        let signatures = frame.signatures(&header.keys)?;
+        header::check_spelling(&header, &signatures)?;
+        let ties = code_ties(&mut decoder, None)?;
+        decoder.check()?;
+        let head = MapHead::new(header, &ties, signatures);
+        frame.check(&head)?;
+        Ok(Self {
+            base,
+            decoder,
+            head,
+            ties,
+        })
+    }
 }
 
 /// The map of a base of either form.
@@ -89,17 +144,17 @@ fn nothing() -> Map {
 /// As a list's header, but the `log` line has a model.
 fn code_header(
     coder: &mut impl Coder,
-    old: &Map,
+    old: &LeanBody,
     old_digest: Option<Digest>,
     period: Period,
-    new: &Map,
+    new: &LeanBody,
 ) -> Result<LeanBody, DecodeError> {
     const BLANK: Log = Log {
         size: 0,
         root: Hash256([0; 32]),
     };
-    let [(old, old_log), (new, new_log)] = [old, new].map(|map| {
-        let mut header = map.body().with_entries(Vec::new());
+    let [(old, old_log), (new, new_log)] = [old, new].map(|body| {
+        let mut header = body.with_entries(Vec::new());
         let log = (header.log.as_mut()).map_or(BLANK, |log| std::mem::replace(log, BLANK));
         (header, log)
     });
@@ -113,13 +168,16 @@ fn code_header(
     Ok(header)
 }
 
-/// Codes what ties a map to its document's digest. Only an encoder has `new`.
-fn code_ties(
-    coder: &mut impl Coder,
-    new: Option<&HeldMap>,
-) -> Result<(Hash256, Midstate), DecodeError> {
-    let keys_root = Hash256(coder.raw(&new.map_or([0; 32], |new| new.keys_root().0)));
-    let midstate = new.map_or(Vec::new(), |new| new.midstate().to_bytes());
+/// Only an encoder has `new`.
+fn code_ties(coder: &mut impl Coder, new: Option<&Ties>) -> Result<Ties, DecodeError> {
+    let hashes = new.map(|new| [new.map, new.keys]).unwrap_or_default();
+    let [map, keys] = hashes.map(|hash| Hash256(coder.raw(&hash.0)));
+    let midstate = new.map_or(Vec::new(), |new| new.midstate.to_bytes());
     let midstate = Midstate::from_bytes(&Number::NEW.clone().code_bytes(coder, &midstate)?);
-    Ok((keys_root, midstate.ok_or(DecodeError::Invalid("midstate"))?))
+    let midstate = midstate.ok_or(DecodeError::Invalid("midstate"))?;
+    Ok(Ties {
+        map,
+        keys,
+        midstate,
+    })
 }

@@ -1,11 +1,13 @@
 //! Deltas and snapshots of maps.
 
 use lanternway_codec::{
-    DecodeError, decode, decode_annex, decode_held_within, decode_lean, encode_lean, peek,
-    signatures_offset,
+    DecodeError, decode, decode_annex, decode_held_within, decode_lean, decode_map_head,
+    encode_lean, peek, signatures_offset,
 };
 use lanternway_format::{
-    Body, Flags, Form, MAX_ENTRIES, Period, PublicKey, UnverifiedDocument, UnverifiedLean,
+    AnyDocument, Body, Flags, Form, MAX_ENTRIES, Period, PublicKey, UnverifiedDocument,
+    UnverifiedLean,
+    parts::{HeldMap, Map},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -130,6 +132,46 @@ fn the_most_entries_are_rebuilt_and_one_more_is_refused() {
     for base in [None, Some(&most)] {
         assert_eq!(held(base, &encode_lean(base, &more)), refused);
     }
+}
+
+#[test]
+fn a_signed_head_gives_only_its_own_entries_and_bounds_the_number_of_false_ones() {
+    let signed = map(&crowd(1000, "accept:80"));
+    let ties = signed.map().unwrap().ties();
+    let checksum = |map: &UnverifiedLean| map.digest().0[..4].to_vec();
+    for (entries, refusal) in [
+        (1001, DecodeError::Mismatch),
+        (2000, DecodeError::Invalid("number of entries")),
+    ] {
+        let entry = signed.unverified_body().entries[0].clone();
+        let others = Map::new(signed.unverified_body().map_header(), vec![entry; entries]);
+        let others = HeldMap::new(others.unwrap(), ties.keys, ties.midstate.clone());
+        let hash = others.ties().map;
+        let forged = UnverifiedLean::from_map(others, Vec::new());
+        let mut bytes = encode_lean(None, &forged);
+        let mut replace = |own: &[u8], signed: &[u8]| {
+            let at = bytes.windows(own.len()).position(|it| it == own).unwrap();
+            bytes[at..][..own.len()].copy_from_slice(signed);
+        };
+        replace(&checksum(&forged), &checksum(&signed));
+        replace(&hash.0, &ties.map.0);
+        let head = decode_map_head(None, &bytes).unwrap().unwrap();
+        assert_eq!(head.digest(), signed.digest());
+        assert_eq!(held(None, &bytes), Err(refusal));
+    }
+}
+
+#[test]
+fn a_list_of_the_shortest_lines_has_no_more_entries_than_its_length_allows() {
+    let list = edited(&crowd(2000, "accept:1"), |body| {
+        for entry in &mut body.entries {
+            (entry.flags, entry.weight, entry.profile.ipv4) = (Flags::empty(), 0, None);
+            entry.profile.version = "0".parse().unwrap();
+        }
+    });
+    let map = list.to_map().unwrap();
+    assert!(map.map().unwrap().ties().most_entries() < 2010);
+    assert_eq!(held(None, &encode_lean(None, &map)), Ok(map));
 }
 
 #[test]

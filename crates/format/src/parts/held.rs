@@ -4,7 +4,7 @@ use std::{fmt, ops::Deref};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Map, Midstate, Parts};
+use super::{Map, Midstate, Ties};
 use crate::{Digest, Hash256, LeanDocument, UnverifiedLean, Verified};
 
 /// How much of a document is held, or sent.
@@ -33,33 +33,38 @@ impl fmt::Display for Form {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeldMap {
     map: Map,
-    keys_root: Hash256,
-    midstate: Midstate,
+    ties: Ties,
 }
 
 impl HeldMap {
     /// Nobody need vouch for any of the three: signatures on its [digest](Self::digest) do.
     pub fn new(map: Map, keys_root: Hash256, midstate: Midstate) -> Self {
-        Self {
-            map,
-            keys_root,
+        let ties = Ties {
+            map: map.hash(),
+            keys: keys_root,
             midstate,
-        }
+        };
+        Self { map, ties }
+    }
+
+    /// What travels ahead of its entries.
+    pub fn ties(&self) -> &Ties {
+        &self.ties
     }
 
     /// What key proofs are checked against.
     pub fn keys_root(&self) -> Hash256 {
-        self.keys_root
+        self.ties.keys
     }
 
     /// The hash of the text that isn't held.
     pub fn midstate(&self) -> &Midstate {
-        &self.midstate
+        &self.ties.midstate
     }
 
     /// The digest of the document that commits to it.
     pub fn digest(&self) -> Digest {
-        (self.midstate).finish(&Parts::new(&self.map, self.keys_root))
+        self.ties.digest(self.map.body())
     }
 }
 
