@@ -10,7 +10,8 @@ use crate::lists::Lists;
 pub(crate) struct Holding {
     /// Whether the program wants more than paths.
     pub is_whole: bool,
-    /// Whether a client of whole lists has learnt that it would be given a map.
+    /// Whether a client of whole lists would be given a map, by the last document that it got. If that lasted, an old
+    /// map would mark the client long after the parameter had gone off.
     has_met_map: AtomicBool,
     /// The period before that of the map which another client had in use in the same state folder.
     passed: Option<Period>,
@@ -31,10 +32,15 @@ impl Holding {
         !self.has_met_map.load(Ordering::Relaxed)
     }
 
+    /// Has the next request be for the whole list, whatever came after the map.
+    pub fn ask_for_whole(&self) {
+        self.has_met_map.store(true, Ordering::Relaxed);
+    }
+
     /// What is held of a document, in whichever form it came. `None` if it is too little.
     pub fn keep(&self, document: LeanDocument) -> Option<LeanDocument> {
         let proves_keys = document.body().proves_keys();
-        (self.has_met_map).fetch_or(self.is_whole && proves_keys, Ordering::Relaxed);
+        (self.has_met_map).store(self.is_whole && proves_keys, Ordering::Relaxed);
         match proves_keys && !self.is_whole {
             true => document.to_map().or(Some(document)),
             false => (document.form() == Form::List).then_some(document),
@@ -61,5 +67,29 @@ impl Holding {
     /// No list of this period or an earlier one is to be taken.
     pub fn passed(&self) -> Option<Period> {
         self.passed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lanternway_format::testing::{self, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn a_client_of_whole_lists_asks_like_any_other_once_the_parameter_is_off_again() {
+        let test = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
+        let holding = Holding {
+            is_whole: true,
+            ..Holding::default()
+        };
+        let [mut on, off] = [1, 2].map(|it| test.body(Period(it), None, vec![testing::entry(0)]));
+        testing::prove_keys(&mut on);
+        assert_eq!(holding.keep(test.sign(on).lean().to_map().unwrap()), None);
+        assert!(!holding.starts_with_map());
+        holding.keep(test.sign(off).lean());
+        assert!(holding.starts_with_map());
     }
 }

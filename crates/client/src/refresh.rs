@@ -231,6 +231,7 @@ impl Client {
             *stored = guards;
         }
         if assembler.needs_whole {
+            settings.holding.ask_for_whole();
             let (via, later) = Box::pin(self.download_from_base(attempt, watches)).await;
             return (via.max(assembler.via), joined(report, later));
         }
