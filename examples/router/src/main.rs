@@ -94,3 +94,8 @@ async fn connect(network: &Path, state: &Path, destination: SocketAddr) -> anyho
     io::copy(&mut from_circuit, &mut io::stdout()).await?;
     Ok(())
 }
+
+#[test]
+fn the_options_are_well_formed() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

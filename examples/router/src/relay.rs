@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
+use curve25519_dalek::MontgomeryPoint;
 use lanternway_files::config;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -12,8 +14,9 @@ use crate::tunnel::{Handshake, PATIENCE, Tunnel, noise, read_frame, write_frame}
 
 /// What a router takes from its agent's folder.
 #[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
 pub struct Relay {
-    /// The agent's onion.key
+    /// The agent's onion.key. After a change of key, FILE.old must have the one before
     #[arg(long, value_name = "FILE")]
     pub onion_key: PathBuf,
     /// The agent's folder of proofs
@@ -45,13 +48,28 @@ impl Relay {
         Ok(())
     }
 
-    async fn prove(&self, stream: Tunnel) -> anyhow::Result<Tunnel> {
-        let secret = config::read_key(&self.onion_key)?.expose_seed();
-        let noise = noise().local_private_key(&secret)?.build_responder()?;
-        let mut handshake = Handshake { stream, noise };
-        let period = u64::from_be_bytes(handshake.receive().await?[..].try_into()?);
+    async fn prove(&self, mut stream: Tunnel) -> anyhow::Result<Tunnel> {
+        // The period decides the key. It can be read without one, since the first message isn't encrypted.
+        let greeting = read_frame(&mut stream).await?;
+        let period = u64::from_be_bytes(*greeting.last_chunk().context("it names no period")?);
         let proof = tokio::fs::read(self.proofs.join(period.to_string())).await;
-        handshake.send(&proof.unwrap_or_default()).await?;
+        let proof = proof.unwrap_or_default();
+        let secret = self.secret_for(&proof)?;
+        let mut noise = noise().local_private_key(&secret)?.build_responder()?;
+        noise.read_message(&greeting, &mut [0; 8])?;
+        let mut handshake = Handshake { stream, noise };
+        handshake.send(&proof).await?;
         handshake.finish()
+    }
+
+    /// The lists that were signed before a change of key have the old one.
+    fn secret_for(&self, proof: &[u8]) -> anyhow::Result<[u8; 32]> {
+        let read = |path: &Path| config::read_key(path).map(|key| key.expose_seed());
+        let is_proved =
+            |secret| proof.get(16..48) == Some(&MontgomeryPoint::mul_base_clamped(secret).0);
+        match read(&self.onion_key.with_added_extension("old")) {
+            Ok(old) if is_proved(old) => Ok(old),
+            _ => Ok(read(&self.onion_key)?),
+        }
     }
 }

@@ -277,3 +277,22 @@ fn an_agent_has_the_next_lists_proof_before_the_top_and_makes_up_for_a_list_that
     let _agent = start_agent(net.folder.path(), address);
     await_some("the missed list's proof", || has(missed).then_some(()));
 }
+
+#[test]
+fn a_relay_that_changes_its_key_carries_circuits_of_the_lists_before_and_after() {
+    let net = Routed::start();
+    let before = net.working_path(0);
+    let files = net.files(before[0].addresses()[0]);
+    let [key, new] = ["onion.key", "new.key"].map(|name| files.0.join(name));
+    fs::copy(&key, files.0.with_extension("key.old")).unwrap();
+    let secret = config::read_or_create_key(&new).unwrap().expose_seed();
+    fs::rename(new, key).unwrap();
+    net.build(&before).unwrap();
+
+    await_some("a circuit under the new key", || {
+        let [guard, ..] = net.working_path(0);
+        let proof = fs::read(files.0.join(format!("proofs/{}", guard.period()))).ok()?;
+        let proved = net.client.keys_of(&guard, &proof).ok()?.onion_key;
+        (proved.0 == MontgomeryPoint::mul_base_clamped(secret).0).then_some(())
+    });
+}
