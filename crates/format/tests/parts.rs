@@ -126,7 +126,7 @@ fn a_cache_can_change_nothing_that_it_sends_a_map_client() {
         },
         |it| it.entries[9].ipv4.as_mut().unwrap().set_port(1),
         |it| it.entries[0].ipv6.as_mut().unwrap().set_port(1),
-        |it| assert!((it.entries[0].ipv4.replace("0.0.0.0:0".parse().unwrap())).is_none()),
+        |it| assert!((it.entries[2].ipv4.replace("0.0.0.0:0".parse().unwrap())).is_none()),
         |it| assert!((it.entries[3].ipv6.replace("[::]:0".parse().unwrap())).is_none()),
         |it| it.entries.swap(8, 9),
         |it| it.entries.truncate(19),
@@ -145,6 +145,8 @@ fn a_cache_can_change_nothing_that_it_sends_a_map_client() {
     for (number, lie) in lies.iter().enumerate() {
         let mut sent = sent.clone();
         lie(&mut sent);
+        // Only the swap may be refused for its order. The hash must catch the others.
+        assert_eq!(sent.map().is_none(), number == 11, "lie {number}");
         assert_eq!(sent.verify(), None, "lie {number}");
     }
     for at in 0..sent.midstate.len() {

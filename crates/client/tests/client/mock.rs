@@ -109,7 +109,7 @@ impl Cache {
             let head = format!("HTTP/1.1 200 -\r\ncontent-length: {}\r\n\r\n", annex.len());
             return stream.write_all(&[head.as_bytes(), annex].concat()).await;
         }
-        let wants_outline = request.contains(&wire::in_form(wire::OUTLINE_PATH, form(&request)));
+        let wants_outline = wants_outline(&request);
         let Some(held) = held(&request).or(wants_outline.then_some(0)) else {
             return Ok(());
         };
@@ -295,6 +295,10 @@ pub fn held(head: &str) -> Option<u64> {
     }
     let (_, rest) = head.split_once(&wire::in_form(wire::UPDATE_PREFIX, form(head)))?;
     Some(rest.split([' ', '?']).next()?.parse().unwrap())
+}
+
+pub fn wants_outline(head: &str) -> bool {
+    head.contains(&wire::in_form(wire::OUTLINE_PATH, form(head)))
 }
 
 /// What a plain request asks for.
