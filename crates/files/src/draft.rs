@@ -95,6 +95,12 @@ impl Draft {
         })
     }
 
+    /// If `name` is a draft's, the name of the file that it is for.
+    pub fn target_name(name: &str) -> Option<&str> {
+        let (of, unique) = (name.strip_prefix('.')?.strip_suffix(SUFFIX)?).rsplit_once('.')?;
+        (unique.len() == 8 && unique.bytes().all(|it| it.is_ascii_hexdigit())).then_some(of)
+    }
+
     /// Whether another writer has removed it, so that it can't take the file's place any more.
     pub fn is_cancelled(&self) -> bool {
         !self.path.exists()
@@ -164,9 +170,7 @@ fn drafts_in(folder: &Path) -> impl Iterator<Item = (PathBuf, String)> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries.filter_map(|entry| {
         let name = entry.file_name().to_string_lossy().into_owned();
-        let (of, unique) = (name.strip_prefix('.')?.strip_suffix(SUFFIX)?).rsplit_once('.')?;
-        (unique.len() == 8 && unique.bytes().all(|it| it.is_ascii_hexdigit()))
-            .then(|| (entry.path(), of.into()))
+        Some((entry.path(), Draft::target_name(&name)?.into()))
     })
 }
 

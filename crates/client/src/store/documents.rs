@@ -12,13 +12,15 @@
 //! moment can't set the folder back. No list is believed without being verified again.
 //!
 //! Nor can a second client, however long either is paused. One that removes files first renames them as bases, and
-//! only then looks which are needed. One that writes changes looks afterwards whether their base is still held. So
-//! either the first sees the new file, or the second sees the renaming, and stores its list whole.
+//! only then looks which are needed. One that writes changes makes their draft, and puts it in place only if their
+//! base is then still held. So either the first sees the draft, or the second sees the renaming, and stores its
+//! list whole. Between a client of maps and one of lists, a pause can still cost a download.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::PathBuf;
 
+use lanternway_files::Draft;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
     Form, LeanDocument, Period, Purpose, Statement, Timestamp, Trust, UnverifiedLean, VerifyError,
@@ -157,8 +159,8 @@ impl Store {
             from: Some(from),
             ..Name::whole(document.period(), document.form())
         };
-        config::write_atomically(&self.path(name), &file)?;
-        Ok(self.has_as(from, document.form()))
+        let draft = Draft::write(&self.path(name), &file)?;
+        Ok(self.has_as(from, document.form()) && draft.commit()?)
     }
 
     pub fn mark_used(&self, period: Period) -> Result<(), FileError> {
@@ -184,7 +186,15 @@ impl Store {
                 _ => {}
             }
         }
-        let unneeded = FORMS.map(|form| self.listing(form).unneeded()).concat();
+        let files = self.file_names()?;
+        let names = files
+            .iter()
+            .filter_map(|file| match Draft::target_name(file) {
+                Some(target) => Name::parse(target).filter(|it| it.from.is_some()),
+                None => Name::parse(file),
+            });
+        let listing = |form| Listing(names.clone().filter(|it| it.form == form).collect());
+        let unneeded = FORMS.map(|form| listing(form).unneeded()).concat();
         unneeded
             .into_iter()
             .try_for_each(|name| remove(&self.path(name)))
@@ -251,27 +261,87 @@ mod tests {
 
     use super::*;
 
-    /// A pipe in the base's place pauses the save once it has chosen that base.
+    struct Rig {
+        test: TestNetwork,
+        folder: tempfile::TempDir,
+        store: Store,
+    }
+
+    impl Rig {
+        /// It has stored the lists of periods 1 and 2.
+        fn new() -> Self {
+            let folder = tempfile::tempdir().unwrap();
+            let rig = Self {
+                test: TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60)),
+                store: Store::open(folder.path().into()).unwrap(),
+                folder,
+            };
+            (1..3).for_each(|period| rig.store.save(&rig.list(period), false).unwrap());
+            rig
+        }
+
+        fn list(&self, period: u64) -> LeanDocument {
+            let entries = (0..500).map(entry).collect();
+            (self
+                .test
+                .sign(self.test.body(Period(period), None, entries)))
+            .lean()
+        }
+
+        fn load(&self, period: u64) -> Option<LeanDocument> {
+            (self
+                .store
+                .load_period(Period(period), &self.test.trust(), None))
+            .unwrap()
+        }
+
+        /// A pipe in the base's place pauses the save of period 3 once it has chosen that base.
+        /// The pipe is gone by `meanwhile`, which is given the base's bytes.
+        fn save_paused(&self, meanwhile: impl FnOnce(&[u8])) -> Result<(), FileError> {
+            let base = self.folder.path().join("document-2.from-1");
+            let bytes = fs::read(&base).unwrap();
+            fs::remove_file(&base).unwrap();
+            let made = std::process::Command::new("mkfifo").arg(&base).status();
+            assert!(made.unwrap().success());
+            std::thread::scope(|threads| {
+                let saving = threads.spawn(|| self.store.save(&self.list(3), false));
+                let mut pipe = File::create(&base).unwrap();
+                fs::remove_file(&base).unwrap();
+                meanwhile(&bytes);
+                pipe.write_all(&bytes).unwrap();
+                drop(pipe);
+                saving.join().unwrap()
+            })
+        }
+    }
+
     #[test]
     fn a_list_whose_base_is_removed_during_its_save_is_stored_whole() {
-        let test = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
-        let list = |it| test.sign(test.body(Period(it), None, (0..500).map(entry).collect()));
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::open(folder.path().into()).unwrap();
-        let save = |period| store.save(&list(period).lean(), false).unwrap();
-        (1..3).for_each(save);
-        let base = folder.path().join("document-2.from-1");
-        let bytes = fs::read(&base).unwrap();
-        fs::remove_file(&base).unwrap();
-        let made = std::process::Command::new("mkfifo").arg(&base).status();
-        assert!(made.unwrap().success());
-        std::thread::scope(|threads| {
-            threads.spawn(|| save(3));
-            let mut pipe = File::create(&base).unwrap();
-            fs::remove_file(&base).unwrap();
-            pipe.write_all(&bytes).unwrap();
-        });
-        let loaded = store.load_period(Period(3), &test.trust(), None).unwrap();
-        assert_eq!(loaded, Some(list(3).lean()));
+        let rig = Rig::new();
+        rig.save_paused(|_| {}).unwrap();
+        assert_eq!(rig.load(3), Some(rig.list(3)));
+    }
+
+    /// Whoever found such a list would give up the earlier ones for it, and the folder would be left with none.
+    #[test]
+    fn a_save_that_is_cut_short_shows_no_list_on_a_base_that_is_about_to_be_removed() {
+        let rig = Rig::new();
+        let path = |name| rig.folder.path().join(name);
+        // The whole list then can't be written, as after a kill or on a full disk.
+        fs::create_dir(path("document-3")).unwrap();
+        let give_up = |bytes: &[u8]| fs::write(path("base-2.from-1"), bytes).unwrap();
+        rig.save_paused(give_up).unwrap_err();
+        assert!(rig.load(3).is_none());
+    }
+
+    #[test]
+    fn a_base_is_kept_for_changes_that_are_still_a_draft() {
+        let rig = Rig::new();
+        let changes = chain::next_file(&rig.store.files_of(Period(2), Form::List), &rig.list(3));
+        let path = rig.folder.path().join("document-3.from-2");
+        let draft = Draft::write(&path, &changes.unwrap()).unwrap();
+        rig.store.forget(|period| period < Period(3)).unwrap();
+        assert!(draft.commit().unwrap());
+        assert!(rig.load(3) == Some(rig.list(3)));
     }
 }
