@@ -53,9 +53,10 @@ fn questions_pass_snapshots_which_keep_an_eighth_of_the_processor() {
         }
         turns
     };
-    // Until then it passes for a rush.
-    run(2500);
-    let turns = run(500);
-    let share = f64::from(turns[Class::Large as usize]) / f64::from(turns.iter().sum::<u32>());
-    assert!((0.11..0.14).contains(&share), "{share}");
+    let [_, in_a_rush, _, lasting] = [500, 500, 1500, 500].map(|slices| {
+        let turns = run(slices);
+        f64::from(turns[Class::Large as usize]) / f64::from(turns.iter().sum::<u32>())
+    });
+    assert!((0.027..0.035).contains(&in_a_rush), "{in_a_rush}");
+    assert!((0.11..0.14).contains(&lasting), "{lasting}");
 }
