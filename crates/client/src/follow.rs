@@ -74,7 +74,8 @@ impl Client {
         observe: &mut impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
         let schedule = *self.schedule();
-        let (mut retries, mut watches) = (None, Watches::default());
+        let clock = self.0.settings.clock.clone();
+        let (mut retries, mut watches) = (None, Watches::new(move || clock.machine_time()));
         loop {
             self.reconsider_time().await;
             if retries.is_none() {

@@ -29,7 +29,8 @@ pub(crate) async fn run(
 ) -> Ending {
     let (schedule, policy) = (library.network.schedule(), assignment.policy());
     let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
-    let (mut retries, mut watches) = (Retries::default(), Watches::default());
+    // It never sleeps.
+    let (mut retries, mut watches) = (Retries::default(), Watches::new(Default::default));
     let mut comparer = Comparer {
         library,
         base: assignment.held.clone(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_format::Period;
+use lanternway_format::{Document, Period, Timestamp};
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Incoming, question_id};
 use lanternway_net::seal::{Answer, AnswerKind, QUESTION_BYTES};
 use lanternway_net::{Connecting, Datagrams, Endpoint, Moving, Opening, Transport};
@@ -43,6 +43,28 @@ struct Servers {
     /// Who got each question, and who got any watch.
     asked: Mutex<Vec<u16>>,
     watched: Mutex<BTreeSet<u16>>,
+    /// The questions in all the watches and joins.
+    repeated: Mutex<BTreeSet<[u8; QUESTION_BYTES]>>,
+}
+
+impl Servers {
+    fn new(
+        stage: &Stage,
+        guards: [Conduct; 4],
+        old: &Document,
+        new: &Document,
+        published: Timestamp,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            guards,
+            delta: lanternway_codec::encode_lean(Some(&old.lean()), &new.lean()).to_vec(),
+            published: Instant::now() + published.since(stage.now()),
+            published_s: published.as_secs(),
+            asked: Mutex::default(),
+            watched: Mutex::default(),
+            repeated: Mutex::default(),
+        })
+    }
 }
 
 struct Wires(Arc<Servers>);
@@ -60,7 +82,11 @@ impl Socket {
         let conduct = *(servers.guards.get(usize::from(self.number))).unwrap_or(&Honest);
         let now = Instant::now();
         let has_list = now >= servers.published && !matches!(conduct, Lulling | Calling);
-        match Incoming::parse(request) {
+        let incoming = Incoming::parse(request);
+        if let Some(Incoming::Watch { question, .. } | Incoming::Join { question, .. }) = incoming {
+            servers.repeated.lock().unwrap().insert(*question);
+        }
+        match incoming {
             _ if conduct == Dying && now + SECOND >= servers.published => {}
             Some(
                 Incoming::Question {
@@ -174,14 +200,7 @@ async fn wait_at(guards: [Conduct; 4]) -> Worst {
     for late_ms in (20_000..30_000).step_by(250) {
         let stage = stage.anew();
         let published = stage.top_of(101) + Duration::from_millis(late_ms);
-        let servers = Arc::new(Servers {
-            guards,
-            delta: lanternway_codec::encode_lean(Some(&old.lean()), &new.lean()).to_vec(),
-            published: Instant::now() + published.since(stage.now()),
-            published_s: published.as_secs(),
-            asked: Mutex::default(),
-            watched: Mutex::default(),
-        });
+        let servers = Servers::new(&stage, guards, &old, &new, published);
         let client = stage.client().transport(Wires(servers.clone()));
         let client = client.holding(old.clone()).build().unwrap();
         tokio::select! {
@@ -237,4 +256,28 @@ async fn two_liars_hide_a_list_for_three_polls_at_most_if_the_third_guard_cannot
 async fn a_guard_that_dies_beside_two_liars_is_replaced_within_four_polls() {
     let worst = wait_at([Lulling, Lulling, Dying, Release04]).await;
     assert!(worst.delay < 4 * POLL, "{worst:?}");
+}
+
+/// A machine may wake in another network. Its timers have stood still, and only its clock has gone on.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_slept_repeats_nothing_that_it_sent_before() {
+    let stage = Stage::new(HOUR, FALLBACK..FALLBACK + 4);
+    let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+    let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
+    for sleep in [90 * SECOND, HOUR] {
+        let (stage, slept) = (stage.anew(), Arc::new(Mutex::new(Duration::ZERO)));
+        let servers = Servers::new(&stage, [Lulling; 4], &old, &new, stage.top_of(110));
+        let (timers, gap) = (stage.clone(), slept.clone());
+        let client = stage.client().transport(Wires(servers.clone()));
+        let client = client.clock(move || timers.now() + *gap.lock().unwrap());
+        let following = tokio::spawn(client.holding(old.clone()).build().unwrap().follow());
+        stage.sleep_until(stage.top_of(101) + 300 * SECOND).await;
+        let before = std::mem::take(&mut *servers.repeated.lock().unwrap());
+        *slept.lock().unwrap() = sleep;
+        tokio::time::sleep(300 * SECOND).await;
+        following.abort();
+        let after = servers.repeated.lock().unwrap();
+        assert!(before.len() >= 3 && before.is_disjoint(&after), "{sleep:?}");
+        assert!(after.len() >= 3, "it watches anew after {sleep:?}");
+    }
 }

@@ -6,14 +6,16 @@
 //! - A poll is left out only while every guard that it might go to confirms its watch.
 //! - Once a watch ends, the next download asks all of those guards before it does without the list.
 //! - A guard may call once for each list, so it can't make the client ask without end.
+//!
+//! A watch repeats its question, which would link two addresses. So none outlives the machine's sleep.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
-use lanternway_format::Period;
-use lanternway_net::datagram::{Exchange, Progress};
+use lanternway_format::{Period, Timestamp};
+use lanternway_net::datagram::{Exchange, Progress, WATCH_LEASE};
 use lanternway_net::pull::Token;
 use lanternway_net::seal::Question;
 use lanternway_net::{Datagrams, Endpoint};
@@ -28,9 +30,13 @@ const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(25);
 /// More than any reply to a watch has.
 const REPLY_BYTES: usize = 32;
 
+type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
+
 /// One running client's watches. Give it to each [`Job`], and wait for [`call`](Self::call) between them.
-#[derive(Default)]
-pub struct Watches(Mutex<State>);
+pub struct Watches {
+    state: Mutex<State>,
+    clock: Clock,
+}
 
 #[derive(Default)]
 struct State {
@@ -50,6 +56,9 @@ struct Watch {
     socket: Arc<dyn Datagrams>,
     exchange: Exchange,
     renews: Instant,
+    clock: Clock,
+    /// When it was begun or last renewed.
+    renewed: Timestamp,
     /// Whether it may be sent again at once, with a new token.
     may_repeat: bool,
     confirmed_until: Option<Instant>,
@@ -63,9 +72,17 @@ pub(super) struct Call {
 }
 
 impl Watches {
+    /// Unlike a timer, `clock` must go on while the machine sleeps.
+    pub fn new(clock: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
+        Self {
+            state: Mutex::default(),
+            clock: Arc::new(clock),
+        }
+    }
+
     /// Keeps the watches up, until a guard says that it has the list. Cancelling this loses nothing.
     pub async fn call(&mut self) {
-        let state = self.0.get_mut().unwrap_or_else(PoisonError::into_inner);
+        let state = self.state.get_mut().unwrap_or_else(PoisonError::into_inner);
         let interval = state.interval;
         let mut all = Vec::from_iter(state.open.iter_mut().map(|it| Box::pin(it.call(interval))));
         let call = poll_fn(move |context| {
@@ -91,7 +108,8 @@ impl Watches {
 
     fn covers(&self, attempt: Try) -> bool {
         let state = self.state();
-        let is_confirmed = |it: &&Watch| it.confirmed_until > Some(Instant::now());
+        let is_confirmed =
+            |it: &&Watch| it.confirmed_until > Some(Instant::now()) && !it.has_slept();
         (attempt.witnesses, attempt.wanted) == (Witnesses::NONE, state.quest.1)
             && state.open.iter().filter(is_confirmed).count() >= state.polled.max(1)
     }
@@ -128,6 +146,8 @@ impl Watches {
             socket,
             exchange: Exchange::new(question.clone()),
             renews: Instant::now(),
+            clock: self.clock.clone(),
+            renewed: (self.clock)(),
             may_repeat: false,
             confirmed_until: None,
         });
@@ -153,19 +173,28 @@ impl Watches {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Watch {
+    /// Whether it has gone unrenewed for so long that its guard has forgotten it.
+    fn has_slept(&self) -> bool {
+        (self.clock)() > self.renewed + WATCH_LEASE
+    }
+
     /// A socket's error counts as a loss, so the watch lapses.
     async fn call(&mut self, interval: Duration) -> Call {
         let mut buffer = [0; REPLY_BYTES];
         loop {
             let progress = match timeout_at(self.renews, self.socket.recv(&mut buffer)).await {
-                Ok(Ok(length)) => self.exchange.handle(&buffer[..length]),
+                Ok(Ok(length)) if !self.has_slept() => self.exchange.handle(&buffer[..length]),
                 _ => {
                     sleep_until(self.renews).await;
+                    if self.has_slept() {
+                        return std::future::pending().await;
+                    }
+                    self.renewed = (self.clock)();
                     (self.renews, self.may_repeat) = (Instant::now() + interval, true);
                     send_unless_full(&*self.socket, &self.exchange.watch());
                     continue;
@@ -193,7 +222,8 @@ impl Watch {
 
 impl Drop for Watch {
     fn drop(&mut self) {
-        for farewell in (self.exchange.join([]).iter()).filter(|_| self.confirmed_until.is_some()) {
+        let is_kept = self.confirmed_until.is_some() && !self.has_slept();
+        for farewell in (self.exchange.join([]).iter()).filter(|_| is_kept) {
             send_unless_full(&*self.socket, farewell);
         }
     }
