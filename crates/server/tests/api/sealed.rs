@@ -30,7 +30,7 @@ fn documents() -> (lanternway_format::testing::TestNetwork, Vec<Document>) {
     (test, documents)
 }
 
-fn host(limits: Limits) -> (Host, Vec<Document>) {
+pub fn host(limits: Limits) -> (Host, Vec<Document>) {
     let (test, documents) = documents();
     (Host::open(&test, &documents, limits), documents)
 }
