@@ -234,6 +234,9 @@ fn summarise(
         history,
         history.stage.begin(round)..history.stage.begin(round + 1),
     );
+    // What was seen served is the list's, which map clients don't fetch.
+    let holds_lists =
+        history.stage.scenario.settings(round).clients.holds == lanternway_format::Form::List;
     let needed = |behind| {
         let size = tally.wave.body_bytes.iter().find(|(lag, _)| *lag == behind);
         size.map(|(_, bytes)| *bytes as usize)
@@ -263,8 +266,14 @@ fn summarise(
         view: tally.view,
         fan_out_s: tally.fan_out(&history.stage, &hindered),
         relays: tally.relays,
-        delta_bytes: tally.delta_bytes.or(needed(Some(1))),
-        snapshot_bytes: tally.snapshot_bytes.or(needed(None)),
+        delta_bytes: tally
+            .delta_bytes
+            .filter(|_| holds_lists)
+            .or(needed(Some(1))),
+        snapshot_bytes: tally
+            .snapshot_bytes
+            .filter(|_| holds_lists)
+            .or(needed(None)),
         peer_bytes: tally.traffic.iter().filter_map(spread).collect(),
         uploads_refused: uploads.failed_once,
         uploads,
