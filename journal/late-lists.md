@@ -1,5 +1,7 @@
 # Late lists
 
+Polls are now the fallback, since [guards call](guards-call-when-a-late-list-comes.md).
+
 ## The problem
 
 Until a late list has reached everyone, two lists are in use. In 0.1 a client that missed doubled its pause up to half a

@@ -1,5 +1,7 @@
 # A waiting client holds one place in one line
 
+Its misses and several rules are overtaken by [hearing every guard](hearing-every-guard.md), [less padding](padding-to-the-fragment.md) and [calls](guards-call-when-a-late-list-comes.md).
+
 ## The problem
 
 When caches were full or briefly down, clients' retries crowded out the answers. Two seconds without caches cost 22, and ten times the clients took 6.5 floors.
