@@ -36,8 +36,25 @@ Each rule was switched off in `default`, `third-fails-behind`, `all-caches-resta
 Five special cases went, and five came: three above, the [padding after silence](padding-to-the-fragment.md#what-it-costs), and hearing a second source if the first ignored the question.
 So the machine still has more rules than that of 0.4.
 
+The ablation had no far clients, and that was a mistake. Over five seeds on true paths, `far-and-slow` went from 10.1 to 10.8 without the spare connection, and to 11.6 with all changes of the time.
+The rest isn't traced. Cold clients of `range-calm` took 1.8 in place of 1.2 or 1.3 on two seeds of four, which isn't traced either.
+
+## All together
+
+These compare 811632ef with ee47a612, which also has other work on pulls and fragments.
+
+| Warm; cold | Simple paths | True paths |
+|---|---|---|
+| `default` | 0.50 to 0.50; 1.34 to 1.36 | 0.84 to 0.71; 2.37 to 2.08 |
+| `lasting-overload` | 8.7 to 9.0 | 29% gave up, and now 9.5 |
+| `ten-times-the-clients` | 10.4 to 9.1 | 13.4 to 9.6 |
+| `all-caches-restart` | 3.58 to 3.42; 7.8 to 6.5 | 4.0 to 3.6; 7.1 to 6.3 |
+| `third-fails` | 2.18 to 2.21; 6.8 to 6.8 | 3.9 to 2.8; 7.2 to 7.1 |
+| `third-fails-behind` | 3.4 to 3.0; 9.5 to 9.7 | 7.2 to 5.1; 11.0 to 11.1, on a slightly earlier build |
+
 ## What failed
 
+- **A spare connection only while nothing has been heard,** to win `far-and-slow` back. It gave 11.9.
 - **Dropping a second place that isn't better.** Ten times the clients took 12.2 in place of 10.9.
 - **Letting slow clients pass in a cache's line,** by their own time to download. For deltas `grown` went from 11.5 to 13.2. For snapshots alone its cold wait went from 45 to between 40 and 44.5, on 300 clients. That is too little for a claim that no cache can check.
 - **Asking a third fallback sooner in a cold start.** `third-fails-behind` went from 9.5 to 10.2.
