@@ -87,9 +87,6 @@ impl Client {
             }
             let pacer = retries.get_or_insert_with(Retries::default);
             let attempt = pacer.next_try(&schedule, self.period_reached(), self.now());
-            if watches.stand_in_for(attempt).await {
-                continue;
-            }
             let (result, miss) = self.download(attempt, &watches).await;
             let is_split = (result.as_ref()).is_ok_and(|it| it.report.other_base.is_some());
             observe(result);

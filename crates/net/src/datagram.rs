@@ -29,7 +29,7 @@ pub const MAX_PARTS: u8 = 5;
 pub const MAX_LINE_WAIT: Duration = Duration::from_secs(30);
 /// The same for a client of release 0.4, which [proves](prove) its address with a padded question.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
-/// How long a server keeps a [watch](Exchange::watch) that isn't renewed.
+/// The longest that a server keeps a [watch](Exchange::watch).
 pub const WATCH_LEASE: Duration = Duration::from_secs(60);
 /// How many times its own length a datagram from an unproved address may earn.
 pub const AMPLIFICATION: usize = 3;

@@ -41,9 +41,6 @@ pub(crate) async fn run(
         let newest = comparer.newest.clone();
         let (now, newest_period) = (assignment.now(), newest.as_deref().map(Held::period));
         let attempt = retries.next_try(schedule, newest_period, now);
-        if watches.stand_in_for(attempt).await {
-            continue;
-        }
         let job = Job {
             starts_with_map: false,
             caches: newest

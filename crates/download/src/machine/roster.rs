@@ -112,7 +112,7 @@ impl<'a> Roster<'a> {
         let mut unseen_guards = guards.active(job.caches, job.newest, &mut rng);
         unseen_guards.reverse();
         // A guard that calls is asked first. The others are heard too, or liars could take all the turns.
-        let caller = job.watches.and_then(Watches::ended);
+        let caller = job.watches.and_then(Watches::caller);
         unseen_guards.sort_by_key(|guard| Some(guard) == caller.as_ref());
         Self {
             guards,
@@ -143,7 +143,9 @@ impl<'a> Roster<'a> {
             _ => 1,
         };
         let absent = self.denials();
-        if absent >= guards_needed.max(self.least_denials) {
+        // A silent guard may be the only honest one of those that are polled.
+        let least_denials = (self.least_denials).max(POLLED_GUARDS * self.silent().min(1));
+        if absent >= guards_needed.max(least_denials) {
             self.unseen_guards.clear();
         }
         if absent > 0 && self.witnesses.count == 0 && self.unseen_guards.is_empty() {

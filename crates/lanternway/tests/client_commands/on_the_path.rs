@@ -31,7 +31,10 @@ fn exchanges(site: &Site) -> Vec<Seen> {
     let (seconds, rest): (Vec<_>, Vec<_>) = site.seen().into_iter().partition(is_second);
     for mut second in seconds {
         if let Seen::Datagram { bytes, .. } = &mut second {
-            assert_eq!(bytes.len(), 406);
+            // Only the last part is short. A client that has fallen further behind sends more.
+            let is_third = |seen: &Seen| matches!(seen, Seen::Datagram { bytes: it, .. } if it[..2] == [1, 2] && it[2..10] == bytes[2..10]);
+            let is_last = !rest.iter().any(is_third);
+            assert_eq!(bytes.len(), if is_last { 406 } else { DATAGRAM_BYTES });
             bytes.resize(DATAGRAM_BYTES, 0);
             bytes[1] = 0;
         }

@@ -3,7 +3,7 @@
 //! Each watches at several servers, and goes to the first that calls. A server calls about as fast as it can
 //! serve, and in an order of its own, so the crowd divides itself among the servers by their room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
@@ -88,9 +88,12 @@ impl<'a> Questions<'a> {
 
     async fn call_in_turn(&self) {
         let (archive, uplink) = (&self.downloads.archive, &self.downloads.uplink);
-        let ranks = Vec::from_iter(self.watchers.all().keys().copied());
+        // A client polls each guard within a fifth of a period, and then leaves its old watch without a word.
+        let (now, fresh) = (Instant::now(), archive.schedule().length / 5);
+        let turn = |(rank, it): (&Rank, &Watcher<'_>)| (now - it.renewed > fresh, *rank);
+        let ranks = BTreeSet::from_iter(self.watchers.all().iter().map(turn));
         let mut due = Instant::now();
-        for rank in ranks {
+        for (_, rank) in ranks {
             let wish = |it: &Watcher<'_>| Some((it.peer, sealed::item(self.downloads, &it.ask)?));
             let Some((peer, item)) = self.watchers.all().get(&rank).and_then(wish) else {
                 continue;
@@ -112,8 +115,7 @@ impl<'a> Questions<'a> {
         }
     }
 
-    /// One that is renewed after its list has come is called out of turn. So a lost call, or a flood of
-    /// watchers, costs no more than the time between two polls did.
+    /// One whose list has come meanwhile is called out of turn.
     fn confirm_or_call(&self, mut watcher: Watcher<'a>) {
         let Watcher { peer, id, .. } = watcher;
         if sealed::item(self.downloads, &watcher.ask).is_some() {
