@@ -10,7 +10,7 @@ use lanternway_format::{
     Period, PublicKey, Rank, RankedHandover, Seat, Signature, Stamp, Timestamp, testing,
 };
 use lanternway_protocol::{
-    Claim, Equivocation, PeerVersion, Quorum, Signed, Topic, View, message::*,
+    Action, Claim, Equivocation, PeerVersion, Quorum, Signed, Topic, View, message::*,
 };
 
 const DIGEST: Digest = Digest([1; 32]);
@@ -83,6 +83,23 @@ fn release_0_4_is_sent_a_pong_only_by_one_that_has_kept_its_memory() {
         newest,
     };
     assert_eq!(sent, [Some(pong.encode()), None, None, None]);
+}
+
+/// A lost disk is noticed only by its marker, so word of a stored upload must wait for that.
+#[test]
+fn no_word_of_a_stored_upload_passes_a_record_or_a_marker() {
+    use MessageKind::*;
+    for message in of_release_0_4() {
+        let (to, lane, bytes) = (key(0), message.lane(), message.encode());
+        let (sending, kind) = (
+            Action::Send { to, lane, bytes },
+            MessageKind::from(&message),
+        );
+        let needs_marker = matches!(kind, Stamp | Backing | Holdings | HasDocument);
+        let needs_record = needs_marker || matches!(kind, Accept | Hold | Certificate);
+        assert!(!(needs_record && sending.is_prompt()), "{kind:?}");
+        assert!(!(needs_marker && sending.is_unstamped()), "{kind:?}");
+    }
 }
 
 fn of_release_0_4() -> Vec<Message> {
