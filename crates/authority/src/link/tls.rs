@@ -11,7 +11,7 @@ use lanternway_format::{
 use lanternway_net::Clock;
 use lanternway_protocol::PeerVersion;
 use rustls::{
-    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, ServerConfig,
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, NamedGroup, ServerConfig,
     SignatureAlgorithm, SignatureScheme,
     client::{
         ResolvesClientCert, Resumption,
@@ -53,10 +53,13 @@ pub fn endpoints(
         reason = "ring lacks post-quantum secrecy, but peers exchange nothing secret"
     )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
+    // A listener picks P-384 if that is offered. It is dear, and after a partition all lanes shake hands at once.
+    let mut offered = (*provider).clone();
+    (offered.kx_groups).retain(|it| it.name() == NamedGroup::X25519);
     let versions = [&rustls::version::TLS13];
 
     // A resumed session would skip the check for revocation.
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
+    let mut client = ClientConfig::builder_with_provider(offered.into())
         .with_protocol_versions(&versions)
         .expect("ring has TLS 1.3")
         .dangerous()

@@ -73,3 +73,14 @@ async fn ends_with_no_version_in_common_refuse_each_other_by_name() {
     let cause = crate::link::dial::explain(&connecting.await.unwrap_err());
     assert!(cause.contains("another version of the peer"), "{cause}");
 }
+
+#[tokio::test]
+async fn a_handshake_uses_the_cheapest_curve_and_needs_no_second_hello() {
+    let (a, b) = pair(&network());
+    let socket = TcpStream::connect(b.address).await.unwrap();
+    let connecting = (a.links.shared.connector).connect(b.address.ip().into(), socket);
+    let (_, session) = connecting.await.unwrap().into_inner();
+    let curve = session.negotiated_key_exchange_group().unwrap().name();
+    assert_eq!(curve, rustls::NamedGroup::X25519);
+    assert_eq!(session.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
