@@ -19,6 +19,11 @@ use crate::{Message, certified::Date, context::Context, effects::Effects, messag
 /// How many of one origin's certificates are remembered. An honest one has far fewer under way.
 const MAX_REMEMBERED: usize = 256;
 
+/// The first and the longest wait before asking again. A stamp is held back for as long at any period, so these don't
+/// shrink with it. Each certificate has 72 questions, and quicker repeats kept busy authorities busy.
+const FIRST_WAIT: Duration = Duration::from_millis(125);
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
 /// One origin's certificates that we have lately stored, oldest first.
 #[derive(Default)]
 pub(super) struct Backing {
@@ -59,7 +64,7 @@ impl Backing {
             give_up: cx.after(cx.timing.upload),
             backers: BTreeMap::new(),
             ask_again: Duration::ZERO,
-            wait: cx.timing.grace / 4,
+            wait: FIRST_WAIT,
         };
         push(&mut self.held_back, held_back);
     }
@@ -95,7 +100,7 @@ impl Backing {
                 return false;
             }
             if effects.every(&mut each.ask_again, each.wait) {
-                each.wait = (2 * each.wait).min(cx.timing.resend);
+                each.wait = (2 * each.wait).min(LONGEST_WAIT);
                 let mut others = cx.peers();
                 others.retain(|peer| !each.backers.contains_key(peer));
                 effects.send_to(&others, Message::AskBacking(each.question));
