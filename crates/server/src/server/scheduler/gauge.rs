@@ -3,9 +3,10 @@
 //! Clients that pull tell what they have lost. If most lost much at the same moment, what did
 //! arrive then is the link's true rate. But they are strangers, and may lie or have bad lines of
 //! their own. So a range's word idles no more of the link than its flood could fill, and a cut that
-//! doesn't end the losses is taken back. See journal/a-cache-that-heeds-its-losses.md.
+//! doesn't end the losses is taken back. A moment's outage ends by itself, so no cut goes below what
+//! the link has just carried. See journal/a-cache-that-heeds-its-losses.md.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Range;
 
@@ -22,11 +23,17 @@ const CHANCE_BYTES: f64 = 14_500.0;
 const HELD_S: f64 = 1.0;
 /// So the longest lasts a minute.
 const MAX_WITNESSES: usize = 60;
+/// A link has shown that it can carry the mean of this many spans. A router's queue could take in a single one.
+const CARRIED_SPANS: usize = 5;
+/// What witnesses take is averaged over this time. With more, they could rest and then flood what they had left.
+const TAKEN_S: f64 = 0.25;
 
 pub(super) struct Gauge {
     stated_bytes_per_s: f64,
     /// The latest last.
     spans: VecDeque<Span>,
+    /// What each of the spans before those carried.
+    carried_bytes: [f64; CARRIED_SPANS],
     cut: Option<Cut>,
 }
 
@@ -34,18 +41,24 @@ pub(super) struct Gauge {
 struct Span {
     began_s: f64,
     sent_bytes: f64,
-    /// The part of those that was pulled, and the part of that which was lost.
-    pulled_bytes: f64,
+    /// The part of those that each range pulled.
+    pulled: BTreeMap<Range, Pulled>,
+}
+
+#[derive(Default)]
+struct Pulled {
+    bytes: f64,
     lost_bytes: f64,
-    pullers: BTreeSet<Range>,
-    losers: BTreeSet<Range>,
 }
 
 struct Cut {
     began_s: f64,
     witnesses: BTreeSet<Range>,
-    /// What they have been sent since, which leaves less of their shares for the cut.
+    /// What they had lately been sent at `taken_s`, which leaves less of their shares for the cut.
     taken_bytes: f64,
+    taken_s: f64,
+    /// The most that the link carried just before.
+    carried_bytes_per_s: f64,
     /// The least that arrived in any span. `None` once losses have outlasted the cut.
     arrived_bytes_per_s: Option<f64>,
 }
@@ -55,6 +68,7 @@ impl Gauge {
         Self {
             stated_bytes_per_s,
             spans: VecDeque::new(),
+            carried_bytes: [0.0; _],
             cut: None,
         }
     }
@@ -62,12 +76,15 @@ impl Gauge {
     /// How fast to send.
     pub(super) fn bytes_per_s(&mut self, now_s: f64) -> f64 {
         (self.cut).take_if(|cut| now_s > cut.began_s + HELD_S * cut.witnesses.len() as f64);
-        let lowered = self.cut.as_ref().and_then(|cut| {
+        self.retire(now_s);
+        let lowered = self.cut.as_mut().and_then(|cut| {
+            cut.taken_bytes *= ((cut.taken_s - now_s) / TAKEN_S).exp();
+            cut.taken_s = now_s;
             let share = cut.witnesses.first()?.share();
-            let used =
-                cut.taken_bytes / self.stated_bytes_per_s / (now_s - cut.began_s).max(REPORTED_S);
+            let used = cut.taken_bytes / TAKEN_S / self.stated_bytes_per_s;
             let left = (1.0 - share * cut.witnesses.len() as f64 + used).clamp(share, 1.0);
-            Some(cut.arrived_bytes_per_s?.max(left * self.stated_bytes_per_s))
+            let found = cut.arrived_bytes_per_s?.max(cut.carried_bytes_per_s);
+            Some(found.clamp(left * self.stated_bytes_per_s, self.stated_bytes_per_s))
         });
         lowered.unwrap_or(self.stated_bytes_per_s)
     }
@@ -90,9 +107,7 @@ impl Gauge {
 
     /// Notes that some of those were pulled.
     pub(super) fn note_pulled(&mut self, now_s: f64, range: Range, bytes: f64) {
-        let span = self.present(now_s);
-        span.pulled_bytes += bytes;
-        span.pullers.insert(range);
+        self.present(now_s).pulled.entry(range).or_default().bytes += bytes;
     }
 
     /// Notes that `range` has lost bytes that it pulled at `sent_s`.
@@ -100,36 +115,90 @@ impl Gauge {
         let Some(span) = self.spans.iter_mut().rfind(|span| span.began_s <= sent_s) else {
             return;
         };
-        span.lost_bytes += bytes;
-        span.losers.insert(range);
-        let loss = span.lost_bytes / span.pulled_bytes;
-        let is_over = now_s >= span.began_s + SPAN_S;
-        let is_heavy = span.lost_bytes > span.pulled_bytes * HEAVY_LOSS + CHANCE_BYTES;
-        if !is_over || !is_heavy || 2 * span.losers.len() <= span.pullers.len() {
+        (span.pulled.entry(range)).and_modify(|it| it.lost_bytes += bytes);
+        if now_s < span.began_s + SPAN_S
+            || !span.is_heavy()
+            || 2 * span.losers().count() <= span.pulled.len()
+        {
             return;
         }
         let cut = self.cut.get_or_insert_with(|| Cut {
             began_s: now_s,
             witnesses: BTreeSet::new(),
             taken_bytes: 0.0,
+            taken_s: now_s,
+            carried_bytes_per_s: 0.0,
             arrived_bytes_per_s: Some(self.stated_bytes_per_s),
         });
         let room = MAX_WITNESSES - cut.witnesses.len();
-        cut.witnesses.extend(span.losers.iter().take(room));
-        let arrived = span.sent_bytes * (1.0 - loss) / SPAN_S;
+        cut.witnesses.extend(span.losers().take(room));
+        let arrived = span.sent_bytes * (1.0 - span.loss()) / SPAN_S;
         cut.arrived_bytes_per_s = (cut.arrived_bytes_per_s)
             .filter(|_| span.began_s < cut.began_s + REPORTED_S)
             .map(|least| least.min(arrived));
     }
 
+    /// Drops the spans whose losses have all been reported.
+    fn retire(&mut self, now_s: f64) {
+        while let Some(span) = (self.spans).pop_front_if(|it| now_s >= it.began_s + REPORTED_S) {
+            self.carried_bytes.rotate_right(1);
+            self.carried_bytes[0] = span.carried_bytes();
+            if let Some(cut) = self.cut.as_mut().filter(|cut| span.began_s < cut.began_s) {
+                let mean = self.carried_bytes.iter().sum::<f64>() / CARRIED_SPANS as f64;
+                cut.carried_bytes_per_s = cut.carried_bytes_per_s.max(mean / SPAN_S);
+            }
+        }
+    }
+
     fn present(&mut self, now_s: f64) -> &mut Span {
         if (self.spans.back()).is_none_or(|span| now_s >= span.began_s + SPAN_S) {
-            self.spans.retain(|span| now_s < span.began_s + REPORTED_S);
+            self.retire(now_s);
             self.spans.push_back(Span {
                 began_s: now_s,
                 ..Span::default()
             });
         }
         self.spans.back_mut().expect("one has just been added")
+    }
+}
+
+impl Span {
+    fn is_heavy(&self) -> bool {
+        let all = self.all();
+        all.lost_bytes > all.bytes * HEAVY_LOSS + CHANCE_BYTES
+    }
+
+    /// The ranges that lost much themselves. A liar could otherwise borrow those that lost a packet.
+    fn losers(&self) -> impl Iterator<Item = Range> {
+        let losers = self.pulled.iter().filter(|(_, it)| it.loss() > HEAVY_LOSS);
+        losers.map(|(range, _)| *range)
+    }
+
+    /// One host's burst can be most of a span, so no range counts for more than another.
+    fn loss(&self) -> f64 {
+        let sum: f64 = self.pulled.values().map(Pulled::loss).sum();
+        self.all().loss().min(sum / self.pulled.len() as f64)
+    }
+
+    /// What it shows the link to have carried. Without pulls, nobody would have reported a loss.
+    fn carried_bytes(&self) -> f64 {
+        let all = self.all();
+        match all.bytes > CHANCE_BYTES && all.loss() <= HEAVY_LOSS {
+            true => self.sent_bytes * (1.0 - all.loss()),
+            false => 0.0,
+        }
+    }
+
+    fn all(&self) -> Pulled {
+        Pulled {
+            bytes: self.pulled.values().map(|it| it.bytes).sum(),
+            lost_bytes: self.pulled.values().map(|it| it.lost_bytes).sum(),
+        }
+    }
+}
+
+impl Pulled {
+    fn loss(&self) -> f64 {
+        (self.lost_bytes / self.bytes).min(1.0)
     }
 }

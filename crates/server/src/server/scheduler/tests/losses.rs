@@ -1,5 +1,6 @@
 //! What clients' reports of losses do to the pace.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use super::*;
@@ -67,11 +68,56 @@ fn liars_idle_no_more_than_their_shares_and_nothing_while_they_use_those() {
     let lied_to = || {
         let mut link = Link::new();
         let pace = pull(&mut link, 350, |tick| tick % 4, |_, _| 1.0);
-        assert!((0.75..1.0).contains(&pace), "{pace}");
+        assert!(pace >= 0.75, "{pace}");
         link
     };
     let (honest, mixed) = (|tick| 4 + tick % 40, |tick| tick % 16);
-    assert!(pull(&mut lied_to(), 3000, honest, |_, _| 0.0) >= 0.75);
+    assert!((0.75..0.76).contains(&pull(&mut lied_to(), 3000, honest, |_, _| 0.0)));
     assert_eq!(pull(&mut lied_to(), 4100, honest, |_, _| 0.0), 1.0);
     assert!(pull(&mut lied_to(), 1500, mixed, |_, _| 0.0) > 0.99);
+}
+
+#[test]
+fn a_moments_outage_does_not_slow_a_link_that_has_just_carried_more() {
+    for (sound_ms, out_ms) in [(3000, 100), (3000, 250), (3000, 700), (600, 250)] {
+        let (mut link, now) = (Link::new(), Cell::new(0));
+        let everyone = |tick| {
+            now.set(tick);
+            tick % 40
+        };
+        let loss = |_, _| f64::from((sound_ms..sound_ms + out_ms).contains(&now.get()));
+        let pace = pull(&mut link, sound_ms + 1200, everyone, loss);
+        assert!(pace > 0.95, "{pace} after {out_ms} ms");
+    }
+}
+
+/// A host's burst is most of a span, and on most lines a packet is lost now and then.
+#[test]
+fn one_liar_cannot_borrow_the_light_losses_of_others() {
+    for others in [3, 30] {
+        let who = |tick| match tick % 100 {
+            turn if turn < others => 1 + (tick / 100 * others + turn) % 200,
+            _ => 0,
+        };
+        let loss = |range, _| if range == 0 { 1.0 } else { 0.02 };
+        let pace = pull(&mut Link::new(), 900, who, loss);
+        assert!(pace >= 15.0 / 16.0, "{pace} beside {others}");
+    }
+}
+
+#[test]
+fn one_liar_hardly_deepens_a_true_cut() {
+    let who = |tick| if tick % 10 < 3 { tick % 100 } else { 0 };
+    let loss = |range, pace| if range == 0 { 1.0 } else { 1.0 - 0.5 / pace };
+    let pace = pull(&mut Link::new(), 900, who, loss);
+    assert!(pace > 0.5 - 1.0 / 16.0, "{pace}");
+}
+
+#[test]
+fn liars_that_rest_and_then_flood_do_not_get_their_shares_twice() {
+    let mut link = Link::new();
+    pull(&mut link, 350, |tick| tick % 8, |_, _| 1.0);
+    link.idle(5000);
+    let pace = pull(&mut link, 1000, |tick| tick % 16, |_, _| 0.0);
+    assert!(pace > 0.9, "{pace}");
 }
