@@ -7,6 +7,8 @@ use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{Document, Period, Timestamp, VoidPeriods};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, HISTORY_DOCUMENTS};
+use rand::rngs::StdRng;
+use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use tempfile::TempDir;
 
 use crate::support::{HOUR, chain, relays};
@@ -254,4 +256,42 @@ fn a_folder_of_snapshots_opens_whole_and_goes_on_with_deltas() {
     // Release 0.4 reads format 2, and stops at any later one.
     let format = |period| read(period)[b"lanternway archive\n".len()];
     assert_eq!([3, 4, 5].map(format), [2, 3, 3]);
+}
+
+/// Some periods have no document, and some documents are passed over by the next. A period whose file is lost gets
+/// another document, while the first may still be a base.
+#[test]
+fn gaps_twins_and_losses_in_any_order_leave_every_other_document_whole() {
+    let (test, random) = (network(), &mut StdRng::seed_from_u64(1));
+    let mut stored = Stored::new(Vec::new(), 0);
+    let (mut archive, mut period) = (stored.open(), 0);
+    for step in 1..=HISTORY_DOCUMENTS as u32 + 72 {
+        let sign = |period, parent: Option<&Document>| {
+            let entries = (step..step + RELAYS).map(entry).collect();
+            test.sign(test.body(Period(period), parent, entries))
+        };
+        period += random.random_range(1..=2);
+        let parent = stored.documents.iter().nth_back(random.random_range(0..2));
+        let document = sign(period, parent);
+        archive.insert(document.clone()).unwrap();
+        stored.documents.push(document);
+        let expired = stored.documents.len().saturating_sub(HISTORY_DOCUMENTS);
+        stored.documents.drain(..expired);
+        if step % 4 == 0 {
+            let periods = Vec::from_iter(stored.documents.iter().map(|it| it.period().0));
+            let bytes = |period: &u64| stored.path(*period).metadata().unwrap().len();
+            let lost = *periods.choose_weighted(random, bytes).unwrap();
+            match random.random() {
+                true => flip(&stored.path(lost), |_| 0),
+                false => fs::remove_file(stored.path(lost)).unwrap(),
+            }
+            let twin = sign(lost, None);
+            archive = stored.open();
+            assert!(archive.insert(twin.clone()).unwrap());
+            stored.documents[periods.binary_search(&lost).unwrap()] = twin;
+            assert!(step % 40 > 0 || stored.whole() == periods, "{step}");
+        }
+    }
+    stored.files(".base-1").iter().for_each(|it| damage(it));
+    assert_eq!(stored.whole().len(), HISTORY_DOCUMENTS);
 }
