@@ -1,5 +1,7 @@
 # A cache that heeds its losses
 
+[A later entry](the-gauge-believed-too-much.md) corrects what this one says of strangers.
+
 ## The problem
 
 A cache that states twice its link sends a third more than the link carries. Deltas are lost with the rest, and `overstated` took 1.4 s warm and 6 s cold, against targets of 0.7 and 3.

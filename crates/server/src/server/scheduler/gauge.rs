@@ -23,7 +23,7 @@ const CHANCE_BYTES: f64 = 14_500.0;
 const HELD_S: f64 = 1.0;
 /// So the longest lasts a minute.
 const MAX_WITNESSES: usize = 60;
-/// A link has shown that it can carry the mean of this many spans. A router's queue could take in a single one.
+/// A link has a rate once it has carried it in this many spans in a row. A router's queue could take in fewer.
 const CARRIED_SPANS: usize = 5;
 /// What witnesses take is averaged over this time. With more, they could rest and then flood what they had left.
 const TAKEN_S: f64 = 0.25;
@@ -144,8 +144,8 @@ impl Gauge {
             self.carried_bytes.rotate_right(1);
             self.carried_bytes[0] = span.carried_bytes();
             if let Some(cut) = self.cut.as_mut().filter(|cut| span.began_s < cut.began_s) {
-                let mean = self.carried_bytes.iter().sum::<f64>() / CARRIED_SPANS as f64;
-                cut.carried_bytes_per_s = cut.carried_bytes_per_s.max(mean / SPAN_S);
+                let least = self.carried_bytes.into_iter().fold(f64::MAX, f64::min);
+                cut.carried_bytes_per_s = cut.carried_bytes_per_s.max(least / SPAN_S);
             }
         }
     }
