@@ -112,7 +112,7 @@ fn code<C: Coder>(
 
     let (mut models, blank) = ([Model::new(), Model::new()], blank());
     let (mut before, mut last_newcomer) = (old.entries.iter().peekable(), blank.clone());
-    for (index, line) in lean.entries.iter().enumerate() {
+    for (index, line) in LeanEntry::walk(&lean.entries).enumerate() {
         while before.next_if(|old| old.id() < line.id).is_some() {}
         let (old, new) = (
             before.next_if(|old| old.id() == line.id),

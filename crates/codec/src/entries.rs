@@ -26,8 +26,8 @@ pub(crate) fn encode(
 ) -> Result<(), DecodeError> {
     let renaming = Renaming::new(old, new);
     let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
-    let mut rest = new.iter().peekable();
-    for entry in old {
+    let mut rest = LeanEntry::walk(new).peekable();
+    for entry in LeanEntry::walk(old) {
         while let Some(next) = rest.next_if(|next| next.id < entry.id) {
             joined.push(next);
         }
@@ -40,7 +40,8 @@ pub(crate) fn encode(
     let (mut fields, mut changes) = (Fields::new(old), Changes::new());
     let mut newcomers = Newcomers::new(old, joined.len());
     newcomers.rehearse(&mut fields)?;
-    for (entry, successor) in old.iter().zip(successors) {
+    let successors = LeanEntry::walk_by(&successors, |successor| *successor);
+    for (entry, successor) in LeanEntry::walk(old).zip(successors) {
         let successor = successor.map(|successor| renaming.apply(successor));
         let successor = successor.as_deref();
         if changes.code_touched(encoder, entry, successor != Some(entry)) {
@@ -71,7 +72,7 @@ pub(crate) fn decode(
     let mut newcomers = Newcomers::new(old, count);
     newcomers.rehearse(&mut fields)?;
     let mut changed = Vec::new();
-    for (index, entry) in old.iter().enumerate() {
+    for (index, entry) in LeanEntry::walk(old).enumerate() {
         if changes.code_touched(decoder, entry, false) {
             changed.push((index, changes.code(decoder, &mut fields, entry, None)?));
         }

@@ -23,8 +23,8 @@ impl Renaming {
     /// Names each family of `new` as most deltas want it: as a member's was in the base.
     pub(crate) fn new(old: &[LeanEntry], new: &[LeanEntry]) -> Self {
         let (mut names, mut taken) = (HashMap::default(), HashSet::default());
-        let mut old = old.iter().peekable();
-        for entry in new {
+        let mut old = LeanEntry::walk(old).peekable();
+        for entry in LeanEntry::walk(new) {
             let Some(family) = entry.family else { continue };
             let name = names.entry(family).or_insert(None);
             if name.is_none() {

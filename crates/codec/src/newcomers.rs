@@ -36,8 +36,7 @@ pub(crate) struct Newcomers<'a> {
 impl<'a> Newcomers<'a> {
     pub(crate) fn new(base: &'a [LeanEntry], count: usize) -> Self {
         let base = if count == 0 { &[] } else { base };
-        let by_place = base
-            .iter()
+        let by_place = LeanEntry::walk(base)
             .zip(0..)
             .map(|(entry, index)| place(entry.ipv4) << 31 | index)
             .collect();

@@ -79,6 +79,42 @@ impl LeanEntry {
         self.flags.contains(Flags::RUNNING | Flags::VALID)
     }
 
+    /// The entries in order, for a loop that reads each. It [preloads](Self::preload) them in batches.
+    #[inline]
+    pub fn walk(entries: &[Self]) -> impl ExactSizeIterator<Item = &Self> {
+        Self::walk_by(entries, |entry| Some(entry))
+    }
+
+    /// The same, for items that may each lead to an entry.
+    #[inline]
+    pub fn walk_by<T>(
+        items: &[T],
+        entry_of: impl Fn(&T) -> Option<&Self>,
+    ) -> impl ExactSizeIterator<Item = &T> {
+        const BATCH: usize = 32;
+        items.iter().enumerate().map(move |(index, item)| {
+            if index % BATCH == 0 {
+                let batch = items[index..].iter().take(BATCH);
+                batch.filter_map(&entry_of).for_each(Self::preload);
+            }
+            item
+        })
+    }
+
+    /// Brings its fields into the processor's cache. A list's entries are scattered in memory, and a loop that
+    /// branches on each would wait for them one at a time. Loads that nothing depends on wait together.
+    #[inline]
+    pub fn preload(&self) {
+        let policy = self.policy.as_str().as_ptr().addr() as u8;
+        std::hint::black_box(policy ^ self.id.0[0] ^ self.onion_key.0[16] ^ self.flags.bits());
+    }
+
+    /// Whether one is a clone of the other. Unlike a comparison, this never waits for memory.
+    #[inline]
+    pub fn is_shared_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Whether the two are alike in all but id, onion key, flags and weight.
     #[inline]
     pub fn has_settings_of(&self, other: &Self) -> bool {
@@ -104,7 +140,7 @@ impl LeanEntry {
     ///
     /// So a family's name costs no bytes on the wire, and yet no outsider can take it.
     pub fn name_families(entries: &mut [Self]) {
-        let families = Families::of(entries.iter().map(|entry| (entry.id, entry.family)));
+        let families = Families::of(Self::walk(entries).map(|entry| (entry.id, entry.family)));
         for entry in entries {
             entry.set_family(families.name(entry.family));
         }
@@ -170,7 +206,7 @@ impl Body {
 
     /// Whether that is `lean`.
     pub(crate) fn has_lean(&self, lean: &LeanBody) -> bool {
-        let mut pairs = self.with_families().zip(&lean.entries);
+        let mut pairs = self.with_families().zip(LeanEntry::walk(&lean.entries));
         self.with_entries::<()>(Vec::new()) == lean.with_entries(Vec::new())
             && self.entries.len() == lean.entries.len()
             && pairs.all(|((entry, family), line)| entry.has_line(family, line))

@@ -73,7 +73,7 @@ pub(crate) fn write_body(body: &Body, annex: Option<Digest>, out: &mut impl Sink
 /// The same for a document of format 2 without its annex.
 pub(crate) fn write_lean(body: &LeanBody, annex: Digest, out: &mut impl Sink) {
     out.buffer().extend(render_header(body, Some(annex)));
-    (body.entries.iter()).for_each(|entry| entry_line::write(entry, out.buffer()));
+    LeanEntry::walk(&body.entries).for_each(|entry| entry_line::write(entry, out.buffer()));
 }
 
 /// A whole text, given all that comes before its entries.

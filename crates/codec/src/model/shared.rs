@@ -119,7 +119,7 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
             return Some(*index);
         }
         let ((base, field), mut previous) = (self.base?, None);
-        for entry in &base[self.indexed..] {
+        for entry in LeanEntry::walk(&base[self.indexed..]) {
             let (held, index) = (field(entry), self.indexed);
             self.indexed += 1;
             // Most entries have the commonest value, and comparing is cheaper than hashing.

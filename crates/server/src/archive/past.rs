@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternway_format::{Flags, LeanBody, LeanEntry, Period};
+use lanternway_format::{Flags, LeanBody, LeanEntry, LeanFields, Period};
 
 /// A usual week of 80,000 relays keeps a seventh of this. It is about 100 MB.
 const MAX_KEPT_ENTRIES: usize = 500_000;
@@ -15,6 +15,8 @@ const MAX_KEPT_ENTRIES: usize = 500_000;
 pub(super) struct Past<N> {
     newest: Option<(Arc<LeanBody>, N)>,
     steps: BTreeMap<Period, Step<N>>,
+    /// Old bodies mostly come latest first, so the next is compared with this one.
+    last_added: Option<Arc<LeanBody>>,
 }
 
 /// How to make a body from that of a later period.
@@ -41,18 +43,20 @@ struct Tweak {
     flags: Flags,
 }
 
-/// An entry with those two fields replaced. It is small, so a step takes microseconds.
+/// An entry, perhaps with those two fields replaced. It is small, so a step takes microseconds.
 #[derive(Clone, Copy)]
 struct Row<'a> {
     entry: &'a LeanEntry,
-    weight: u32,
-    flags: Flags,
+    tweak: Option<&'a Tweak>,
 }
 
 impl<N> Default for Past<N> {
     fn default() -> Self {
-        let (newest, steps) = Default::default();
-        Self { newest, steps }
+        Self {
+            newest: None,
+            steps: BTreeMap::new(),
+            last_added: None,
+        }
     }
 }
 
@@ -70,7 +74,8 @@ impl<N: Clone> Past<N> {
             step.apply(&rows, &mut spare);
             std::mem::swap(&mut rows, &mut spare);
         }
-        let entries = rows.into_iter().map(Row::to_entry).collect();
+        let rows = LeanEntry::walk_by(&rows, |row| Some(row.entry));
+        let entries = rows.map(|row| row.to_entry()).collect();
         Some((last.header.with_entries(entries).into(), last.note.clone()))
     }
 
@@ -79,6 +84,7 @@ impl<N: Clone> Past<N> {
             self.newest = Some((body, note));
             return;
         };
+        let last_added = self.last_added.take();
         if body.period > newest.period {
             let (_, old_note) = self
                 .newest
@@ -88,10 +94,13 @@ impl<N: Clone> Past<N> {
             self.steps.insert(newest.period, step);
         } else if body.period < newest.period {
             let nearest = self.steps.range(body.period.next()..).next();
-            let later = nearest.and_then(|(period, _)| self.get(*period));
-            let later = later.map_or(newest, |(later, _)| later);
-            let step = Step::between(&later, &body, note);
+            let later = nearest.and_then(|(&period, _)| {
+                let at_hand = last_added.filter(|last| last.period == period);
+                at_hand.or_else(|| Some(self.get(period)?.0))
+            });
+            let step = Step::between(&later.unwrap_or(newest), &body, note);
             self.steps.insert(body.period, step);
+            self.last_added = Some(body);
         }
         while self.kept_entries() > MAX_KEPT_ENTRIES {
             self.steps.pop_first();
@@ -124,6 +133,10 @@ impl<N> Step<N> {
         };
         let mut rest = from.entries.iter().peekable();
         for (entry, index) in to.entries.iter().zip(0..) {
+            if rest.next_if(|old| old.is_shared_with(entry)).is_some() {
+                kept += 1;
+                continue;
+            }
             while rest.next_if(|old| old.id < entry.id).is_some() {
                 splice(&mut kept, true, None);
             }
@@ -165,26 +178,24 @@ impl<N> Step<N> {
             from = &rest[usize::from(splice.removes)..];
         }
         for tweak in &self.tweaks {
-            let row = &mut to[tweak.index as usize];
-            (row.weight, row.flags) = (tweak.weight, tweak.flags);
+            to[tweak.index as usize].tweak = Some(tweak);
         }
     }
 }
 
 impl<'a> Row<'a> {
     fn of(entry: &'a LeanEntry) -> Self {
-        Self {
-            entry,
-            weight: entry.weight,
-            flags: entry.flags,
-        }
+        Self { entry, tweak: None }
     }
 
     fn to_entry(self) -> LeanEntry {
-        let mut entry = self.entry.clone();
-        if (entry.weight, entry.flags) != (self.weight, self.flags) {
-            (entry.weight, entry.flags) = (self.weight, self.flags);
+        match self.tweak {
+            Some(&Tweak { weight, flags, .. }) => LeanEntry::from(LeanFields {
+                weight,
+                flags,
+                ..LeanFields::clone(self.entry)
+            }),
+            None => self.entry.clone(),
         }
-        entry
     }
 }

@@ -119,7 +119,12 @@ impl Disk {
         let base = self.base(header.base.unwrap_or(itself)).ok()?;
         let delta = encode_from(Some(&base.document), document);
         let is_short = delta.len() * BASE_TO_DELTA <= base.snapshot_bytes;
-        (is_short && self.keep_twice(base.id).is_ok()).then_some((base.id, delta))
+        // While history is fetched, the base's files would otherwise be read again many times a second.
+        let is_safe = || {
+            header.base.is_some() && document.period() < neighbour
+                || self.keep_twice(base.id).is_ok()
+        };
+        (is_short && is_safe()).then_some((base.id, delta))
     }
 
     pub(super) fn read(&self, period: Period) -> Result<UnverifiedDocument, ArchiveError> {
