@@ -1,5 +1,7 @@
 # A cache's core and memory
 
+What it says of memory and of building deltas is overtaken by [every delta ahead](every-delta-ahead.md).
+
 ## Replies a second
 
 Every refresh is a new connection, so its set-up is most of the cost. The first version (f5e1fa3) was built for that:

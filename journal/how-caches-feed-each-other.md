@@ -1,5 +1,7 @@
 # How caches feed each other
 
+The search is no longer the first remedy for silent sources: see [glances](a-few-caches-drew-only-silent-sources.md).
+
 ## The problem
 
 A document should reach 99% of 400 caches within a second. With 4,000, an authority's uplink must not grow tenfold, and
