@@ -10,7 +10,7 @@ Modelled are round trips of 40 to 280 ms, the uplinks of `grown`, slow start, an
 Two inputs are measured on real processes:
 
 - In `grown`, authorities served 0.10 to 0.18 s after the sixth signature, and 20 caches 0.44 to 0.55 s after it, on three seeds. The test allows authorities a whole second.
-- At 80,000 relays one cache passed a document on in 0.11 to 0.12 s (`bench/archive.py`). The test charges 0.3 s, for slower cores.
+- At 80,000 relays one cache passed a document on in 0.11 to 0.15 s (`bench/archive.py`). The test charges 0.3 s, for slower cores.
 
 ## What it showed
 
@@ -35,5 +35,5 @@ Several sources send the same delta at once, and the second was decoded before t
 
 ## A miss
 
-If a quarter of the relays change keys, the delta is about 420 kB. With 5% of caches and three authorities silent, the last cache then has it after **7.2 s**.
+If a quarter of the relays change keys, the test's delta has 420 kB; the benchmark's, scaled down, has 440. With 5% of caches and three authorities silent, the last cache then has it after **7.2 s**.
 An authority's 100 Mbit/s need 3.2 s for 96 copies, and the model lets all of them finish last. Sending to a few followers first would let caches start sooner. That wasn't built, since the list is not in use for another 17 s, even with periods of a minute.
