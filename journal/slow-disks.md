@@ -46,6 +46,7 @@ The lab's program has its own `fsync` and `fdatasync`, which sleep first. A prel
 | Seed 3 | 7.5 | 6.6 | **13.8, and the checker found one authority 0.3 s late** |
 
 That last round was decided only in its third view. In its run a vote, a check and a merge each took up to 1.5 s, five times as long as in seed 1's, so I suspect the overloaded machine. Its logs were not kept.
+Seed 3 was run once more for its logs, alone on three cores, and served after 9.3, 8.8 and 9.5 s. Its merges were nearly as slow, so that run neither confirms the guess nor undoes the miss.
 
 ## What remains
 
