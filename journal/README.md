@@ -21,6 +21,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Telling a dead link from a slow one](telling-a-dead-link-from-a-slow-one.md). A new connection is dialled beside a stalled one, in place of a heartbeat.
 - [What the simulator found in the protocol](protocol-faults.md). The counter-examples, and the fix for each.
 - [Negotiating peer messages](negotiating-peer-messages.md).
+- [A healed round ran out of processor](a-healed-round-ran-out-of-processor.md).
+- [An authority's CPU at 80,000 relays: 12 s is missed](an-authoritys-cpu-is-mostly-probes.md).
+- [Every signed list is final: a path not taken](every-signed-list-is-final.md).
+- [Four slow disks stopped the list](slow-disks.md).
 
 ## Keys and hand-overs
 
@@ -69,6 +73,13 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Parameters that may be zero or negative](parameters-that-may-be-zero-or-negative.md).
 - [Each list commits to its ancestors](the-log-of-ancestors.md).
 - [One line lets a map client check the signatures](the-parts-line.md).
+- [A map's signatures are checked before its entries are read](a-map-is-verified-before-it-is-expanded.md).
+- [A review of maps and key proofs](a-review-of-maps-and-key-proofs.md).
+- [How a map is held and travels](how-a-map-travels.md).
+- [Relays prove their keys, and every client checks](key-proofs.md).
+- [The bytes of a map, and of long lags](the-bytes-of-a-map.md).
+- [The grown network with maps](the-grown-network-with-maps.md).
+- [The signed header decides whether a client holds the map](the-map-client.md).
 
 ## Caches
 
@@ -80,6 +91,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Finding the real uplink](finding-the-real-uplink.md). How release 0.2's caches measured their own link. Release 0.3 [dropped that](sharing-the-public-port.md).
 - [A cache's core and memory](a-caches-core-and-memory.md). What limits replies a second, and why snapshots go by `sendfile`.
 - [A cache that does more with one core](a-cache-that-does-more-with-one-core.md).
+- [A cache that heeds its losses](a-cache-that-heeds-its-losses.md).
+- [A few of 2,000 caches drew only silent sources](a-few-caches-drew-only-silent-sources.md).
 
 ## Downloading
 
@@ -101,6 +114,17 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Busy authorities confirmed no list](busy-authorities-confirmed-no-list.md).
 - [A holder that restarts](a-holder-that-restarts.md).
 - [A pull that lost a burst crawled](a-pull-that-lost-a-burst-crawled.md).
+- [A delta's first flight was taken for one packet](a-flight-is-not-one-packet.md).
+- [A list that was dated ahead passed through the origin](a-list-dated-ahead-passed-through-the-origin.md).
+- [A watch outlived the machine's sleep](a-watch-outlived-a-sleep.md).
+- [Changes could rest on a base that was about to go](changes-on-a-base-that-was-about-to-go.md).
+- [Deltas on disk, and a base in two files](deltas-on-disk.md).
+- [Every delta ahead, from what changed](every-delta-ahead.md).
+- [Guards call when a late list comes](guards-call-when-a-late-list-comes.md).
+- [A client in a long line hears every guard](hearing-every-guard.md).
+- [A question is padded to the fragment](padding-to-the-fragment.md).
+- [Streams back off under load](streams-back-off.md).
+- [An outage or one liar could slow a cache through its gauge](the-gauge-believed-too-much.md).
 
 ## The client
 
@@ -137,6 +161,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A generator that keeps time through failures](a-generator-that-keeps-time.md).
 - [A lab that tells the truth](a-lab-that-tells-the-truth.md).
 - [The line on real sockets](the-line-on-real-sockets.md).
+- [The herd on separate machines](the-herd-on-separate-machines.md).
 
 ## Bugs
 
@@ -290,6 +315,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A forgotten upload is posted again](a-forgotten-upload-is-posted-again.md).
 - [Six authorities confirm the list that a receipt is judged by](six-authorities-confirm-the-list-for-a-receipt.md).
 - [Renewals were never probed again](renewals-were-never-probed-again.md).
+- [Late uploads outlive upgrades and lost disks](late-uploads-outlive-upgrades-and-disks.md).
+- [One authority is enough for a receipt](one-authority-is-enough-for-a-receipt.md).
 
 ### Keys and committees
 
@@ -474,6 +501,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client that was shown a second list never took a true one](a-split-list-locked-its-victim-out.md).
 - [Only the authorities settle the time](only-the-authorities-settle-the-time.md).
 - [A list expired while `fetch` waited for its annex](a-list-expired-while-its-annex-was-awaited.md).
+- [A client holds one copy of an entry, and no text](a-client-holds-one-copy-of-an-entry.md).
+- [A stalled or slow state folder kept a client on an old list](a-list-does-not-wait-for-a-stalled-folder.md).
+- [A client stores a list as its changes](a-list-is-stored-as-its-changes.md).
+- [A path read the whole list](a-path-read-the-whole-list.md).
+- [A claim to a departed guard's address had a new guard drawn](claims-to-a-guards-address-drew-new-guards.md).
 
 ### Downloads
 
@@ -559,6 +591,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One datagram from port 0 ended a socket's batching](one-datagram-ended-a-sockets-batching.md).
 - [Long replies gave a range three times its share](long-replies-outran-a-ranges-share.md).
 - [A proxy that ignored the query served one snapshot for a year](a-proxy-ignored-the-query.md).
+- [What had a deadline waited behind a herd's refusals](deadlines-waited-behind-refusals.md).
 
 ### Commands and pages
 

@@ -1,5 +1,7 @@
 # Guards call when a late list comes
 
+Watches are no longer renewed, and no longer replace polls. [The last section](#watches-are-not-renewed) says why.
+
 ## The problem
 
 A late list waited for each client's next poll. It reached 99% in 4.1 s, at 16 requests a client. The targets were 1.5 s and 6.
@@ -39,3 +41,17 @@ Two guards that never call hide nothing, since the third does. A lost call costs
 Confirmations aren't sealed. Someone on the paths to all three guards can forge them and drop the calls, until the client next asks its witnesses, once a period. Before, silence would have sent it to them at the next poll.
 
 A watch keeps one port and one question for up to a period. If the client's address changes meanwhile, its guard and the path can link the two addresses. Polls didn't allow that.
+
+## Watches are not renewed
+
+That link between two addresses is something that a cache or the path would learn for a gain in speed, which we don't allow. Ending watches after a sleep narrowed it, but a router can change a client's address while it is awake.
+A renewal without the question would still show the port. So a watch is now sent once, just after its denial, and the polls go on as they did. Each leaves a new watch on a new port. That also ends the forger's way to hide a list for a period.
+
+| `late-list`, simulated and shrunk sixteen times | Simple paths | True paths |
+|---|---|---|
+| Renewed, on seed 1 | 1.50 s, 8.5 requests | 2.53 s, 12.3 |
+| Sent once | 1.76, 1.50 and 1.76 s on seeds 1 to 3; 16 requests | 2.78 s, 22 |
+
+So the target of 6 requests is missed by as much as before. With hourly periods each guard is polled every 270 s and keeps a watch for 60, so calls reach at most two thirds of the clients, and the p99 stays near the polls' (reasoned).
+
+Without renewals, a test showed a fault of the polls themselves: beside two liars, a third guard that died hid the list for 37 s. A poll that meets a silent guard now needs three guards' denials.
