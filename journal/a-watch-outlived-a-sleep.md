@@ -1,5 +1,7 @@
 # A watch outlived the machine's sleep
 
+Watches are no longer renewed, which also ends what remains below. The check of the clock stays.
+
 ## The problem
 
 A client that waits for a late list renews its watch with the same sealed question and the same token. Timers stand still while a machine sleeps.
