@@ -58,3 +58,5 @@ Commit `2aa7ca0` ran on 30 quiet cores, with seeds 58310 to 58312. The generator
 | Its floors | 6.5, 0.7, 0.05 | 20.0, 16.6, 13.8 |
 
 The first seed is what the simulation gave, so building no longer delays anyone. What is left is the order in which full links serve their clients.
+
+In one simulated run at `cec5558`, `grown-fifth-leaves` gave 1.95 s warm and 16.4 s cold. That of `grown-new-keys` was stopped after 100 s on one core, so it has no figure.
