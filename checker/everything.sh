@@ -9,7 +9,7 @@ faults=(checker/scenarios/*.toml scenarios/{all-stopped,bad-caches,bad-follower,
     scenarios/{empty-disk,five-cut-off,frozen-caches,hand-overs,hang-up,holding-back,key-renewal,late-vote,liars}.toml
     scenarios/{padded-certificates,partitions}.toml
     scenarios/{restored-backup,revoked-acceptance,second-list,slow-authority,slow-disks,slow-links,two-faced}.toml
-    scenarios/{upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml
+    scenarios/{throttled-to-a-trickle,throttled-with-a-burst,upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml
     scenarios/admission/{full-list,honest-operators,squatters,unmeasured-weight}.toml)
 # These are busy throughout, and would starve the others.
 loads=(scenarios/{flood,throwaway-retirements}.toml scenarios/admission/{bought-bytes,bought-capacity,oversized-list}.toml)

@@ -12,6 +12,7 @@ use lanternway_format::{
 };
 use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{EndpointError, Transport, wire};
+use tokio::time::{Instant, timeout_at};
 
 /// How long [`upload_to_any`] waits for one authority at all.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -47,6 +48,7 @@ pub fn upload_order<'a>(trust: &'a Trust, profile: &Profile) -> Vec<&'a Member> 
 ///
 /// One that is silent for `patience` stays in the race while the next is asked. A caller with many
 /// uploads open needs much of it, or it multiplies the load just when the authorities are slow.
+/// Each that takes longer than that to say that it is unavailable makes the wait longer by as much.
 /// The search ends early when more authorities than can lie report an [`UploadError::Conflict`], or an
 /// [`UploadError::NewCommittee`].
 pub async fn upload_to_any(
@@ -81,18 +83,35 @@ pub(crate) async fn upload_noting(
     let mut untried = authorities.iter();
     let mut pending = FuturesUnordered::new();
     let mut failures = Vec::new();
+    let (mut next_turn, mut wait) = (Instant::now(), patience);
     loop {
-        if let Some(&authority) = untried.next() {
+        let asked = Instant::now();
+        if (pending.is_empty() || next_turn <= asked)
+            && let Some(&authority) = untried.next()
+        {
+            next_turn = asked + wait;
             pending.push(async move {
                 (
                     authority,
+                    asked,
                     upload(transport, trust, authority, descriptor, TIMEOUT).await,
                 )
             });
         }
-        match tokio::time::timeout(patience, pending.next()).await {
-            Ok(Some((_, Ok(acknowledgement)))) => return Ok(acknowledgement),
-            Ok(Some((authority, Err(error)))) => {
+        let until = if untried.len() == 0 {
+            asked + TIMEOUT
+        } else {
+            next_turn
+        };
+        match timeout_at(until, pending.next()).await {
+            Ok(Some((.., Ok(acknowledgement)))) => return Ok(acknowledgement),
+            Ok(Some((authority, asked, Err(error)))) => {
+                // One that tried for long and in vain is a sign of overload, which haste would add to.
+                if matches!(error, UploadError::Unavailable(_)) && asked.elapsed() >= patience {
+                    (next_turn, wait) = (next_turn + patience, wait + patience);
+                } else {
+                    next_turn = Instant::now();
+                }
                 tracing::debug!(authority = %authority.name, %error, "no receipt");
                 note(&authority.name, &error);
                 failures.push((authority.name.clone(), error));

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use lanternway_format::{Epoch, Period, Trust};
-use lanternway_protocol::{Action, Event, Input, Node, Now};
+use lanternway_protocol::{Action, Event, Input, Node, Now, Pace};
 use lanternway_server::Archive;
 use tokio::runtime::Handle;
 
@@ -62,10 +62,15 @@ impl Driver {
     /// Runs until the inbox is closed or the committer is gone.
     pub fn run(mut self) -> Result<(), Closed> {
         let (mut wait, mut turn) = (Duration::ZERO, SHORTEST_TURN);
+        let mut next_pace = Duration::ZERO;
         loop {
             let mut ordered = Vec::new();
             self.handle_inputs(wait, turn, &mut ordered)?;
             let started = since_boot();
+            if started >= next_pace {
+                next_pace = started + Pace::INTERVAL;
+                (self.node).handle(Input::Pace(self.links.pace()), machine_clocks());
+            }
             self.node.handle(Input::Tick, machine_clocks());
             turn = (4 * (since_boot() - started)).clamp(SHORTEST_TURN, LONGEST_TURN);
             self.take_actions(Source::Uploads, &mut ordered)?;

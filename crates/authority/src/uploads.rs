@@ -104,6 +104,7 @@ impl Uploads {
                 bytes,
             };
             self.state.inbox.push(Source::Uploads, vec![upload], room);
+            let _posted = Posted(self, ticket);
             outcome.await
         };
         // The protocol answers every ticket in time, unless the disk holds it up.
@@ -124,5 +125,17 @@ impl Uploads {
 
     fn waiting(&self) -> MutexGuard<'_, HashMap<u64, oneshot::Sender<Outcome>>> {
         self.waiting.lock().expect("no holder panics")
+    }
+}
+
+/// A ticket that the protocol has been given. If its request ends unanswered, the protocol is told.
+struct Posted<'a>(&'a Uploads, u64);
+
+impl Drop for Posted<'_> {
+    fn drop(&mut self) {
+        let Self(uploads, ticket) = *self;
+        if uploads.waiting().remove(&ticket).is_some() {
+            (uploads.state.inbox).push(Source::Uploads, vec![Input::HungUp { ticket }], None);
+        }
     }
 }

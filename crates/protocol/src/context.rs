@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub founding: Founding,
     pub merge_versions: MergeVersions,
     pub timing: Timing,
+    /// The latest [`Pace::wait`](crate::Pace::wait).
+    pub link_wait: Duration,
     /// The time that the authority goes by, which leaves out unconfirmed jumps of the system clock.
     pub now: Now,
     /// In order of serial. An older key signs until a newer one's certificate begins.
@@ -45,6 +47,7 @@ impl Context {
             committee: trust.committee().clone(),
             timing: Timing::new(trust.network().schedule()),
             trust,
+            link_wait: Duration::ZERO,
             distrusted: Distrusted::default(),
             answers: Answers::default(),
             founding: Founding::default(),

@@ -35,6 +35,7 @@ enum Answer {
     Conflict(u32),
     Status(u16, &'static str),
     Silence,
+    Overloaded,
     Wait { seconds: u32 },
 }
 
@@ -101,6 +102,9 @@ impl Authorities {
                 .status(429)
                 .header("retry-after", seconds)
                 .body("over budget".into()),
+            Answer::Overloaded => (reply.status(503))
+                .extension(mock::Late(Duration::from_secs(5)))
+                .body("no quorum in time".into()),
             Answer::Silence => return None,
         };
         Some(reply.unwrap())

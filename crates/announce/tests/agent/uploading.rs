@@ -66,6 +66,15 @@ async fn one_good_authority_among_silent_busy_and_lying_ones_is_found() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn overloaded_authorities_are_soon_asked_one_at_a_time() {
+    let start = tokio::time::Instant::now();
+    let authorities = Authorities::new(|_, _| Answer::Overloaded);
+    authorities.first_outcome().await.unwrap_err();
+    // The third is asked after 4 s, and each later one when the last has answered.
+    assert_eq!(start.elapsed().as_secs(), 4 + 7 * 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn five_stamps_are_no_receipt() {
     let (cause, is_refusal) = Authorities::new(|_, _| Answer::Receipt { stamps: 5 })
         .first_outcome()

@@ -21,7 +21,10 @@ use tracing::debug;
 
 use super::{
     credential::Credential,
-    frame::{FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES, MESSAGE_OVERHEAD_BYTES, OUTRANKED},
+    frame::{
+        ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES,
+        MESSAGE_OVERHEAD_BYTES, OUTRANKED,
+    },
     shared::{Channel, INBOUND_BUDGET_BYTES, Inbound, Shared},
 };
 use crate::inbox::Source;
@@ -29,9 +32,6 @@ use crate::inbox::Source;
 /// Connections that have not proved a key yet. One more closes the oldest from the busiest address.
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// Acknowledgements are at least this far apart, and this close while the protocol is behind.
-const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Having read this much more, the listener acknowledges at once, to keep a fast link full.
 const ACKNOWLEDGEMENT_BYTES: u64 = 256 << 10;
@@ -60,12 +60,7 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
     let mut connection = shared.acceptor.accept(socket).await?;
     let credential = Credential::of_peer(connection.get_ref().1);
     let lane = LANES.get(usize::from(connection.read_u8().await?));
-    let channel = lane.and_then(|lane| {
-        shared
-            .channels()
-            .get(&(credential.identity, *lane))
-            .cloned()
-    });
+    let channel = lane.and_then(|lane| shared.channel(credential.identity, *lane));
     let channel = channel.ok_or_else(|| io::Error::other("it names an unknown lane"))?;
     let number = connection.read_u128().await?;
 

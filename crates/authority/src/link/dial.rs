@@ -154,19 +154,19 @@ impl Dialler<'_> {
                 info!(peer = %self.channel.name(), "the link is up again");
             }
             let stalled = async {
-                match waiting_since {
-                    Some(since) => {
-                        sleep_until(
-                            since
-                                + if delivered {
-                                    PATIENCE.current()
-                                } else {
-                                    patience
-                                },
-                        )
-                        .await
-                    }
-                    None => std::future::pending().await,
+                let Some(since) = waiting_since else {
+                    return std::future::pending().await;
+                };
+                let due = since
+                    + if delivered {
+                        PATIENCE.current()
+                    } else {
+                        patience
+                    };
+                sleep_until(due).await;
+                // On full links a silence is most likely a queue, which handshakes would make longer.
+                while Instant::now() < due + self.shared.proven_wait() {
+                    sleep(DIAL_INTERVAL).await;
                 }
                 self.channel.traffic.up.store(false, Relaxed);
                 self.dial().await
@@ -334,7 +334,7 @@ async fn send_on(
         shared.inbox.push(source, vec![connected], None);
     }
     let (reader, writer) = tokio::io::split(connection);
-    let mut reading = pin!(read_acknowledgements(reader, channel, progress));
+    let mut reading = pin!(read_acknowledgements(reader, channel, shared, progress));
     let error = tokio::select! {
         Err(error) = write_frames(writer, channel, shared, progress) => {
             // A peer that refuses our key says why and hangs up, and a write may be the first to notice.
@@ -365,7 +365,8 @@ async fn write_frames(
     let number = *shared.number.lock().expect("no holder panics");
     writer.write_u128(number).await?;
     loop {
-        let next = channel.outbox().start_next();
+        let urgent_bytes = shared.urgent_bytes(channel.peer);
+        let next = channel.outbox().start_next(Instant::now(), urgent_bytes);
         let Some(message) = next else {
             writer.flush().await?;
             tokio::select! {
@@ -389,6 +390,7 @@ async fn write_frames(
 async fn read_acknowledgements(
     reader: impl AsyncRead,
     channel: &Channel,
+    shared: &Shared,
     progress: &watch::Sender<Progress>,
 ) -> io::Result<Infallible> {
     let mut reader = pin!(reader);
@@ -403,13 +405,19 @@ async fn read_acknowledgements(
         }
         {
             let mut outbox = channel.outbox();
-            let delivered = outbox.acknowledge(stream_bytes);
+            let delivered = outbox.acknowledge(stream_bytes, Instant::now(), shared.repeat_pause);
             progress.send_modify(|progress| {
                 progress.delivered |= delivered;
                 progress.waiting_since = outbox.awaits_acknowledgement().then(Instant::now);
             });
         }
         channel.outbox_changed.notify_one();
+        if channel.lane == Lane::Round
+            && let Some(uploads) = shared.channel(channel.peer, Lane::Uploads)
+            && uploads.outbox().backlog_bytes() > 0
+        {
+            uploads.outbox_changed.notify_one();
+        }
         // A flood of acknowledgements must not keep the thread from other peers.
         tokio::task::yield_now().await;
     }

@@ -15,5 +15,8 @@ pub const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// How long a dialler may have nothing to say before it sends an empty frame.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
+/// Acknowledgements are at least this far apart, and this close while the protocol is behind.
+pub const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(200);
+
 /// In place of an acknowledgement: a host with a higher number has this lane.
 pub const OUTRANKED: u64 = u64::MAX;

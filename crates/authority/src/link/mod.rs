@@ -17,6 +17,7 @@ mod accept;
 mod credential;
 mod dial;
 mod frame;
+mod gauge;
 mod held;
 mod outbox;
 mod roster;
@@ -33,7 +34,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{Epoch, Network, PublicKey, Signer, Trust, Word};
 use lanternway_net::{Clock, Endpoint, Tcp};
-use lanternway_protocol::{Lane, message::Number};
+use lanternway_protocol::{Lane, Pace, Timing, message::Number};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -72,11 +73,13 @@ impl Links {
             Trust::new(network.clone()),
             signer.borrow().identity,
         ));
+        let repeat_pause = 3 * Timing::new(network.schedule()).resend;
         let (connector, acceptor) = tls::endpoints(network, signer, roster.subscribe(), clock);
         let shared = Arc::new(Shared {
             connector,
             acceptor,
             roster: roster.subscribe(),
+            repeat_pause,
             inbox,
             channels: Mutex::default(),
             number: Mutex::default(),
@@ -145,10 +148,31 @@ impl Links {
 
     /// Queues a message without waiting. It may be lost or delivered twice.
     pub fn send(&self, to: PublicKey, lane: Lane, bytes: Bytes) {
-        let channel = self.shared.channels().get(&(to, lane)).cloned();
-        if let Some(channel) = channel {
+        if let Some(channel) = self.shared.channel(to, lane) {
             channel.outbox().push(bytes, Instant::now());
             channel.outbox_changed.notify_one();
+        }
+    }
+
+    /// What the best links can take that make a quorum. The others must not hold it up.
+    pub fn pace(&self) -> Pace {
+        let (now, mut rooms, mut waits) = (Instant::now(), Vec::new(), Vec::new());
+        for peer in self.peers_where(|_| true) {
+            let lanes = [Lane::Round, Lane::Uploads].map(|lane| self.shared.channel(peer, lane));
+            if let [Some(round), Some(uploads)] = lanes {
+                let (round, uploads) = (round.outbox(), uploads.outbox());
+                rooms.push(uploads.room_bytes(round.backlog_bytes()));
+                waits.push(uploads.wait(now).max(round.wait(now)));
+            }
+        }
+        rooms.sort_unstable_by(|a, b| b.cmp(a));
+        waits.sort_unstable();
+        let needed = self.roster.borrow().trust.committee().quorum() - 1;
+        let wait = waits.into_iter().take(needed).max().unwrap_or_default();
+        Pace {
+            room_bytes: rooms.into_iter().take(needed).min().unwrap_or(usize::MAX),
+            // Links on which nothing arrives are dead, and not full.
+            wait: wait.min(self.shared.proven_wait()),
         }
     }
 

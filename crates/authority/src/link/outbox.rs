@@ -3,93 +3,151 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use lanternway_protocol::PeerVersion;
+use lanternway_protocol::{Lane, PeerVersion};
 use tokio::time::Instant;
 
-use super::frame::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES};
+use super::{
+    frame::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES},
+    gauge::Gauge,
+};
 
 /// Above this, the oldest waiting messages are dropped. The newest always stays.
 const MAX_WAITING_BYTES: usize = 4 << 20;
 
 /// No further message starts while this much is unacknowledged.
-const MAX_IN_FLIGHT_BYTES: u64 = 2 << 20;
+const MAX_IN_FLIGHT_BYTES: usize = 2 << 20;
 
-/// Older messages are not carried over to a new connection: the protocol sends what still matters.
-const MAX_CARRIED_AGE: Duration = Duration::from_secs(3);
+/// An older message is not carried over to a new connection, nor started on the uploads' lane: the protocol
+/// repeats what still matters.
+const MAX_AGE: Duration = Duration::from_secs(3);
 
 /// How many of the latest messages a new one is compared with.
 const REPEAT_WINDOW: usize = 32;
 
+/// On an idle lane a repeat this short always goes, since peers count only on a leader that they hear each second.
+const SIGN_OF_LIFE_BYTES: usize = 400;
+
 #[derive(Default)]
 pub struct Outbox {
+    /// Whether its messages have no deadline, and so give way.
+    is_paced: bool,
     /// The present connection's. A message may wait for the next, and the peer may have another release by then.
     version: PeerVersion,
     waiting: VecDeque<Queued>,
     waiting_bytes: usize,
-    /// Each with the offset of its end in the connection's stream.
-    in_flight: VecDeque<(u64, Queued)>,
+    in_flight: VecDeque<Flight>,
+    /// The latest that arrived after queueing, each with when it may be repeated.
+    delivered: VecDeque<(Bytes, Instant)>,
     started_bytes: u64,
     acknowledged_bytes: u64,
+    gauge: Gauge,
 }
 
 struct Queued {
     bytes: Bytes,
+    queued_at: Instant,
+    /// When it was last repeated.
     offered_at: Instant,
 }
 
+struct Flight {
+    message: Queued,
+    /// The offset of its end in the connection's stream.
+    end: u64,
+    started_at: Instant,
+    acknowledged_before: u64,
+}
+
 impl Outbox {
-    /// Queues a message, unless the same bytes are still on their way: on a slow link the
+    pub fn new(lane: Lane) -> Self {
+        Self {
+            is_paced: lane == Lane::Uploads,
+            ..Self::default()
+        }
+    }
+
+    /// Queues a message, unless the same bytes are still on their way, or have just crossed a full link. The
     /// protocol's repeats would otherwise crowd out its news.
     pub fn push(&mut self, bytes: Bytes, now: Instant) {
-        let in_flight = self.in_flight.iter_mut().map(|(_, queued)| queued);
+        self.delivered.retain(|(_, until)| now < *until);
+        if self.backlog_bytes() + bytes.len() > SIGN_OF_LIFE_BYTES
+            && self.delivered.iter().any(|(same, _)| *same == bytes)
+        {
+            return;
+        }
+        let in_flight = self.in_flight.iter_mut().map(|it| &mut it.message);
         let mut latest = in_flight.chain(&mut self.waiting).rev().take(REPEAT_WINDOW);
         if let Some(same) = latest.find(|queued| queued.bytes == bytes) {
             same.offered_at = now;
             return;
         }
-        while self.waiting_bytes > MAX_WAITING_BYTES {
+        while self.waiting_bytes + self.waiting.len() * MESSAGE_OVERHEAD_BYTES > MAX_WAITING_BYTES {
             self.pop_waiting();
         }
-        self.waiting_bytes += bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        self.waiting_bytes += bytes.len();
         self.waiting.push_back(Queued {
             bytes,
+            queued_at: now,
             offered_at: now,
         });
     }
 
-    /// The next message to write, which is in flight from now on.
-    pub fn start_next(&mut self) -> Option<Bytes> {
-        let unacknowledged = self.started_bytes - self.acknowledged_bytes;
-        let overhead = (self.in_flight.len() * MESSAGE_OVERHEAD_BYTES) as u64;
-        if unacknowledged + overhead >= MAX_IN_FLIGHT_BYTES {
+    /// The next message to write, which is in flight from now on. The round has `urgent_bytes` for the same peer.
+    pub fn start_next(&mut self, now: Instant, urgent_bytes: usize) -> Option<Bytes> {
+        let overhead = self.in_flight.len() * MESSAGE_OVERHEAD_BYTES;
+        if self.in_flight_bytes() + overhead >= MAX_IN_FLIGHT_BYTES
+            || self.is_paced && self.in_flight_bytes() + urgent_bytes >= self.gauge.window_bytes()
+        {
             return None;
         }
-        let (bytes, queued) = loop {
+        let (bytes, message) = loop {
             let queued = self.pop_waiting()?;
-            if let Some(bytes) = self.version.translate(&queued.bytes) {
+            if !(self.is_paced && queued.is_stale(now))
+                && let Some(bytes) = self.version.translate(&queued.bytes)
+            {
                 break (bytes, queued);
             }
         };
         self.started_bytes += (FRAME_HEADER_BYTES + bytes.len()) as u64;
-        self.in_flight.push_back((self.started_bytes, queued));
+        self.in_flight.push_back(Flight {
+            message,
+            end: self.started_bytes,
+            started_at: now,
+            acknowledged_before: self.acknowledged_bytes,
+        });
         Some(bytes)
     }
 
-    /// The peer has read this much of the stream. Returns whether that completed a message.
-    pub fn acknowledge(&mut self, stream_bytes: u64) -> bool {
-        self.acknowledged_bytes = stream_bytes.clamp(self.acknowledged_bytes, self.started_bytes);
-        let done = (self.in_flight).partition_point(|(end, _)| *end <= self.acknowledged_bytes);
-        self.in_flight.drain(..done);
+    /// The peer has read this much of the stream. Returns whether that completed a message. One that had to queue
+    /// isn't repeated for a `pause`.
+    pub fn acknowledge(&mut self, stream_bytes: u64, now: Instant, pause: Duration) -> bool {
+        let read = stream_bytes.min(self.started_bytes);
+        if read <= self.acknowledged_bytes {
+            return false;
+        }
+        self.acknowledged_bytes = read;
+        if let Some(last) = self.in_flight.iter().find(|it| it.end >= read) {
+            (self.gauge).add(now, now - last.started_at, read - last.acknowledged_before);
+        }
+        let done = self.in_flight.partition_point(|it| it.end <= read);
+        for flight in self.in_flight.drain(..done) {
+            let wait = self.gauge.wait(now, now - flight.started_at);
+            if !wait.is_zero() && !flight.message.bytes.is_empty() {
+                self.delivered.truncate(REPEAT_WINDOW - 1);
+                let until = now + pause;
+                self.delivered.push_front((flight.message.bytes, until));
+            }
+        }
         done > 0
     }
 
     /// Starts a new connection's stream, with the recent messages that the last didn't deliver.
     pub fn restart(&mut self, now: Instant, version: PeerVersion) {
         let old = std::mem::take(self);
-        self.version = version;
-        let in_flight = old.in_flight.into_iter().map(|(_, queued)| queued);
+        (self.is_paced, self.version) = (old.is_paced, version);
+        let in_flight = old.in_flight.into_iter().map(|it| it.message);
         for queued in in_flight.chain(old.waiting) {
-            if now - queued.offered_at <= MAX_CARRIED_AGE {
+            if !queued.is_stale(now) {
                 self.push(queued.bytes, queued.offered_at);
             }
         }
@@ -99,58 +157,47 @@ impl Outbox {
         !self.in_flight.is_empty()
     }
 
+    /// What the peer has yet to read.
+    pub fn backlog_bytes(&self) -> usize {
+        self.waiting_bytes + self.in_flight_bytes()
+    }
+
+    /// A window, if a message would start at once, and otherwise nothing. Smaller lots would make tiny batches.
+    pub fn room_bytes(&self, urgent_bytes: usize) -> usize {
+        let window = Some(self.gauge.window_bytes());
+        (window.filter(|it| self.backlog_bytes() + urgent_bytes < *it)).unwrap_or(0)
+    }
+
+    /// How long its messages have lately queued on the way, if the link is full.
+    pub fn wait(&self, now: Instant) -> Duration {
+        let oldest = self
+            .in_flight
+            .front()
+            .map_or(now, |it| it.message.queued_at);
+        self.gauge.wait(now, now - oldest)
+    }
+
+    /// The same, going only by what has arrived. A path that is dead shows none.
+    pub fn proven_wait(&self, now: Instant) -> Duration {
+        self.gauge.wait(now, Duration::ZERO)
+    }
+
+    fn in_flight_bytes(&self) -> usize {
+        (self.started_bytes - self.acknowledged_bytes) as usize
+    }
+
     fn pop_waiting(&mut self) -> Option<Queued> {
         let queued = self.waiting.pop_front()?;
-        self.waiting_bytes -= queued.bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        self.waiting_bytes -= queued.bytes.len();
         Some(queued)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn drain(outbox: &mut Outbox) -> Vec<Bytes> {
-        std::iter::from_fn(|| outbox.start_next()).collect()
-    }
-
-    #[test]
-    fn a_repeat_is_sent_only_after_the_first_was_acknowledged() {
-        let (mut outbox, now) = (Outbox::default(), Instant::now());
-        outbox.push("vote".into(), now);
-        assert_eq!(drain(&mut outbox), ["vote"]);
-        outbox.push("vote".into(), now);
-        assert!(!outbox.acknowledge(7));
-        assert!(drain(&mut outbox).is_empty());
-        assert!(outbox.acknowledge(8));
-        outbox.push("vote".into(), now);
-        assert_eq!(drain(&mut outbox), ["vote"]);
-    }
-
-    #[test]
-    fn a_new_connection_carries_only_recent_undelivered_messages() {
-        let (mut outbox, start) = (Outbox::default(), Instant::now());
-        let later = start + Duration::from_secs(10);
-        for (message, at) in [("read", later), ("old", start), ("lost", later)] {
-            outbox.push(message.into(), at);
-        }
-        drain(&mut outbox);
-        outbox.acknowledge(8);
-        outbox.push("unsent".into(), later);
-        outbox.restart(later, PeerVersion::default());
-        assert_eq!(drain(&mut outbox), ["lost", "unsent"]);
-    }
-
-    #[test]
-    fn a_peer_that_never_acknowledges_holds_bounded_memory() {
-        let (mut outbox, now) = (Outbox::default(), Instant::now());
-        for number in 0..200_000_u32 {
-            outbox.push(number.to_be_bytes().to_vec().into(), now);
-            drain(&mut outbox);
-        }
-        let held = (outbox.waiting.len() + outbox.in_flight.len()) * MESSAGE_OVERHEAD_BYTES;
-        assert!(held <= MAX_WAITING_BYTES + MAX_IN_FLIGHT_BYTES as usize);
-        let newest = &outbox.waiting.back().unwrap().bytes;
-        assert_eq!(newest[..], 199_999_u32.to_be_bytes());
+impl Queued {
+    fn is_stale(&self, now: Instant) -> bool {
+        now - self.offered_at > MAX_AGE
     }
 }
+
+#[cfg(test)]
+mod tests;

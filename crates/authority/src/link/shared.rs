@@ -6,6 +6,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64},
     },
+    time::Duration,
 };
 
 use lanternway_format::{PublicKey, Word};
@@ -40,6 +41,8 @@ pub struct Shared {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
     pub roster: watch::Receiver<Roster>,
+    /// Three of the protocol's repeats. A fixed time could outlast a short period's whole round.
+    pub repeat_pause: Duration,
     pub inbox: Arc<Inbox>,
     pub channels: Mutex<HashMap<(PublicKey, Lane), Arc<Channel>>>,
     /// This host's number, or 0 if it has none.
@@ -80,6 +83,22 @@ impl Shared {
         self.channels.lock().expect("no holder panics")
     }
 
+    pub fn channel(&self, peer: PublicKey, lane: Lane) -> Option<Arc<Channel>> {
+        self.channels().get(&(peer, lane)).cloned()
+    }
+
+    /// What this peer has yet to read of the round's messages.
+    pub fn urgent_bytes(&self, peer: PublicKey) -> usize {
+        (self.channel(peer, Lane::Round)).map_or(0, |it| it.outbox().backlog_bytes())
+    }
+
+    /// The longest that data has lately queued and then arrived, on any connection.
+    pub fn proven_wait(&self) -> Duration {
+        let (channels, now) = (self.channels(), Instant::now());
+        let waits = channels.values().map(|it| it.outbox().proven_wait(now));
+        waits.max().unwrap_or_default()
+    }
+
     /// Completes when the credential's key is revoked, or its authority is no longer a peer.
     pub async fn disowned(&self, credential: Credential) -> std::io::Error {
         let mut roster = self.roster.clone();
@@ -100,7 +119,7 @@ impl Channel {
             peer,
             name: Mutex::new(name.clone()),
             lane,
-            outbox: Mutex::default(),
+            outbox: Mutex::new(Outbox::new(lane)),
             outbox_changed: Notify::new(),
             inbound_budget: Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)),
             inbound: Mutex::default(),

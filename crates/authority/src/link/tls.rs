@@ -32,8 +32,8 @@ use super::{
     roster::Roster,
 };
 
-/// A record is readable only when all of it has come, so short ones show a slow link's progress.
-const RECORD_BYTES: usize = 4096;
+/// A record is readable only when all of it has come, so one that fits a packet shows a slow link's progress.
+const RECORD_BYTES: usize = 1350;
 
 /// Both halves of TLS. They follow changes to the roster and the signing key.
 pub fn endpoints(

@@ -87,6 +87,8 @@ pub(crate) struct Round {
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
+    /// Whether its messages to a quorum have queued for longer than the bound on a round allows.
+    has_thin_links: bool,
     /// When we first asked to leave the view that we are in.
     leaving_since: Option<Duration>,
     /// The view that we have asked for and that doesn't begin, and when we give it up.
@@ -142,6 +144,7 @@ impl Round {
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
+            has_thin_links: false,
             leaving_since: None,
             stalled: None,
             signatures_since: None,

@@ -25,6 +25,9 @@ const SHORT_VIEWS: u64 = 4;
 /// for three bad leaders when a partition heals late in the round.
 const LONG_VIEW: Duration = Duration::from_secs(5);
 
+/// On the links that the bound assumes, not even the longest honest vote queues for so many graces.
+const THIN_LINK_GRACES: u32 = 3;
+
 impl Round {
     /// Whether we have asked for a later view. The request told the next leader what we had
     /// prepared. To keep that true, we neither prepare nor commit in this view any more.
@@ -70,10 +73,14 @@ impl Round {
                 leader: self.leader(cx, view),
             });
         }
-        let mut end = (self.view_since).map(|since| since + timeout(&cx.timing, view));
+        // On links too thin for the bound on a round, a proposal alone takes most of a view, and leaving it costs more.
+        self.has_thin_links |= cx.link_wait > cx.timing.grace * THIN_LINK_GRACES;
+        let has_voted = self.claims.has_heard_voter(self.leader(cx, view));
+        let more = cx.timing.view * u32::from(self.has_thin_links && has_voted);
+        let mut end = (self.view_since).map(|since| since + timeout(&cx.timing, view) + more);
         // Two of our six votes may be the liars', and they may have slowed the honest ones on their way to
         // others. So a first leader that we have heard from has time for those to arrive.
-        if view == View::FIRST && self.claims.has_heard_voter(self.leader(cx, view)) {
+        if view == View::FIRST && has_voted {
             let earliest = cx.network().schedule().cut(self.period()) + 2 * cx.timing.view;
             end = end.map(|end| end.max(cx.after(earliest.since(cx.now.wall))));
         }

@@ -218,6 +218,11 @@ impl Acceptor {
         }
     }
 
+    /// Whether a batch has brought us this descriptor, well signed, since the newest document.
+    pub fn has_seen(&self, descriptor: &Digest) -> bool {
+        self.signed.contains(descriptor)
+    }
+
     pub fn handle_document(&mut self) {
         self.quotas = PeerQuotas::default();
         self.signed.clear();

@@ -63,7 +63,8 @@ impl Backing {
             date,
             give_up: cx.after(cx.timing.upload),
             backers: BTreeMap::new(),
-            ask_again: Duration::ZERO,
+            // On full links, peers get the certificate up to this much later.
+            ask_again: cx.after(cx.link_wait),
             wait: FIRST_WAIT,
         };
         push(&mut self.held_back, held_back);
@@ -99,7 +100,7 @@ impl Backing {
                 backed.push((each.question.selection, each.date));
                 return false;
             }
-            if effects.every(&mut each.ask_again, each.wait) {
+            if effects.every(&mut each.ask_again, each.wait + 2 * cx.link_wait) {
                 each.wait = (2 * each.wait).min(LONGEST_WAIT);
                 let mut others = cx.peers();
                 others.retain(|peer| !each.backers.contains_key(peer));

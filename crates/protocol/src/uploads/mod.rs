@@ -11,11 +11,13 @@
 
 mod acceptor;
 mod backing;
+mod copies;
 mod dropped;
 mod holdings;
 mod lacking;
 mod ledger;
 mod origin;
+mod pace;
 mod probes;
 mod proof;
 mod queue;
@@ -44,6 +46,7 @@ pub(crate) use holdings::{Ground, Holdings, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
+pub use pace::Pace;
 pub(crate) use proof::{Bundle, Proof};
 pub(crate) use reposter::Reposter;
 pub use reserve::reserve_void_evidence;

@@ -13,9 +13,11 @@ use lanternway_format::{
 };
 
 use super::{
-    Ledger, Target,
+    Ledger, Pace, Target,
     acceptor::MAX_DRIFT,
+    copies::Carried,
     ledger::{Admitted, Source, listed},
+    pace::Pacer,
     probes::needs_probe,
     queue::{Queue, Queued},
     quota::{OwnQuota, Purse},
@@ -55,10 +57,12 @@ pub(crate) struct Origin {
     last_batches: [Duration; 2],
     /// When each queue may send its next at the steady pace.
     steady_turns: [Duration; 2],
+    pub pacer: Pacer,
     quota: OwnQuota,
     tickets: Tickets,
     pub receipts: Receipts,
     pub repeats: Repeats,
+    pub carried: Carried,
 }
 
 pub(super) struct Upload {
@@ -131,9 +135,14 @@ impl Origin {
         }
     }
 
+    pub fn handle_hang_up(&mut self, ticket: u64) {
+        self.tickets.abandon(ticket);
+    }
+
     pub fn handle_document(&mut self) {
         self.tickets.handle_document();
         self.quota.handle_document();
+        self.carried = Carried::default();
     }
 
     /// `next` is the next period that this authority votes in, if it is ready for uploads. It may use
@@ -165,8 +174,12 @@ impl Origin {
                 Err(error) => self.tickets.refuse(effects, upload.ticket, error),
             }
         }
-        for probed in [false, true] {
-            for late in self.queues[usize::from(probed)].expire(effects) {
+        // The two queues take turns at the links' room.
+        let first = self.last_batches[1] < self.last_batches[0];
+        for probed in [first, !first] {
+            for late in
+                self.queues[usize::from(probed)].expire(effects, self.receipts.time_needed(cx))
+            {
                 if self.tickets.leave_queue(effects, &late) {
                     let digest = late.descriptor.digest();
                     self.tickets.fail(effects, digest, &cx.too_few_holders());
@@ -300,6 +313,9 @@ impl Origin {
             effects.wake_at(cx.after(cx.timing.grace / 4));
             return None;
         }
+        // A later report may give room, or end the wait of those that are held back.
+        effects.wake_at(cx.after(Pace::INTERVAL));
+        let room_bytes = room_bytes.min(self.pacer.room_bytes(cx, open_bytes, probed)?);
         let pause = BATCH_INTERVAL * open.max(1) as u32;
         if queue.len() < MAX_BATCH_DESCRIPTORS {
             let turn = &mut self.steady_turns[kind];
@@ -310,9 +326,12 @@ impl Origin {
             *turn = cx.now.monotonic.max(*turn) + STEADY_BATCH_INTERVAL;
         }
         *last_batch = cx.now.monotonic;
-        let batch = queue.take(room_bytes, |upload| {
+        let is_held_back = |it: &Queued| self.carried.holds_back(cx, &it.descriptor.digest());
+        let batch = queue.take(room_bytes, is_held_back, |upload| {
             self.tickets.leave_queue(effects, upload)
         });
+        self.pacer
+            .spend(batch.iter().map(|it| it.bytes().len()).sum());
         Some(batch).filter(|batch| !batch.is_empty())
     }
 

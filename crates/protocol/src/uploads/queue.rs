@@ -9,6 +9,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -30,6 +31,10 @@ pub(super) struct Queued {
 }
 
 impl Queued {
+    fn is_late(&self, effects: &mut Effects, needed: Duration) -> bool {
+        effects.wait_until(self.until.saturating_sub(needed))
+    }
+
     fn parts(&self) -> u128 {
         self.descriptor.bytes().len() as u128 * PARTS_OF_A_BYTE
     }
@@ -39,11 +44,13 @@ impl Queued {
 pub(super) struct Queue {
     urgent: Line,
     others: Line,
+    /// Those that had their turn while they were [held back](super::copies). They keep it.
+    set_aside: VecDeque<Queued>,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.urgent.len + self.others.len
+        self.urgent.len + self.others.len + self.set_aside.len()
     }
 
     pub fn push(&mut self, upload: Queued, is_urgent: bool) {
@@ -57,25 +64,37 @@ impl Queue {
     pub fn take(
         &mut self,
         mut room_bytes: usize,
+        is_held_back: impl Fn(&Queued) -> bool,
         mut needs_batch: impl FnMut(&Queued) -> bool,
     ) -> Vec<SignedDescriptor> {
-        let mut batch = Vec::new();
+        let (mut batch, mut held_back) = (Vec::new(), Vec::new());
         while batch.len() < MAX_BATCH_DESCRIPTORS
             && room_bytes > 0
-            && let Some(upload) = self.urgent.pop().or_else(|| self.others.pop())
+            && let Some(upload) = (self.urgent.pop())
+                .or_else(|| self.set_aside.pop_front())
+                .or_else(|| self.others.pop())
         {
-            if needs_batch(&upload) {
+            if is_held_back(&upload) {
+                held_back.push(upload);
+            } else if needs_batch(&upload) {
                 room_bytes = room_bytes.saturating_sub(upload.descriptor.bytes().len());
                 batch.push(upload.descriptor);
             }
         }
+        self.set_aside.extend(held_back);
         batch
     }
 
-    /// Takes those that have waited too long.
-    pub fn expire(&mut self, effects: &mut Effects) -> Vec<Queued> {
-        let mut late = self.urgent.expire(effects);
-        late.extend(self.others.expire(effects));
+    /// Takes those that have no more than this left of their time.
+    pub fn expire(&mut self, effects: &mut Effects, needed: Duration) -> Vec<Queued> {
+        let mut late = self.urgent.expire(effects, needed);
+        late.extend(self.others.expire(effects, needed));
+        for upload in mem::take(&mut self.set_aside) {
+            match upload.is_late(effects, needed) {
+                true => late.push(upload),
+                false => self.set_aside.push_back(upload),
+            }
+        }
         late
     }
 }
@@ -127,11 +146,11 @@ impl Line {
         Some(upload)
     }
 
-    fn expire(&mut self, effects: &mut Effects) -> Vec<Queued> {
+    fn expire(&mut self, effects: &mut Effects, needed: Duration) -> Vec<Queued> {
         let mut late = Vec::new();
         self.ranges.retain(|_, addresses| {
             addresses.retain_mut(|its| {
-                while let Some(upload) = its.pop_front_if(|it| effects.wait_until(it.until)) {
+                while let Some(upload) = its.pop_front_if(|it| it.is_late(effects, needed)) {
                     late.push(upload);
                 }
                 !its.is_empty()

@@ -104,7 +104,7 @@ impl Backlog {
     }
 }
 
-fn until_cut(cx: &Context) -> Duration {
+pub(super) fn until_cut(cx: &Context) -> Duration {
     // A round must have the links to itself, so while one runs the share stays at its least.
     if cx.is_round_running() {
         return Duration::ZERO;

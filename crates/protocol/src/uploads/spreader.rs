@@ -127,7 +127,7 @@ impl Spreader {
         if told.parent >= cx.newest_period() {
             let lacking = (told.stamped.iter()).filter(|it| !note_holder(cx, held, seat, it));
             // An honest origin's own copy is usually on its way, so we give that a grace.
-            let entries = lacking.map(|it| (*it, cx.after(cx.timing.grace)));
+            let entries = lacking.map(|it| (*it, cx.after(cx.timing.grace + cx.spreading_delay())));
             (heard.lacking).extend(entries.take(most.saturating_sub(heard.lacking.len())));
         }
         heard.expand(cx)
@@ -203,7 +203,11 @@ impl Spreader {
         }
         // One message for many batches keeps telling cheap.
         if self.told < self.roll.uploads.len()
-            && effects.wait_until(*self.due.get_or_insert(cx.after(cx.timing.grace / 5)))
+            && effects.wait_until(
+                *self
+                    .due
+                    .get_or_insert(cx.after(cx.timing.grace / 5 + cx.spreading_delay() / 5)),
+            )
         {
             self.tell_news(cx, effects);
         }

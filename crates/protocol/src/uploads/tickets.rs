@@ -48,6 +48,8 @@ enum Probed {
 #[derive(Default)]
 pub(super) struct Tickets {
     open: BTreeMap<u64, (Sender, Probed)>,
+    /// Those of them whose senders have hung up, most often with another origin's receipt.
+    abandoned: BTreeSet<u64>,
     places: Held<64>,
     probed_places: Held<4>,
     entry_places: Held<4>,
@@ -112,6 +114,12 @@ impl Tickets {
         Ok(())
     }
 
+    pub fn abandon(&mut self, ticket: u64) {
+        if self.open.contains_key(&ticket) {
+            self.abandoned.insert(ticket);
+        }
+    }
+
     pub fn sender(&self, ticket: u64) -> Sender {
         (self.open.get(&ticket)).map_or(Sender::new(None), |(sender, _)| *sender)
     }
@@ -130,6 +138,10 @@ impl Tickets {
         let descriptor = upload.descriptor.digest();
         if let Some(copies @ 2..) = self.queued.remove(&descriptor) {
             self.queued.insert(descriptor, copies - 1);
+        }
+        if self.abandoned.contains(&upload.ticket) {
+            self.refuse(effects, upload.ticket, UploadError::NoQuorum);
+            return false;
         }
         let is_first = !self.join(effects, upload);
         if is_first {
@@ -194,6 +206,7 @@ impl Tickets {
 
     fn reply(&mut self, effects: &mut Effects, ticket: u64, result: Result<Receipt, UploadError>) {
         if let Some((sender, probed)) = self.open.remove(&ticket) {
+            self.abandoned.remove(&ticket);
             self.places.release(sender);
             match probed {
                 Probed::No | Probed::Claims(..) => {}

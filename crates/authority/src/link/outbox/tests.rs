@@ -1,0 +1,132 @@
+use super::*;
+
+fn drain(outbox: &mut Outbox) -> Vec<Bytes> {
+    std::iter::from_fn(|| outbox.start_next(Instant::now(), 0)).collect()
+}
+
+#[test]
+fn a_repeat_is_sent_only_after_the_first_was_acknowledged() {
+    let (mut outbox, now) = (Outbox::default(), Instant::now());
+    outbox.push("vote".into(), now);
+    assert_eq!(drain(&mut outbox), ["vote"]);
+    outbox.push("vote".into(), now);
+    assert!(!outbox.acknowledge(7, now, MAX_AGE));
+    assert!(drain(&mut outbox).is_empty());
+    assert!(outbox.acknowledge(8, now, MAX_AGE));
+    outbox.push("vote".into(), now);
+    assert_eq!(drain(&mut outbox), ["vote"]);
+}
+
+#[test]
+fn a_new_connection_carries_only_recent_undelivered_messages() {
+    let (mut outbox, start) = (Outbox::default(), Instant::now());
+    let later = start + Duration::from_secs(10);
+    for (message, at) in [("read", later), ("old", start), ("lost", later)] {
+        outbox.push(message.into(), at);
+    }
+    drain(&mut outbox);
+    outbox.acknowledge(8, later, MAX_AGE);
+    outbox.push("unsent".into(), later);
+    outbox.restart(later, PeerVersion::default());
+    assert_eq!(drain(&mut outbox), ["lost", "unsent"]);
+}
+
+#[test]
+fn a_peer_that_never_acknowledges_holds_bounded_memory() {
+    let (mut outbox, now) = (Outbox::default(), Instant::now());
+    for number in 0..200_000_u32 {
+        outbox.push(number.to_be_bytes().to_vec().into(), now);
+        drain(&mut outbox);
+    }
+    let held = (outbox.waiting.len() + outbox.in_flight.len()) * MESSAGE_OVERHEAD_BYTES;
+    assert!(held <= MAX_WAITING_BYTES + MAX_IN_FLIGHT_BYTES as usize);
+    let newest = &outbox.waiting.back().unwrap().bytes;
+    assert_eq!(newest[..], 199_999_u32.to_be_bytes());
+}
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const STEP: Duration = Duration::from_millis(10);
+
+/// The uploads' lane with messages without end, behind a buffer without end.
+struct Path {
+    outbox: Outbox,
+    now: Instant,
+    carried: u64,
+    acknowledgements: VecDeque<(Instant, u64)>,
+    messages: u32,
+}
+
+impl Path {
+    /// Returns the share of this rate that was used, and for how many seconds the buffer is then full.
+    fn run(&mut self, bytes_a_second: u64, seconds: u64) -> (f64, f64) {
+        let before = self.carried;
+        for _ in 0..100 * seconds {
+            self.now += STEP;
+            while self.outbox.waiting.is_empty() || self.outbox.start_next(self.now, 0).is_some() {
+                self.messages += 1;
+                (self.outbox).push(self.messages.to_be_bytes().repeat(50).into(), self.now);
+            }
+            self.carried = (self.carried + bytes_a_second / 100).min(self.outbox.started_bytes);
+            (self.acknowledgements).push_back((self.now + ROUND_TRIP, self.carried));
+            if let Some((_, read)) = self.acknowledgements.pop_front_if(|it| it.0 <= self.now) {
+                self.outbox.acknowledge(read, self.now, MAX_AGE);
+            }
+        }
+        let time = |bytes: u64| bytes as f64 / bytes_a_second as f64;
+        let buffered = self.outbox.started_bytes - self.carried;
+        (time(self.carried - before) / seconds as f64, time(buffered))
+    }
+}
+
+#[test]
+fn uploads_fill_a_link_of_any_speed_and_not_its_buffers() {
+    for bytes_a_second in [2000, 20_000, 500_000] {
+        let mut path = Path {
+            outbox: Outbox::new(Lane::Uploads),
+            now: Instant::now(),
+            carried: 0,
+            acknowledgements: VecDeque::new(),
+            messages: 0,
+        };
+        path.run(bytes_a_second, 1);
+        let (used, buffered) = path.run(bytes_a_second, 10);
+        assert!(used > 0.95 && buffered < 0.8, "{used}, {buffered} s");
+        let (used, buffered) = path.run(bytes_a_second / 2, 300);
+        assert!(used > 0.95 && buffered < 3.0, "{used}, {buffered} s");
+    }
+}
+
+#[test]
+fn uploads_wait_for_the_round_and_are_dropped_unless_they_are_repeated() {
+    let (mut outbox, start) = (Outbox::new(Lane::Uploads), Instant::now());
+    let late = start + MAX_AGE + STEP;
+    for (message, at) in [("stale", start), ("wanted", start), ("wanted", late)] {
+        outbox.push(message.into(), at);
+    }
+    assert_eq!(outbox.start_next(late, 5000), None);
+    assert_eq!([5000, 0].map(|it| outbox.room_bytes(it)), [0, 1400]);
+    assert_eq!(outbox.start_next(late, 0).unwrap(), "wanted");
+}
+
+#[test]
+fn the_rounds_messages_wait_for_nothing_and_never_expire() {
+    let (mut outbox, start) = (Outbox::new(Lane::Round), Instant::now());
+    (0..2).for_each(|it| outbox.push(vec![it; 100_000].into(), start));
+    assert!((0..2).all(|_| outbox.start_next(start + 2 * MAX_AGE, 200_000).is_some()));
+}
+
+#[test]
+fn what_has_just_crossed_a_full_link_is_repeated_only_as_a_sign_of_life() {
+    let messages = [1, 2, 3].map(|it| Bytes::from(vec![it; 250]));
+    for (wait_ms, pause, repeated) in [(400, STEP, 3), (401, STEP, 1), (401, MAX_AGE, 3)] {
+        let (mut outbox, mut now) = (Outbox::new(Lane::Round), Instant::now());
+        for took in [ROUND_TRIP, ROUND_TRIP + Duration::from_millis(wait_ms)] {
+            messages.iter().for_each(|it| outbox.push(it.clone(), now));
+            while outbox.start_next(now, 0).is_some() {}
+            now += took;
+            outbox.acknowledge(outbox.started_bytes, now, MAX_AGE);
+        }
+        (messages.iter()).for_each(|it| outbox.push(it.clone(), now + pause));
+        assert_eq!(drain(&mut outbox).len(), repeated);
+    }
+}

@@ -1,0 +1,167 @@
+//! What an authority does when its driver says that the links are full.
+
+use std::{ops::Range, time::Duration};
+
+use lanternway_protocol::{Input, Pace, UploadError};
+
+use crate::{rig::*, senders::unanswered};
+
+const CALM: Duration = Duration::ZERO;
+const FULL: Duration = Duration::from_secs(1);
+
+fn report(rig: &mut Rig, room_bytes: usize, wait: Duration) {
+    rig.give(Input::Pace(Pace { room_bytes, wait })).unwrap();
+}
+
+/// Reports the same again and again, as a driver does.
+fn keep_reporting(rig: &mut Rig, room_bytes: usize, wait: Duration, time: Duration) {
+    let end = rig.time() + time;
+    while rig.time() < end {
+        report(rig, room_bytes, wait);
+        rig.wait(Pace::INTERVAL);
+    }
+}
+
+fn post(rig: &mut Rig, relays: Range<u32>) -> Vec<u64> {
+    rig.post(&Vec::from_iter(relays.map(|it| rig.revision(it, 2))))
+}
+
+fn passed_on(rig: &Rig) -> usize {
+    let all = rig.batches().into_iter().flat_map(|it| it.descriptors);
+    std::collections::BTreeSet::from_iter(all).len()
+}
+
+#[test]
+fn a_batch_takes_up_the_links_window_until_it_has_its_receipts() {
+    for (are_answered, expected) in [(false, 10), (true, 30)] {
+        let mut rig = unanswered(30);
+        rig.script(1..=8, |peer| peer.accepts = are_answered);
+        let window = (0..10).map(|it| rig.revision(it, 2).bytes().len()).sum();
+        report(&mut rig, window, CALM);
+        post(&mut rig, 0..30);
+        keep_reporting(&mut rig, window, CALM, RESEND);
+        assert_eq!(passed_on(&rig), expected);
+    }
+}
+
+#[test]
+fn uploads_that_wait_for_silent_relays_take_up_the_window_only_on_full_links() {
+    for (wait, expected) in [(CALM, 3), (FULL, 1)] {
+        let mut rig = unanswered(1);
+        report(&mut rig, 100, wait);
+        rig.post(&rig.relays(1..4));
+        keep_reporting(&mut rig, 100, wait, RESEND);
+        assert_eq!(passed_on(&rig), expected);
+    }
+}
+
+#[test]
+fn an_upload_whose_sender_has_hung_up_is_not_passed_on() {
+    let mut rig = unanswered(2);
+    report(&mut rig, 0, CALM);
+    let ticket = post(&mut rig, 0..2)[0];
+    rig.give(Input::HungUp { ticket }).unwrap();
+    keep_reporting(&mut rig, 10_000, CALM, RESEND);
+    assert_eq!(passed_on(&rig), 1);
+    assert_eq!(rig.replies[&ticket], Err(UploadError::NoQuorum));
+}
+
+#[test]
+fn an_upload_with_too_little_time_left_for_full_links_is_not_passed_on() {
+    for (queued_ms, wait, expected) in [(5900, FULL, 1), (6000, FULL, 0), (9900, CALM, 1)] {
+        let mut rig = unanswered(1);
+        report(&mut rig, 0, wait);
+        post(&mut rig, 0..1);
+        rig.wait(millis(queued_ms));
+        report(&mut rig, 10_000, wait);
+        assert_eq!(passed_on(&rig), expected);
+    }
+}
+
+#[test]
+fn nor_is_one_that_has_less_time_than_the_last_batch_took() {
+    let mut rig = Rig::with(|body| list(body, 0..2));
+    rig.script(1..=8, |peer| peer.stamps = false);
+    post(&mut rig, 0..1);
+    rig.wait(2 * PING);
+    report(&mut rig, 0, CALM);
+    let ticket = post(&mut rig, 1..2)[0];
+    rig.assert_after(2 * RESEND, |rig| rig.replies.contains_key(&ticket));
+}
+
+#[test]
+fn a_copy_waits_for_each_other_origin_once_and_only_on_full_links() {
+    let mut rig = unanswered(2);
+    let [first, second] = [0, 1].map(|it| rig.revision(it, 2));
+    assert!(rig.accepts(&first) && rig.accepts(&second));
+    rig.post([&first]);
+    assert_eq!(passed_on(&rig), 1);
+    keep_reporting(&mut rig, 10_000, FULL, 8 * RESEND);
+    assert!(rig.accepts(&second));
+    rig.post([&second]);
+    keep_reporting(&mut rig, 10_000, FULL, RESEND + GRACE);
+    assert_eq!(passed_on(&rig), 0);
+    keep_reporting(&mut rig, 10_000, FULL, RESEND);
+    assert_eq!(passed_on(&rig), 1);
+}
+
+#[test]
+fn a_batch_is_sent_again_only_after_its_time_on_the_links() {
+    let mut rig = unanswered(1);
+    report(&mut rig, 10_000, FULL);
+    post(&mut rig, 0..1);
+    rig.assert_after(millis(1500) + 4 * FULL, |rig| rig.batches().len() == 2);
+}
+
+#[test]
+fn full_links_are_left_to_the_round_from_before_its_cut_to_its_document_or_deadline() {
+    for is_published in [true, false] {
+        let mut rig = unanswered(2);
+        rig.wait_until(rig.next_cut() - PING);
+        report(&mut rig, 10_000, FULL);
+        post(&mut rig, 0..1);
+        keep_reporting(&mut rig, 10_000, CALM, PING + RESEND);
+        keep_reporting(&mut rig, 10_000, FULL, 13 * RESEND);
+        post(&mut rig, 1..2);
+        assert_eq!(passed_on(&rig), 0);
+        match is_published {
+            true => rig.pass(1),
+            false => rig.wait(RESEND),
+        }
+        report(&mut rig, 10_000, FULL);
+        assert_eq!(passed_on(&rig), 1);
+    }
+}
+
+#[test]
+fn links_that_are_not_full_carry_uploads_during_a_round() {
+    let mut rig = unanswered(1);
+    rig.wait_for_cut();
+    report(&mut rig, 10_000, CALM);
+    post(&mut rig, 0..1);
+    assert_eq!(passed_on(&rig), 1);
+}
+
+#[test]
+fn on_full_links_an_origins_own_copy_is_awaited_for_longer_but_not_near_the_cut() {
+    for (before_cut, wait) in [(4 * PING, 4 * FULL), (2 * RESEND, GRACE)] {
+        let mut rig = Rig::new();
+        rig.wait_until(rig.next_cut() - before_cut);
+        report(&mut rig, 0, FULL);
+        rig.hear(2, rig.told(0, vec![digest(1)])).unwrap();
+        rig.assert_after(GRACE + wait, |rig| !rig.fetched(2).is_empty());
+    }
+}
+
+#[test]
+fn a_leader_that_has_voted_gets_a_view_more_only_on_links_too_thin_for_the_bound() {
+    for (wait_ms, first_voter, views) in [(1500, 3, 1), (1501, 3, 2), (1501, 4, 1)] {
+        let mut rig = Rig::voting();
+        assert_eq!(rig.leader(0), 3);
+        report(&mut rig, 0, millis(wait_ms));
+        rig.wait(VIEW);
+        report(&mut rig, 0, CALM);
+        rig.hear_votes(first_voter..=8);
+        rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
+    }
+}
