@@ -1,5 +1,7 @@
 # Telling a dead link from a slow one
 
+Records are now shorter, and the uploads' lane [has a window after all](a-burst-on-thin-links-never-ended.md).
+
 ## The problem
 
 Two targets pull against each other. After a partition heals, the period's document must follow within 3 s. And with

@@ -39,7 +39,7 @@ fn a_peer_that_never_acknowledges_holds_bounded_memory() {
         drain(&mut outbox);
     }
     let held = (outbox.waiting.len() + outbox.in_flight.len()) * MESSAGE_OVERHEAD_BYTES;
-    assert!(held <= MAX_WAITING_BYTES + MAX_IN_FLIGHT_BYTES as usize);
+    assert!(held <= MAX_WAITING_BYTES + MAX_IN_FLIGHT_BYTES);
     let newest = &outbox.waiting.back().unwrap().bytes;
     assert_eq!(newest[..], 199_999_u32.to_be_bytes());
 }
