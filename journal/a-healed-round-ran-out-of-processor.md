@@ -31,9 +31,17 @@ Putting X25519 first changed nothing, since the listener ranks the curves itself
 
 These are debug builds on two cores of a busy machine, with the scenario unchanged.
 
-| Build | The healed round is signed, seconds after its cut | Uploads' traffic in that period, kB |
-|---|---|---|
-| Before | Never, never | 1,152, 1,068 |
-| Fewer questions, with compilers on the same cores | 4.24, 4.04 | 472, 449 |
+| Build | Runs that passed | The healed round is signed, seconds after its cut | Uploads' traffic in that period, kB | The next round is signed, seconds |
+|---|---|---|---|---|
+| Before | 0 of 4 | 5.5 twice, never twice | 954 to 1,152 | 1.0 to 1.7 |
+| Fewer questions | 0 of 2 | 4.0, 4.2 | 449, 472 | 0.3, 2.2 |
+| Both changes | 5 of 8 | 4.8 to 5.8, never once | 546 to 719 | 0.3 to 1.1, and 2.7 once |
 
-The checker wants that list served by 4.0 s, unless four views have failed, so those two runs still failed.
+Compilers shared the cores in some runs of each row, so these don't show what the handshakes' change gains by itself.
+
+## What remains
+
+The scenario still fails at times. Views 1 to 3 last 200 ms, and after the heal a leader alone can take that long to propose, so the round still needs its fifth view or more. The waiting uploads and clients arrive in those same seconds, and I made no second profile.
+The checker wants the list by 4.0 s unless four views have failed, so the two quickest runs failed too.
+
+A list that is stored only at the next cut is not seen by the lab, and the checker then also fails promise 4, for a file that "no node was seen to serve".
