@@ -93,6 +93,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A cache that does more with one core](a-cache-that-does-more-with-one-core.md).
 - [A cache that heeds its losses](a-cache-that-heeds-its-losses.md).
 - [A few of 2,000 caches drew only silent sources](a-few-caches-drew-only-silent-sources.md).
+- [Deltas on disk, and a base in two files](deltas-on-disk.md).
+- [Every delta ahead, from what changed](every-delta-ahead.md).
+- [An outage or one liar could slow a cache through its gauge](the-gauge-believed-too-much.md).
 
 ## Downloading
 
@@ -115,16 +118,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A holder that restarts](a-holder-that-restarts.md).
 - [A pull that lost a burst crawled](a-pull-that-lost-a-burst-crawled.md).
 - [A delta's first flight was taken for one packet](a-flight-is-not-one-packet.md).
-- [A list that was dated ahead passed through the origin](a-list-dated-ahead-passed-through-the-origin.md).
 - [A watch outlived the machine's sleep](a-watch-outlived-a-sleep.md).
-- [Changes could rest on a base that was about to go](changes-on-a-base-that-was-about-to-go.md).
-- [Deltas on disk, and a base in two files](deltas-on-disk.md).
-- [Every delta ahead, from what changed](every-delta-ahead.md).
 - [Guards call when a late list comes](guards-call-when-a-late-list-comes.md).
 - [A client in a long line hears every guard](hearing-every-guard.md).
 - [A question is padded to the fragment](padding-to-the-fragment.md).
 - [Streams back off under load](streams-back-off.md).
-- [An outage or one liar could slow a cache through its gauge](the-gauge-believed-too-much.md).
 
 ## The client
 
@@ -317,6 +315,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Renewals were never probed again](renewals-were-never-probed-again.md).
 - [Late uploads outlive upgrades and lost disks](late-uploads-outlive-upgrades-and-disks.md).
 - [One authority is enough for a receipt](one-authority-is-enough-for-a-receipt.md).
+- [A burst on thin links never ended](a-burst-on-thin-links-never-ended.md).
+- [A list that was dated ahead passed through the origin](a-list-dated-ahead-passed-through-the-origin.md).
 
 ### Keys and committees
 
@@ -363,7 +363,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Liars that voted and stalled made a hand-over late, or cost its period](liars-stalled-a-hand-over.md).
 - [The manual's steps for a rival chain could lose an upload](a-rival-chains-stall-lost-an-upload.md).
 - [An honest peer was shunned for an answer that came a moment late](an-overtaken-answer-was-shunned.md).
-- [A newcomer that restarts at its first cut sits that round out](a-newcomers-restart-costs-its-first-round.md).
+- [A newcomer that restarted at its first cut sat that round out](a-newcomers-restart-costs-its-first-round.md).
 - [Two thieves and an old disk undo a final document](two-thieves-and-an-old-disk-undo-a-final-document.md).
 
 ### Rounds, clocks and links
@@ -435,7 +435,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The founding waits for relays in twenty ranges](the-founding-waits-for-twenty-ranges.md).
 - [Uptime counts from the founding's end](uptime-counts-from-the-foundings-end.md).
 - [A relay shed its family before the first vote on it](a-relay-shed-its-family-before-the-vote.md).
-- [An order back holds the founding open (open)](an-order-back-holds-the-founding-open.md).
+- [An order back held the founding open](an-order-back-holds-the-founding-open.md).
 
 ### Clients
 
@@ -506,6 +506,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client stores a list as its changes](a-list-is-stored-as-its-changes.md).
 - [A path read the whole list](a-path-read-the-whole-list.md).
 - [A claim to a departed guard's address had a new guard drawn](claims-to-a-guards-address-drew-new-guards.md).
+- [Changes could rest on a base that was about to go](changes-on-a-base-that-was-about-to-go.md).
 
 ### Downloads
 
