@@ -5,7 +5,7 @@ mod losses;
 mod processor;
 mod queues;
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use super::*;
 
