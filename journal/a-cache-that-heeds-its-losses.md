@@ -26,7 +26,7 @@ I reasoned that no gauge could help within one wave: it needs half a second, and
 Inferring needed no change of format, but it saw a loss of 15 to 25% where half was lost. A client that loses much asks again late, or asks another cache. With stated losses most estimates were within a tenth of the truth.
 The statement tells a cache next to nothing new, since the bytes that a pull still wants already grow by what was lost.
 
-As it landed, on three fresh seeds and shrunk twice: **0.61 to 0.62 s warm, and 2.3 to 2.7 cold.**
+As it landed, on three fresh seeds and shrunk twice: **0.61 to 0.62 s warm, and 2.3 to 2.7 cold.** After [its repairs](the-gauge-believed-too-much.md) and the shorter padding, the same seeds gave 0.68, 0.66 and 0.66 warm, and 3.2, 2.4 and 2.5 cold.
 
 ## Why strangers may move this one
 
