@@ -32,22 +32,17 @@ fn evidence_survives_a_restart_and_a_damaged_copy_is_passed_over() {
     let files = all
         .iter()
         .map(|node| node.data_dir().join(format!("evidence/{period}")));
-    let saved = await_some("a quorum's evidence on disk", || {
-        Some(
-            files
-                .clone()
-                .filter(|file| file.exists())
-                .collect::<Vec<_>>(),
-        )
-        .filter(|saved| saved.len() >= 6)
+    await_some("a quorum's evidence on disk", || {
+        (files.clone().filter(|file| file.exists()).count() >= 6).then_some(())
     });
     // Until the next round opens, a restart would mend the copy from the journal.
     net.await_document(&all[0], "a later round with all nine", |document| {
         document.period() > period && document.body().voters.len() == 9
     });
     net.cluster.kill(&all);
-    let damaged = files.clone().position(|file| file == saved[0]).unwrap();
-    fs::write(&saved[0], [1, 2, 3]).unwrap();
+    // Only now is it settled which is the first to have a copy.
+    let (damaged, file) = files.enumerate().find(|(_, it)| it.exists()).unwrap();
+    fs::write(file, [1, 2, 3]).unwrap();
     net.cluster.start(&all).unwrap();
     net.await_everyone(&all[0]);
 
