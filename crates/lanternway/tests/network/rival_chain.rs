@@ -45,6 +45,10 @@ fn the_runbook_ends_a_rival_chain() {
         body.revocations().any(|it| it.since <= body.final_height())
     };
     let last_true = net.await_document(&all[0], "a final revocation", is_final);
+    // A document is served before it is synced, and a kill in between would leave the revocation open.
+    net.await_document(&all[0], "a later document", |it| {
+        it.period() > last_true.period()
+    });
 
     net.cluster.kill(&nodes);
     sleep_until(net.schedule().cut(net.next_round()));
@@ -52,7 +56,7 @@ fn the_runbook_ends_a_rival_chain() {
     let misled = all[4..].iter().map(|it| it.data_dir().join("documents"));
     for folder in misled.chain([cache.data_dir()]) {
         let archive = Archive::open(&folder, net.testnet.network(), Clock::system()).unwrap();
-        archive.insert(rival.clone()).unwrap();
+        assert!(archive.insert(rival.clone()).unwrap());
     }
     net.cluster.start(&nodes).unwrap();
     await_some("a refusal", || {

@@ -1,0 +1,9 @@
+# Two tests raced the disk
+
+`the_runbook_ends_a_rival_chain` failed in two of four runs of its suite: the authority that should refuse the rival took it. The test killed the network as soon as that authority served the document that makes a revocation final.
+A document is served before it is synced, as it was in release 0.4, so the kill could take it away.
+
+I first blamed the load, and 48 runs with folders in memory all passed. On a real disk one of 16 failed, and that was the only one in which the authority lacked the file. The test now waits for one more document, and asserts all that it did.
+The rival needs six stolen keys, so this is outside the promises. Whether the new committer widened the window wasn't measured.
+
+`evidence_survives_a_restart_and_a_damaged_copy_is_passed_over` failed once. It chose the first copy to damage while an earlier authority could still be writing its own, and the audit then never asked for the damaged one. That cause was found by reading. It now chooses after the kill.
