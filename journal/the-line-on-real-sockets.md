@@ -70,3 +70,21 @@ Waits are p99 seconds, with the floor in brackets. Requests are for each warm cl
 - So that load was run once more, with `--shrink 8` and the same seeds. The collapse is gone, but the target of 3.5 s is missed. No useful byte came in the first second after the caches were started again, where the simulation has them serve after half a second.
 - The host was busy during the old build's first seed: the cores waited for it for 95 s in all, against 0.4 to 8.3 s in the other five rounds of six loads. That may be why 1.28 and 3.74 s stand out.
 - The first six loads together, with the lab's own work, took 1,760 to 1,900 s of CPU in the old build, and 610 to 705 s in the new.
+
+## With the gauge, the shorter padding and calls
+
+811632ef and cf100d23 ran in turn on seeds 739161 to 739163, without link-time optimisation. Only the first two loads had the machine to themselves, and the host was busy in the older build's first seed. Waits are warm p99 seconds, on simple paths unless said.
+
+| Load | 811632ef | cf100d23 |
+|---|---|---|
+| `small-caches`, half a core | 0.52, 0.51, 0.52 | 0.51, 0.51, 0.52 |
+| The same on true paths | 1.57, 1.23, 1.41 | 0.81, 0.82, 0.86 |
+| A quarter of a core, shrunk twice | 0.95, 1.00, 0.71 | 0.85, **1.30, 1.36** |
+| `overstated`, shrunk twice; cold | Timed out, 1.23, 1.46; 4.2, 6.5 | 0.66, 0.68, 0.76; 2.8, 2.8, 3.1 |
+| `third-fails`, shrunk four times | 2.34, 2.46, 2.24 | 2.43, **2.75**, 2.27, with a quarter more requests |
+| `third-fails-behind`, likewise | 5.2, 4.7, 4.8 | 3.7, 3.7, 3.6 |
+| `ten-times-the-clients`, on true paths | 15.6, 15.2, 19.2 | 10.0, 10.1, 11.8 |
+| `lasting-overload`, on true paths: gave up, of 45,000 | 9,703, 10,381, 14,098 | 0, 13, **5,908** |
+| `policed`, as a multiple of curl | 1.04, 1.10, 1.23 | 1.17, 1.11, 1.11 |
+| `late-list`, shrunk sixteen times, on five cores | Timed out, void, void | **Timed out** three times, which wasn't traced |
+| The same on 32 cores | Not run | 2.1, 1.8, 2.1, with 16 requests |

@@ -7,3 +7,6 @@ I first blamed the load, and 48 runs with folders in memory all passed. On a rea
 The rival needs six stolen keys, so this is outside the promises. Whether the new committer widened the window wasn't measured.
 
 `evidence_survives_a_restart_and_a_damaged_copy_is_passed_over` failed once. It chose the first copy to damage while an earlier authority could still be writing its own, and the audit then never asked for the damaged one. That cause was found by reading. It now chooses after the kill.
+
+A third race was with the start. `changed_files_are_taken_up_and_broken_ones_stop_no_vote` failed once, and then in none of about 270 runs. Starting one of its seven authorities over 2 s late gave the same symptom every time.
+That one counts as lost, and the test stopped one of the six peers that it needed. The failed run had no logs, so this cause is likely and not proved. The test now waits for seven voters first.
