@@ -28,6 +28,7 @@ mod families;
 mod frame;
 mod header;
 mod map;
+pub mod mirror;
 mod model;
 mod newcomers;
 mod v1;

@@ -391,7 +391,7 @@ fn check_host_and_port(address: &str) -> Result<(), FieldError> {
     }
 }
 
-fn is_host(authority: &http::uri::Authority) -> bool {
+pub(crate) fn is_host(authority: &http::uri::Authority) -> bool {
     let host = authority.host();
     !host.is_empty()
         && authority.port_u16() != Some(0)

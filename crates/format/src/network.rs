@@ -11,8 +11,8 @@ use http::Uri;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, CommitteeError, Digest, FieldError, Member, Period, PublicKey, Purpose, Schedule,
-    Statement, Timestamp, Word, admission, committee::check_url,
+    Committee, CommitteeError, Digest, FieldError, Member, MirrorUrl, Period, PublicKey, Purpose,
+    Schedule, Statement, Timestamp, Word, admission, committee::check_url,
 };
 
 /// A checked network file.
@@ -22,6 +22,8 @@ pub struct Network {
     id: Digest,
     schedule: Schedule,
     founders: Committee,
+    fallbacks: Vec<String>,
+    mirrors: Vec<MirrorUrl>,
 }
 
 impl Network {
@@ -36,7 +38,11 @@ impl Network {
         if !file.genesis.0.is_multiple_of(1000) || file.genesis.since(Timestamp(0)) < file.period {
             return Err(NetworkError::Genesis(file.genesis));
         }
-        file.fallbacks
+        let (mirrors, fallbacks): (Vec<_>, Vec<_>) =
+            (file.fallbacks.iter().cloned()).partition(|url| MirrorUrl::is_meant_by(url));
+        let mirrors: Result<BTreeSet<_>, _> = mirrors.iter().map(|url| url.parse()).collect();
+        let mirrors = Vec::from_iter(mirrors.map_err(NetworkError::Fallback)?);
+        fallbacks
             .iter()
             .try_for_each(|url| check_url(url))
             .map_err(NetworkError::Fallback)?;
@@ -62,6 +68,8 @@ impl Network {
                 length: file.period,
             },
             founders: Committee::found(file.authorities.clone(), file.quorum, file.liars)?,
+            fallbacks,
+            mirrors,
             file,
         })
     }
@@ -89,10 +97,11 @@ impl Network {
             ..member.clone()
         };
         let authorities: Vec<_> = file.authorities.iter().map(respelled).collect();
-        let fallbacks: BTreeSet<_> = file
+        let fallbacks: BTreeSet<_> = self
             .fallbacks
             .iter()
             .map(|url| plain_spelling(url))
+            .chain(self.mirrors.iter().map(MirrorUrl::to_string))
             .collect();
         let keys = file.sealing_keys.iter();
         let keys: BTreeMap<_, _> = keys.map(|(url, key)| (plain_spelling(url), key)).collect();
@@ -149,7 +158,12 @@ impl Network {
 
     /// URLs of the caches that a client with no document starts from.
     pub fn fallbacks(&self) -> &[String] {
-        &self.file.fallbacks
+        &self.fallbacks
+    }
+
+    /// The mirrors that a client turns to when it reaches no server.
+    pub fn mirrors(&self) -> &[MirrorUrl] {
+        &self.mirrors
     }
 
     /// The key to seal requests to, for the authority or fallback at `url`, if the file has one.
@@ -278,7 +292,7 @@ pub struct NetworkFile {
     pub quorum: usize,
     /// How many authorities may lie.
     pub liars: usize,
-    /// See [`Network::fallbacks`].
+    /// See [`Network::fallbacks`]. One with `https` or a path is among the [`Network::mirrors`] instead.
     #[serde(default)]
     pub fallbacks: Vec<String>,
     /// See [`Network::sealing_key`] and [`Network::fallback_identity`].
