@@ -12,6 +12,7 @@ use crate::derived::Derived;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::path_guards::PathGuards;
+use crate::runtime::driven;
 use crate::saving::{Saved, extent_of};
 use crate::settlement::Settlement;
 use crate::split::Splits;
@@ -175,7 +176,7 @@ impl Client {
     /// each [`directory`](Self::directory) from now on, even if new guards could not be saved.
     pub async fn set_reach(&self, reach: Reach) -> Result<(), FileError> {
         self.held().next_reach = reach;
-        self.save().await
+        driven(self.save()).await
     }
 
     /// Holds a verified document. It comes into use with the next save.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use lanternway_format::{DocumentId, LeanDocument, Period, Timestamp};
 
+use crate::runtime::driven;
 use crate::{Client, Directory, Refresh, RefreshError, Via};
 use lanternway_download::pace::{self, Miss, Retries};
 use lanternway_download::{Offence, Watches};
@@ -42,6 +43,13 @@ impl Client {
 
     /// As [`follow`](Self::follow), but gives the result of each download to `observe`.
     pub async fn follow_with(
+        self,
+        observe: impl FnMut(Result<Refresh, RefreshError>),
+    ) -> Infallible {
+        driven(self.follow_unless_dormant(observe)).await
+    }
+
+    async fn follow_unless_dormant(
         self,
         mut observe: impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
@@ -155,7 +163,8 @@ impl Client {
             let switch = switch
                 .filter(|switch| *switch > now)
                 .unwrap_or(now + MAX_SLEEP);
-            let _ = tokio::time::timeout(switch.since(now).min(MAX_SLEEP), gained).await;
+            let limit = switch.since(now).min(MAX_SLEEP);
+            let _ = driven(async { tokio::time::timeout(limit, gained).await }).await;
         }
     }
 

@@ -30,6 +30,7 @@ mod path_guards;
 mod pins;
 mod reach;
 mod refresh;
+mod runtime;
 mod saving;
 mod settlement;
 mod split;

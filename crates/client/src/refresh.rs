@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
+use crate::runtime::driven;
 use crate::saving::extent_of;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
@@ -48,6 +49,10 @@ impl Client {
     ///
     /// It succeeds whenever a usable list is held afterwards, even a stale one.
     pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
+        driven(self.refresh_once()).await
+    }
+
+    async fn refresh_once(&self) -> Result<Refresh, RefreshError> {
         self.reconsider_time().await;
         let _downloading = self.0.downloading.lock().await;
         let present = || Try {

@@ -16,6 +16,7 @@ use lanternway_download::Guards;
 use lanternway_files::config::FileError;
 
 use crate::Client;
+use crate::runtime::driven;
 
 /// A little longer than another client can keep the folder's lock.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -63,7 +64,7 @@ impl Client {
     /// Stores what is held, however long the state folder takes. A program that is about to end needs it only
     /// if [`Refresh::unsaved`](crate::Refresh) was set.
     pub async fn flush(&self) -> Result<(), FileError> {
-        self.result_of(&self.ask_to_save(on_runtime)).await
+        driven(async { self.result_of(&self.ask_to_save(on_runtime)).await }).await
     }
 
     /// Stores what is held, and then brings it into use.

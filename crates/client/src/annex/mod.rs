@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use self::request::{AnnexRequest, Fault};
+use crate::runtime::driven;
 use crate::{Client, Directory};
 
 /// After a silence of this many patiences the next server is asked too: 2 s, or 18 s with a proxy.
@@ -36,6 +37,14 @@ impl Client {
     /// an earlier call as `base`, only what has changed is fetched. The request is sealed as a
     /// refresh's is. It names the list's period, so none is made for a stale list on one cache's word.
     pub async fn with_annex(
+        &self,
+        directory: &Directory,
+        base: Option<&Document>,
+    ) -> Result<Document, AnnexError> {
+        driven(self.join_annex(directory, base)).await
+    }
+
+    async fn join_annex(
         &self,
         directory: &Directory,
         base: Option<&Document>,

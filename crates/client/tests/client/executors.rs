@@ -1,0 +1,46 @@
+//! The client in a program that has no Tokio runtime.
+
+use lanternway_client::{Period, Reach};
+use smol::future::FutureExt;
+
+use crate::mock::{Cache, Conduct::Honest};
+use crate::world::World;
+
+/// A cache on a runtime of its own, which no client's thread enters.
+fn serve(world: &World) -> (tokio::runtime::Runtime, std::net::SocketAddr) {
+    let list = world.document(100);
+    let annex = Some(lanternway_codec::encode_annex(None, &list).into());
+    let cache = Cache::new(&world.only(&list), Honest);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let address = runtime.block_on(Cache { annex, ..cache }.listen("127.0.0.1:0"));
+    (runtime, address)
+}
+
+#[test]
+fn every_call_works_under_a_bare_block_on() {
+    let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
+    let (_runtime, cache) = serve(&world);
+    let builder = world.client().state_dir(state.path()).only(cache.into());
+    let client = builder.build().unwrap();
+    // Unlike `smol::block_on`, it has no timers and no poller.
+    smol::future::block_on(async {
+        let directory = client.refresh().await.unwrap().directory;
+        assert_eq!(client.directory_after(None).await.period(), Period(100));
+        let whole = client.with_annex(&directory, None).await.unwrap();
+        assert_eq!(whole.body(), world.document(100).body());
+        let reach = Reach::default().ports([443]);
+        client.set_reach(reach).await.unwrap();
+        client.flush().await.unwrap();
+    });
+    assert!(state.path().join("document-100").is_file());
+}
+
+#[test]
+fn a_task_of_smol_follows_the_list() {
+    let world = World::new([]);
+    let (_runtime, cache) = serve(&world);
+    let client = world.client().only(cache.into()).build().unwrap();
+    let following = async { match smol::spawn(client.clone().follow()).await {} };
+    let directory = smol::block_on(client.directory_after(None).or(following));
+    assert_eq!(directory.period(), Period(100));
+}
