@@ -44,7 +44,7 @@ pub(crate) struct Assembler<'a> {
     pub parent: Option<DocumentId>,
     pub wanted: Period,
     /// When the download began, by a clock that stands still while the machine sleeps.
-    pub began: tokio::time::Instant,
+    pub began: lanternway_net::time::Instant,
     /// How the newest document came.
     pub via: Via,
     /// The documents that are set aside until the download ends, and how each came.

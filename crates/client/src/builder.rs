@@ -13,7 +13,7 @@ use crate::pins::Pins;
 use crate::store::Store;
 use crate::{Client, Progress, Reach};
 use lanternway_download::Policy;
-use lanternway_net::{Endpoint, Tcp, Transport, system_time};
+use lanternway_net::{Direct, Endpoint, Transport, system_time};
 
 /// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.
 #[must_use]
@@ -44,7 +44,7 @@ impl Builder {
     pub(crate) fn new(network: Arc<Network>) -> Self {
         let settings = Settings {
             network,
-            transport: Arc::new(Tcp),
+            transport: Arc::new(Direct),
             policy: Policy::DIRECT,
             clock: Clock::new(Arc::new(system_time)),
             checks_clock: false,

@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
+use lanternway_net::time::Instant;
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
 use crate::derived::Derived;

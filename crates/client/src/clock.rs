@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use lanternway_format::{Period, Schedule, Span, Timestamp};
-use tokio::time::Instant;
+use lanternway_net::time::{Instant, instant_of};
 
 use lanternway_download::ServerTime;
 
@@ -86,7 +86,7 @@ impl Clock {
         );
         let unheard = said
             .iter()
-            .map(|it| it.heard.saturating_duration_since(asked.into_std()));
+            .map(|it| instant_of(it.heard).saturating_duration_since(asked));
         let unheard = unheard.max().unwrap_or_default();
         match (settled.or(late), settled.or(early)) {
             (Some(late), _) if late > machine + DATE_TOLERANCE => {
@@ -147,7 +147,7 @@ pub(crate) fn is_short_of(said: Timestamp, time: Timestamp) -> bool {
 
 /// What a server's clock says by now.
 pub(crate) fn brought_forward(said: &ServerTime) -> Timestamp {
-    Timestamp::from(said.time) + Instant::from_std(said.heard).elapsed()
+    Timestamp::from(said.time) + instant_of(said.heard).elapsed()
 }
 
 impl fmt::Display for WrongClock {

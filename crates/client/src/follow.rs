@@ -1,9 +1,10 @@
 //! Staying current: fetching each document ahead, and switching at the top of its period.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternway_format::{DocumentId, LeanDocument, Period, Timestamp};
+use lanternway_net::time::{Instant, sleep, timeout};
 
 use crate::runtime::driven;
 use crate::{Client, Directory, Refresh, RefreshError, Via};
@@ -137,7 +138,7 @@ impl Client {
             tokio::select! {
                 biased;
                 () = watches.call() => {}
-                _ = tokio::time::timeout(retry.since(now), self.sleep_until(retry)) => {}
+                _ = timeout(retry.since(now), self.sleep_until(retry)) => {}
             }
         }
     }
@@ -164,7 +165,7 @@ impl Client {
                 .filter(|switch| *switch > now)
                 .unwrap_or(now + MAX_SLEEP);
             let limit = switch.since(now).min(MAX_SLEEP);
-            let _ = driven(async { tokio::time::timeout(limit, gained).await }).await;
+            let _ = driven(async { timeout(limit, gained).await }).await;
         }
     }
 
@@ -223,7 +224,7 @@ impl Client {
     /// It ends early if the time itself is in doubt.
     async fn sleep_until(&self, time: Timestamp) {
         while self.now() < time && !self.doubts_time() {
-            tokio::time::sleep(time.since(self.now()).min(MAX_SLEEP)).await;
+            sleep(time.since(self.now()).min(MAX_SLEEP)).await;
         }
     }
 }

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use lanternway_format::{LeanDocument, Period, Timestamp};
-use tokio::time::Instant;
+use lanternway_net::time::Instant;
 
 use crate::assembler::MAX_PERIODS_AHEAD;
 use crate::clock::{DATE_TOLERANCE, is_short_of};

@@ -50,9 +50,9 @@ pub use error::{NoList, RefreshError, Unusable};
 pub use lanternway_files::config::FileError;
 pub use lanternway_format::parts::EntryKeys;
 pub use lanternway_format::{self as format, Fingerprint, LeanEntry, Period};
-pub use lanternway_net::{
-    Binding, Connecting, Endpoint, EndpointError, Host, ProxyError, Socks5, Stream, Tcp, Transport,
-};
+#[cfg(not(target_family = "wasm"))]
+pub use lanternway_net::{Binding, ProxyError, Socks5, Tcp};
+pub use lanternway_net::{Connecting, Endpoint, EndpointError, Host, Stream, Transport};
 pub use network::Network;
 pub use path::{ChoiceError, Hop, Path, Route};
 pub use reach::{Family, Reach};

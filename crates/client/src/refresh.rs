@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, AnyDocument, DocumentId, Period, STALE_PERIODS};
-use tokio::time::Instant;
+use lanternway_net::time::{Instant, sleep};
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
@@ -325,7 +325,7 @@ impl Client {
         if let Err(Unusable::Age(AgeError::NotYetValid { from, now, .. })) = self.directory()
             && from.since(now) <= MAX_WAIT_FOR_VALIDITY
         {
-            tokio::time::sleep(from.since(now) + Duration::from_millis(2)).await;
+            sleep(from.since(now) + Duration::from_millis(2)).await;
             saved = self.save().await;
         }
         (self.directory(), saved.err())

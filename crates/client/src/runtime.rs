@@ -14,7 +14,9 @@ use tokio::runtime::{Builder, Handle};
 pub(crate) fn driven<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
     let mut future = Box::pin(future);
     poll_fn(move |context| {
-        let _entered = Handle::try_current().is_err().then(|| own().enter());
+        // WebAssembly has the timers of its host.
+        let needs_own = !cfg!(target_family = "wasm") && Handle::try_current().is_err();
+        let _entered = needs_own.then(|| own().enter());
         future.as_mut().poll(context)
     })
 }

@@ -7,7 +7,7 @@ use lanternway_download::{
     self as download, Caches, Job, Policy, Receiver, Rejection, Report, ServerTime,
 };
 use lanternway_format::{Period, Timestamp};
-use tokio::time::Instant;
+use lanternway_net::time::Instant;
 
 use crate::Client;
 use crate::assembler::MAX_PERIODS_AHEAD;

@@ -7,14 +7,13 @@
 //! each list as it comes, until the saves have caught up. It keeps to the path guards that are stored: one that
 //! a kill could lose would be drawn again at each start.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::Duration;
 
 use lanternway_download::Guards;
 use lanternway_files::config::FileError;
 
+use self::spawn::{on_runtime, on_thread};
 use crate::Client;
 use crate::runtime::driven;
 
@@ -55,6 +54,10 @@ impl Ticket {
 
     /// Blocks, and returns whether the save has ended.
     fn wait(&self, limit: Duration) -> bool {
+        // Nothing can block there. Instead the host holds each answer back until the saves have ended.
+        if cfg!(target_family = "wasm") {
+            return true;
+        }
         let waited = (self.ended).wait_timeout_while(self.result(), limit, |it| it.is_none());
         waited.unwrap_or_else(PoisonError::into_inner).0.is_some()
     }
@@ -75,7 +78,7 @@ impl Client {
             if is_late {
                 self.go_on_unsaved()?;
             }
-            match tokio::time::timeout(PATIENCE, self.result_of(&ticket)).await {
+            match lanternway_net::time::timeout(PATIENCE, self.result_of(&ticket)).await {
                 Ok(result) => return result,
                 Err(_) => is_late = true,
             }
@@ -167,15 +170,35 @@ impl Client {
     }
 }
 
-/// A runtime that is dropped waits for this thread, so a program that ends by itself finishes its save.
-fn on_runtime(job: Arc<Job>) -> bool {
-    // Tokio panics if the system refuses it a thread.
-    let spawn = || tokio::task::spawn_blocking(move || job.run());
-    catch_unwind(AssertUnwindSafe(spawn)).is_ok()
+#[cfg(not(target_family = "wasm"))]
+mod spawn {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+    use std::thread;
+
+    use super::{Arc, Job};
+
+    /// A runtime that is dropped waits for this thread, so a program that ends by itself finishes its save.
+    pub(super) fn on_runtime(job: Arc<Job>) -> bool {
+        // Tokio panics if the system refuses it a thread.
+        let spawn = || tokio::task::spawn_blocking(move || job.run());
+        catch_unwind(AssertUnwindSafe(spawn)).is_ok()
+    }
+
+    pub(super) fn on_thread(job: Arc<Job>) -> bool {
+        thread::Builder::new().spawn(move || job.run()).is_ok()
+    }
 }
 
-fn on_thread(job: Arc<Job>) -> bool {
-    thread::Builder::new().spawn(move || job.run()).is_ok()
+/// There are no threads, and the host says when its files may be used.
+#[cfg(target_family = "wasm")]
+mod spawn {
+    pub(super) use self::on_runtime as on_thread;
+    use super::{Arc, Job};
+
+    pub(super) fn on_runtime(job: Arc<Job>) -> bool {
+        lanternway_files::fs::in_turn(move || job.run());
+        true
+    }
 }
 
 struct Job {

@@ -1,12 +1,13 @@
 //! What happened in a download, and which cache did what.
 
 use std::fmt;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 use lanternway_net::http::HttpError;
 use lanternway_net::seal::SealError;
+use lanternway_net::time::Reading;
 use serde::Serialize;
 
 /// Why a [`Receiver`](super::Receiver) refuses an update.
@@ -87,7 +88,7 @@ pub struct ServerTime {
     /// What it said.
     pub time: SystemTime,
     /// When that was heard.
-    pub heard: Instant,
+    pub heard: Reading,
     /// Whether it came under the server's key. If not, the path may have written it.
     pub is_sealed: bool,
 }

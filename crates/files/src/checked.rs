@@ -1,13 +1,11 @@
 //! Files that only programs write, with a checksum, so that damage is never taken for content.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use lanternway_format::{Digest, binary};
 
 use crate::config::{self, FileError};
+use crate::fs;
 
 /// The first line.
 pub const MAGIC: &[u8] = b"lanternway checked 1\n";
@@ -74,6 +72,8 @@ pub fn aside_path(path: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

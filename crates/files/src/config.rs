@@ -2,7 +2,6 @@
 
 use std::{
     fmt,
-    fs::File,
     io::{self, Read as _, Write as _},
     path::{Path, PathBuf},
 };
@@ -10,6 +9,7 @@ use std::{
 use lanternway_format::Network;
 use serde::de::DeserializeOwned;
 
+use crate::fs::File;
 #[cfg(feature = "operator")]
 pub use crate::secrets::{
     create_key, create_secret, read_key, read_or_create_key, set_aside_damaged_key,

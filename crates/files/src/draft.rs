@@ -1,11 +1,10 @@
 //! A file's next content, which waits beside it under a hidden name.
 
-use std::fs::{self, File};
-use std::hash::{BuildHasher as _, RandomState};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
 use crate::config::{FileError, folder_of};
+use crate::fs::{self, File};
 
 const SUFFIX: &str = ".draft";
 
@@ -46,14 +45,8 @@ impl Draft {
                 target,
                 change: Change::Write,
             };
-            let old = fs::metadata(&draft.target);
-            let permissions = old.as_ref().ok().map(fs::Metadata::permissions);
-            #[cfg(unix)]
-            crate::config::give_to_owner(
-                &file,
-                &old.or_else(|_| fs::metadata(folder_of(&draft.target)))?,
-            )?;
-            permissions.map_or(Ok(()), |it| file.set_permissions(it))?;
+            #[cfg(not(target_family = "wasm"))]
+            inherit(&file, &draft.target)?;
             fill(&mut file)?;
             file.sync_all()?;
             Ok(draft)
@@ -64,7 +57,7 @@ impl Draft {
     /// Prepares to remove `target`, by a path that leads through this draft. So a removal can be cancelled
     /// as a write can.
     pub fn removal(target: &Path) -> Result<Self, FileError> {
-        let removal = Self::made_by(|path| fs::create_dir(path), target, Change::MoveAway);
+        let removal = Self::made_by(|path| std::fs::create_dir(path), target, Change::MoveAway);
         #[cfg(unix)]
         let removal = removal.or_else(|_| Self::removal_without_room(target));
         removal
@@ -103,7 +96,7 @@ impl Draft {
 
     /// Whether another writer has removed it, so that it can't take the file's place any more.
     pub fn is_cancelled(&self) -> bool {
-        !self.path.exists()
+        !fs::exists(&self.path)
     }
 
     /// Removes every draft of `target` but one's `own`, whether its writer is slow, paused or dead.
@@ -152,8 +145,22 @@ impl Drop for Draft {
     }
 }
 
+/// Gives a draft the owner and permissions of its target.
+#[cfg(not(target_family = "wasm"))]
+fn inherit(file: &File, target: &Path) -> io::Result<()> {
+    let old = fs::metadata(target);
+    let permissions = old.as_ref().ok().map(fs::Metadata::permissions);
+    #[cfg(unix)]
+    crate::config::give_to_owner(file, &old.or_else(|_| fs::metadata(folder_of(target)))?)?;
+    permissions.map_or(Ok(()), |it| file.set_permissions(it))
+}
+
 pub(crate) fn new_path(target: &Path) -> PathBuf {
-    let unique = RandomState::new().hash_one(()) as u32;
+    #[cfg(not(target_family = "wasm"))]
+    let unique = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()) as u32;
+    // There the standard library has no randomness.
+    #[cfg(target_family = "wasm")]
+    let unique = (js_sys::Math::random() * f64::from(u32::MAX)) as u32;
     let name = target.file_name().unwrap_or_default().display();
     folder_of(target).join(format!(".{name}.{unique:08x}{SUFFIX}"))
 }
@@ -161,8 +168,8 @@ pub(crate) fn new_path(target: &Path) -> PathBuf {
 /// An empty folder is tried first, since another user's may not be readable.
 fn discard(draft: &Path) {
     let _ = (fs::remove_file(draft))
-        .or_else(|_| fs::remove_dir(draft))
-        .or_else(|_| fs::remove_dir_all(draft));
+        .or_else(|_| std::fs::remove_dir(draft))
+        .or_else(|_| std::fs::remove_dir_all(draft));
 }
 
 /// Each draft's path, with the name of the file that it is for.
@@ -176,6 +183,8 @@ fn drafts_in(folder: &Path) -> impl Iterator<Item = (PathBuf, String)> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

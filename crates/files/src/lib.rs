@@ -7,6 +7,7 @@ pub mod config;
 mod draft;
 #[cfg(feature = "operator")]
 pub mod founding;
+pub mod fs;
 #[cfg(feature = "operator")]
 pub mod go_on;
 #[cfg(feature = "operator")]

@@ -1,18 +1,25 @@
 //! The one place where the time of day is read.
 
 use std::sync::{Arc, PoisonError, RwLock};
-use std::time::SystemTime;
 
 use lanternway_format::Timestamp;
-use tokio::time::Instant;
+
+use crate::time::Instant;
 
 /// What the machine's clock says.
 ///
 /// Code that runs inside an authority must read the [`Clock`] that it was given instead, and
 /// Clippy refuses this function there.
+#[cfg(not(target_family = "wasm"))]
 #[expect(clippy::disallowed_methods, reason = "all other readings come here")]
 pub fn system_time() -> Timestamp {
-    SystemTime::now().into()
+    std::time::SystemTime::now().into()
+}
+
+/// What the machine's clock says.
+#[cfg(target_family = "wasm")]
+pub fn system_time() -> Timestamp {
+    Timestamp(js_sys::Date::now() as u64)
 }
 
 /// The time that a server goes by. Clones share it.

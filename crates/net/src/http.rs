@@ -2,19 +2,23 @@
 //!
 //! Dropping a future or a [`Body`] closes its connection. Only [`exchange`] has a time limit.
 
-use std::future::Future;
+#[cfg(not(target_family = "wasm"))]
+mod connection;
+#[cfg(target_family = "wasm")]
+pub mod fetch;
+
 use std::io;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use http::header::{CONNECTION, HOST};
 pub use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
-use http_body_util::{BodyExt, Full};
-use hyper::body::{Body as _, Incoming};
-use hyper::client::conn::http1;
-use hyper_util::rt::TokioIo;
 
-use crate::{Endpoint, Stream, Transport};
+pub use self::carrier::send_on;
+#[cfg(not(target_family = "wasm"))]
+use self::connection as carrier;
+#[cfg(target_family = "wasm")]
+use self::fetch as carrier;
+use crate::{Endpoint, Transport};
 
 /// The most that is buffered of a reply's head, or of its body between two reads.
 pub const MAX_BUFFER_BYTES: usize = 64 * 1024;
@@ -85,54 +89,18 @@ pub async fn send(
     send_on(stream, server, request).await
 }
 
-/// Like [`send`], on a stream that is already open.
-pub async fn send_on(
-    stream: Box<dyn Stream>,
-    server: &Endpoint,
-    mut request: Request<Bytes>,
-) -> Result<Response<Body>, HttpError> {
-    let host = HeaderValue::try_from(server.to_string())
-        .map_err(|error| HttpError::Connect(io::Error::new(io::ErrorKind::InvalidInput, error)))?;
-    request.headers_mut().insert(HOST, host);
-    request
-        .headers_mut()
-        .insert(CONNECTION, HeaderValue::from_static("close"));
-
-    let (mut sender, connection) = http1::Builder::new()
-        .max_buf_size(MAX_BUFFER_BYTES)
-        .handshake(TokioIo::new(stream))
-        .await
-        .map_err(broken)?;
-    let mut connection = Connection(Some(Box::new(connection)));
-    let response = connection
-        .drive(sender.send_request(request.map(Full::new)))
-        .await;
-    Ok(response.map_err(broken)?.map(|incoming| Body {
-        incoming,
-        connection,
-    }))
-}
-
 /// The body of a reply, read from the network as it is asked for.
-pub struct Body {
-    incoming: Incoming,
-    connection: Connection,
-}
+pub struct Body(carrier::Source);
 
 impl Body {
     /// How many bytes are still to come, if the server has said.
     pub fn remaining_bytes(&self) -> Option<u64> {
-        self.incoming.size_hint().exact()
+        self.0.remaining_bytes()
     }
 
     /// The next bytes, or `None` at the end. Cancelling this future loses nothing.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
-        while let Some(frame) = self.connection.drive(self.incoming.frame()).await {
-            if let Ok(bytes) = frame.map_err(broken)?.into_data() {
-                return Ok(Some(bytes));
-            }
-        }
-        Ok(None)
+        self.0.chunk().await
     }
 
     /// Adds the next bytes to `whole`, and says whether there were any. The body is refused as soon
@@ -161,28 +129,4 @@ impl Body {
         while self.read_into(&mut whole, limit_bytes).await? {}
         Ok(whole.freeze())
     }
-}
-
-type HyperConnection = http1::Connection<TokioIo<Box<dyn Stream>>, Full<Bytes>>;
-
-/// Hyper's half of a connection, which moves bytes only while it is polled.
-struct Connection(Option<Box<HyperConnection>>);
-
-impl Connection {
-    async fn drive<T>(&mut self, work: impl Future<Output = T>) -> T {
-        tokio::pin!(work);
-        if let Some(connection) = &mut self.0 {
-            tokio::select! {
-                biased;
-                output = &mut work => return output,
-                // Hyper hands the connection's failure to whoever waits on it, so `work` reports it.
-                _ = connection => self.0 = None,
-            }
-        }
-        work.await
-    }
-}
-
-fn broken(error: hyper::Error) -> HttpError {
-    HttpError::Broken(error.into())
 }

@@ -6,25 +6,34 @@
 
 #![warn(missing_docs)]
 
+#[cfg(not(target_family = "wasm"))]
 pub mod accept;
 mod backoff;
 mod clock;
 pub mod datagram;
 mod endpoint;
 pub mod http;
+#[cfg(not(target_family = "wasm"))]
 mod names;
 pub mod probe;
 pub mod pull;
 pub mod race;
 pub mod seal;
+#[cfg(not(target_family = "wasm"))]
 mod socks;
+#[cfg(not(target_family = "wasm"))]
+mod tcp;
+pub mod time;
 mod transport;
 pub mod wire;
 
 pub use backoff::Backoff;
 pub use clock::{Clock, system_time};
 pub use endpoint::{Endpoint, EndpointError, Host};
+#[cfg(target_family = "wasm")]
+pub use http::fetch::Fetch as Direct;
+#[cfg(not(target_family = "wasm"))]
 pub use socks::{ProxyError, Socks5};
-pub use transport::{
-    Binding, Connecting, Datagrams, Moving, Opening, SentFrom, Stream, Tcp, Transport,
-};
+pub use transport::{Connecting, Datagrams, Moving, Opening, SentFrom, Stream, Transport};
+#[cfg(not(target_family = "wasm"))]
+pub use {tcp::Tcp, tcp::Tcp as Direct, transport::Binding};

@@ -10,8 +10,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
-
+use crate::time::{Instant, sleep, sleep_until};
 use crate::{Datagrams, Moving};
 
 /// The first of `attempts` to succeed. Each starts `head_start` after the last, or as soon as one fails.

@@ -2,15 +2,16 @@
 
 mod request;
 
-use std::panic::resume_unwind;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use lanternway_download::{Caches, Guards, Server, SizeLimit};
 use lanternway_format::{AgeError, AnyDocument as _, Document, LeanDocument, Period};
+use lanternway_net::time::{Instant, timeout_at};
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
 
 use self::request::{AnnexRequest, Fault};
 use crate::runtime::driven;
@@ -95,7 +96,7 @@ impl Client {
         document: &LeanDocument,
         base: Option<&Document>,
     ) -> Result<Document, AnnexError> {
-        let (mut servers, mut open) = (servers.into_iter(), JoinSet::new());
+        let (mut servers, mut open) = (servers.into_iter(), Vec::new());
         let (mut limit, heard) = (
             SizeLimit::new(caches, document.text_bytes()),
             Arc::new(Notify::new()),
@@ -123,12 +124,12 @@ impl Client {
             if std::mem::take(&mut asks_next)
                 && let Some(server) = servers.next()
             {
-                open.spawn(request(server, &limit).run());
+                open.push(Box::pin(request(server, &limit).run()));
             }
             let patience_ends = (Instant::now() + silence).min(began + slow);
             let ended = tokio::select! {
                 biased;
-                ended = open.join_next() => ended,
+                ended = next_to_end(&mut open) => ended,
                 heard = timeout_at(patience_ends, heard.notified()) => {
                     let is_slow = began.elapsed() >= slow;
                     slow *= 1 + u32::from(is_slow);
@@ -138,15 +139,13 @@ impl Client {
             };
             let (asked, fault) = match ended {
                 None => return Err(AnnexError { faults }),
-                Some(Ok((_, Ok(whole)))) => return Ok(whole),
-                Some(Ok((asked, Err(fault)))) => (asked, fault),
-                Some(Err(error)) if error.is_panic() => resume_unwind(error.into_panic()),
-                Some(Err(_)) => std::future::pending().await, // The runtime is shutting down.
+                Some((_, Ok(whole))) => return Ok(whole),
+                Some((asked, Err(fault))) => (asked, fault),
             };
             if fault.is_outsized() {
                 limit.handle_claim(caches, &asked.server.endpoint, u64::MAX);
                 if limit.text_bytes() > asked.text_bytes {
-                    open.spawn(request(asked.server, &limit).run());
+                    open.push(Box::pin(request(asked.server, &limit).run()));
                     continue;
                 }
             }
@@ -154,7 +153,7 @@ impl Client {
             // sent the whole at once, and no other server is asked for it.
             if matches!(fault, Fault::Misfit(_)) {
                 let base = None;
-                open.spawn(AnnexRequest { base, ..asked }.run());
+                open.push(Box::pin(AnnexRequest { base, ..asked }.run()));
                 continue;
             }
             faults.push(format!("{}: {fault}", asked.server.endpoint));
@@ -179,6 +178,23 @@ impl Client {
             .filter(|list| list.body().parent.is_some_and(|it| it.period == period));
         newest > successor.map_or(period.next(), |list| list.period())
     }
+}
+
+/// Polls them all, and takes out the first that ends. Cancelling this loses nothing.
+async fn next_to_end<F: Future>(open: &mut Vec<Pin<Box<F>>>) -> Option<F::Output> {
+    poll_fn(|context| {
+        for index in 0..open.len() {
+            if let Poll::Ready(output) = open[index].as_mut().poll(context) {
+                open.remove(index);
+                return Poll::Ready(Some(output));
+            }
+        }
+        match open.is_empty() {
+            true => Poll::Ready(None),
+            false => Poll::Pending,
+        }
+    })
+    .await
 }
 
 impl AnnexError {

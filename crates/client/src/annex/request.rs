@@ -9,9 +9,9 @@ use lanternway_download::Server;
 use lanternway_format::{Document, LeanDocument, Period, Trust, VerifyError};
 use lanternway_net::http::{HttpError, get, post, send};
 use lanternway_net::seal::{AnswerKind, Ask, MAX_ANSWER_BYTES, Question, ReplyWriter, SealError};
+use lanternway_net::time::timeout;
 use lanternway_net::wire;
 use tokio::sync::Notify;
-use tokio::time::timeout;
 
 use crate::Client;
 

@@ -4,11 +4,11 @@
 //! file goes on with the list's records, and any other with the [changes](super::changes) from an earlier list's.
 
 use std::error::Error;
-use std::fs::File;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use lanternway_files::config;
+use lanternway_files::fs::File;
 use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
 
 use super::changes::{Changed, Comparison, read_array, write_record};

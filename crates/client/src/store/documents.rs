@@ -17,11 +17,11 @@
 //! list whole. Between a client of maps and one of lists, a pause can still cost a download.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::path::PathBuf;
 
 use lanternway_files::Draft;
 use lanternway_files::config::{self, FileError};
+use lanternway_files::fs::{self, File};
 use lanternway_format::{
     Form, LeanDocument, Period, Purpose, Statement, Timestamp, Trust, UnverifiedLean, VerifyError,
 };
@@ -51,7 +51,7 @@ impl Store {
             };
             if let Some(newest) = lists.newest_period() {
                 let schedule = trust.network().schedule();
-                let is_marked = self.unused_path(newest).exists();
+                let is_marked = fs::exists(&self.unused_path(newest));
                 let is_early = now < schedule.valid_after(newest);
                 if is_early || is_marked && now > schedule.usable_until(newest) {
                     // A base is kept after a later list has come into use, and so is no sign that none has.
@@ -179,7 +179,9 @@ impl Store {
                 Some(mut name) if !name.is_base => {
                     name.is_base = true;
                     match fs::rename(&path, self.path(name)) {
-                        Err(error) if path.exists() => return Err(FileError::new(&path, error)),
+                        Err(error) if fs::exists(&path) => {
+                            return Err(FileError::new(&path, error));
+                        }
                         _ => {}
                     }
                 }
@@ -254,6 +256,7 @@ fn is_as_signed(document: &UnverifiedLean) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::io::Write as _;
     use std::time::Duration;
 

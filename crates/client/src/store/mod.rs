@@ -16,13 +16,12 @@ mod pins;
 mod records;
 mod splits;
 
-use std::io::Write as _;
+use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use lanternway_download::Prefix;
 use lanternway_files::config::{self, FileError};
-use lanternway_files::{Draft, Lock, checked};
+use lanternway_files::{Draft, Lock, checked, fs};
 use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, binary};
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -57,7 +56,8 @@ pub(crate) struct Store {
 impl Store {
     pub fn open(folder: PathBuf) -> Result<Self, FileError> {
         use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-        // The host may change its working directory later.
+        // The host may change its working directory later. WebAssembly has none.
+        #[cfg(not(target_family = "wasm"))]
         let folder = std::path::absolute(Path::new(".").join(&folder))
             .map_err(|error| FileError::new(&folder, error))?;
         match fs::create_dir_all(&folder) {
@@ -84,6 +84,9 @@ impl Store {
     /// `None` where no lock is to be had. The list must not wait for that, and each file is still
     /// written whole.
     pub fn lock(&self) -> Option<Lock> {
+        if cfg!(target_family = "wasm") {
+            return None;
+        }
         self.make_folder().ok()?;
         Lock::take(&self.folder.join(LOCK_FILE))
     }
@@ -121,7 +124,7 @@ impl Store {
         name: &str,
     ) -> Result<Option<T>, FileError> {
         let path = self.folder.join(name);
-        if !path.exists() {
+        if !fs::exists(&path) {
             return Ok(Some(T::default()));
         }
         let is_too_long = |it: fs::Metadata| it.len() > MAX_MEMORY_BYTES;
@@ -130,7 +133,9 @@ impl Store {
                 Ok(record) => return Ok(Some(record)),
                 Err(error) => FileError::new(&path, error),
             },
-            Err(error) if path.metadata().is_ok_and(|it| !is_too_long(it)) => return Err(error),
+            Err(error) if fs::metadata(&path).is_ok_and(|it| !is_too_long(it)) => {
+                return Err(error);
+            }
             Err(error) => error,
         };
         let _ = checked::set_aside(&path);
@@ -161,7 +166,7 @@ impl Store {
         if !draft.is_cancelled() {
             Draft::cancel_others(&path, &[&draft]);
         }
-        let is_changed = self.folder.join(MEMORY_FILE).exists()
+        let is_changed = fs::exists(&self.folder.join(MEMORY_FILE))
             && (self.load_record(MEMORY_FILE)?).is_some_and(|it| !is_stored_alike(&it, expected));
         if is_changed || !draft.commit()? {
             let cause = "another client wrote it at the same time";
@@ -171,7 +176,7 @@ impl Store {
     }
 
     pub fn load_prefix(&self) -> Option<Prefix> {
-        let path = Some(self.folder.join(PARTIAL_FILE)).filter(|path| path.is_file())?;
+        let path = Some(self.folder.join(PARTIAL_FILE)).filter(|path| fs::is_file(path))?;
         let file = config::read_bytes(&path, MAX_DOCUMENT_BYTES as u64).ok()?;
         let (outline, bytes) = file.split_first_chunk()?;
         Some(Prefix {
@@ -201,7 +206,7 @@ impl Store {
 
 fn remove(path: &Path) -> Result<(), FileError> {
     match fs::remove_file(path) {
-        Err(error) if path.symlink_metadata().is_ok() => Err(FileError::new(path, error)),
+        Err(error) if fs::symlink_metadata(path).is_ok() => Err(FileError::new(path, error)),
         _ => Ok(()),
     }
 }

@@ -1,10 +1,9 @@
 //! The files of lists that are kept as [evidence](crate::split). Each is a document's text, as it was signed.
 
-use std::fs;
 use std::path::PathBuf;
 
-use lanternway_files::Draft;
 use lanternway_files::config::{self, FileError};
+use lanternway_files::{Draft, fs};
 use lanternway_format::{MAX_DOCUMENT_BYTES, Period, Trust, UnverifiedLean};
 
 use super::{Store, remove};
@@ -33,7 +32,7 @@ impl Store {
     pub fn save_splits(&self, splits: &[Split]) -> Result<(), FileError> {
         for split in splits {
             let path = self.split_path(split.document.period(), split.is_confirmed);
-            if path.is_file() {
+            if fs::is_file(&path) {
                 continue;
             }
             self.make_folder()?;

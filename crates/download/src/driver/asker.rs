@@ -8,7 +8,7 @@ use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_REPLY_BYTES, Progre
 use lanternway_net::http::HttpError;
 use lanternway_net::pull::FirstFlight;
 use lanternway_net::seal::{self, Ask, Question, SealError};
-use tokio::time::{Instant, sleep_until};
+use lanternway_net::time::{Instant, sleep_until};
 
 use super::datagram::{send, send_unless_full, unreachable};
 use super::{Order, Orders, Outbox};

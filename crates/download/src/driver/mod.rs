@@ -1,4 +1,4 @@
-//! Runs a [`Download`] over a [`Transport`], on tokio's clock and in the caller's task.
+//! Runs a [`Download`] over a [`Transport`], in the caller's task.
 
 mod asker;
 mod datagram;
@@ -20,9 +20,9 @@ use lanternway_format::{Form, Period};
 use lanternway_net::datagram::{MAX_PARTS, parts_for};
 use lanternway_net::pull::Puller;
 use lanternway_net::seal::{self, AnswerKind, Ask, Extent};
+use lanternway_net::time::{self, Instant};
 use lanternway_net::{Endpoint, Transport};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 
 pub use self::watches::Watches;
 use super::machine::{Action, Answer, Download, Event, Head, LinkId, Request, Subject};
@@ -68,7 +68,7 @@ pub async fn run_observed(
     job.watches.inspect(|it| it.begin(&job));
     let mut download = Download::new(job, guards);
     let mut links = Vec::new();
-    let mut timer = pin!(tokio::time::sleep_until(start));
+    let mut timer = pin!(time::sleep_until(start));
     while let Some(timeout) = download.poll_timeout() {
         while let Some(action) = download.poll_action() {
             perform(action, &mut links, transport, job, &mailbox);
@@ -88,9 +88,7 @@ pub async fn run_observed(
         for (id, news) in news.await {
             match news {
                 News::Event(event) => download.handle_event(start.elapsed(), id, event, receiver),
-                News::Time(time) => {
-                    download.handle_server_time(id, time, Instant::now().into_std())
-                }
+                News::Time(time) => download.handle_server_time(id, time, time::reading()),
             }
         }
         download.handle_timeout(start.elapsed());

@@ -35,9 +35,10 @@ mod roster;
 mod schedule;
 mod session;
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use lanternway_codec::DecodeError;
+use lanternway_net::time::Reading;
 use lanternway_net::wire::SMALL_BYTES;
 
 pub use self::blocks::Prefix;
@@ -162,7 +163,7 @@ impl<'a> Download<'a> {
     }
 
     /// Takes the time that a reply states. Call it before the reply's event.
-    pub fn handle_server_time(&mut self, id: LinkId, time: SystemTime, heard: Instant) {
+    pub fn handle_server_time(&mut self, id: LinkId, time: SystemTime, heard: Reading) {
         let session = &mut self.session;
         // A snapshot comes in plain text even from a server with a key, whose sealed word stands.
         // Whoever gave a hint chose the hinted cache, so that has no say either.

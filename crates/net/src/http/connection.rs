@@ -1,0 +1,88 @@
+//! A request on a stream, by Hyper.
+
+use std::io;
+
+use bytes::Bytes;
+use http::header::{CONNECTION, HOST};
+use http::{HeaderValue, Request, Response};
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Body as _, Incoming};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+
+use super::{Body, HttpError, MAX_BUFFER_BYTES};
+use crate::{Endpoint, Stream};
+
+/// Like [`send`](super::send), on a stream that is already open.
+pub async fn send_on(
+    stream: Box<dyn Stream>,
+    server: &Endpoint,
+    mut request: Request<Bytes>,
+) -> Result<Response<Body>, HttpError> {
+    let host = HeaderValue::try_from(server.to_string())
+        .map_err(|error| HttpError::Connect(io::Error::new(io::ErrorKind::InvalidInput, error)))?;
+    request.headers_mut().insert(HOST, host);
+    request
+        .headers_mut()
+        .insert(CONNECTION, HeaderValue::from_static("close"));
+
+    let (mut sender, connection) = http1::Builder::new()
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .handshake(TokioIo::new(stream))
+        .await
+        .map_err(broken)?;
+    let mut connection = Connection(Some(Box::new(connection)));
+    let response = connection
+        .drive(sender.send_request(request.map(Full::new)))
+        .await;
+    Ok(response.map_err(broken)?.map(|incoming| {
+        Body(Source {
+            incoming,
+            connection,
+        })
+    }))
+}
+
+pub(super) struct Source {
+    incoming: Incoming,
+    connection: Connection,
+}
+
+impl Source {
+    pub fn remaining_bytes(&self) -> Option<u64> {
+        self.incoming.size_hint().exact()
+    }
+
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
+        while let Some(frame) = self.connection.drive(self.incoming.frame()).await {
+            if let Ok(bytes) = frame.map_err(broken)?.into_data() {
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+}
+
+type HyperConnection = http1::Connection<TokioIo<Box<dyn Stream>>, Full<Bytes>>;
+
+/// Hyper's half of a connection, which moves bytes only while it is polled.
+struct Connection(Option<Box<HyperConnection>>);
+
+impl Connection {
+    async fn drive<T>(&mut self, work: impl Future<Output = T>) -> T {
+        tokio::pin!(work);
+        if let Some(connection) = &mut self.0 {
+            tokio::select! {
+                biased;
+                output = &mut work => return output,
+                // Hyper hands the connection's failure to whoever waits on it, so `work` reports it.
+                _ = connection => self.0 = None,
+            }
+        }
+        work.await
+    }
+}
+
+fn broken(error: hyper::Error) -> HttpError {
+    HttpError::Broken(error.into())
+}

@@ -1,0 +1,152 @@
+//! A request by JavaScript's `fetch`, which is all that a web page has.
+
+use std::io;
+
+use bytes::Bytes;
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH};
+use http::{Request, Response, StatusCode};
+use js_sys::{Array, Promise, Uint8Array};
+use send_wrapper::SendWrapper;
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::JsFuture;
+use web_sys::{
+    AbortController, Headers, ReadableStreamDefaultReader, ReadableStreamReadResult,
+    ReferrerPolicy, RequestCache, RequestCredentials, RequestInit, RequestRedirect,
+};
+
+use super::{Body, HttpError};
+use crate::{Connecting, Endpoint, Stream, Transport, wire};
+
+#[wasm_bindgen]
+extern "C" {
+    fn fetch(url: &str, options: &RequestInit) -> Promise;
+}
+
+/// The transport of WebAssembly. The host connects when it is given a request, so the streams are only stand-ins.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fetch;
+
+impl Transport for Fetch {
+    fn connect<'a>(&'a self, _server: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(async { Ok(Box::new(tokio::io::SimplexStream::new_unsplit(1)) as _) })
+    }
+}
+
+/// Like [`send`](super::send), with the stream that [`Fetch`] gave.
+pub async fn send_on(
+    _stream: Box<dyn Stream>,
+    server: &Endpoint,
+    request: Request<Bytes>,
+) -> Result<Response<Body>, HttpError> {
+    send_to(&format!("http://{server}"), request).await
+}
+
+/// Sends `request` to this scheme, host and port, and returns as soon as the reply's head has come.
+pub async fn send_to(origin: &str, request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
+    let url = format!("{origin}{}", request.uri());
+    // There is only one thread.
+    let reply = SendWrapper::new(ask(&url, &request)).await;
+    reply.map_err(|error| HttpError::Connect(io::Error::other(cause_of(&error))))
+}
+
+async fn ask(url: &str, request: &Request<Bytes>) -> Result<Response<Body>, JsValue> {
+    let hang_up = HangUp(AbortController::new()?);
+    let options = options_for(request)?;
+    options.set_signal(Some(&hang_up.0.signal()));
+    let reply: web_sys::Response = JsFuture::from(fetch(url, &options)).await?.unchecked_into();
+    let mut head = Response::builder().status(match reply.status() {
+        // A page is told nothing of a redirection.
+        0 => StatusCode::FOUND.as_u16(),
+        status => status,
+    });
+    for header in reply.headers().entries() {
+        let header: Array = header?.unchecked_into();
+        let text = |index| header.get(index).as_string().unwrap_or_default();
+        head = head.header(text(0), text(1));
+    }
+    let as_sent = (head.headers_ref()).filter(|it| !it.contains_key(CONTENT_ENCODING));
+    let reading = Reading {
+        remaining_bytes: as_sent.and_then(|it| wire::number(it, &CONTENT_LENGTH)),
+        reader: reply.body().map(|it| it.get_reader().unchecked_into()),
+        next: None,
+        _hang_up: hang_up,
+    };
+    let body = Body(Source(SendWrapper::new(reading)));
+    Ok(head.body(body).map_err(JsError::from)?)
+}
+
+fn options_for(request: &Request<Bytes>) -> Result<RequestInit, JsValue> {
+    let (options, headers) = (RequestInit::new(), Headers::new()?);
+    for (name, value) in request.headers() {
+        headers.append(name.as_str(), value.to_str().map_err(JsError::from)?)?;
+    }
+    options.set_headers(&headers);
+    options.set_method(request.method().as_str());
+    if !request.body().is_empty() {
+        options.set_body(&Uint8Array::from(&request.body()[..]));
+    }
+    // A cookie, or the tag of a stored reply, would let a server know the client again at another address.
+    options.set_credentials(RequestCredentials::Omit);
+    options.set_cache(RequestCache::NoStore);
+    options.set_referrer_policy(ReferrerPolicy::NoReferrer);
+    // Otherwise a cache could show the client to any server.
+    options.set_redirect(RequestRedirect::Manual);
+    Ok(options)
+}
+
+pub(super) struct Source(SendWrapper<Reading>);
+
+struct Reading {
+    remaining_bytes: Option<u64>,
+    reader: Option<ReadableStreamDefaultReader>,
+    /// The read under way, which outlasts a caller that is cancelled.
+    next: Option<JsFuture>,
+    _hang_up: HangUp,
+}
+
+impl Source {
+    pub fn remaining_bytes(&self) -> Option<u64> {
+        self.0.remaining_bytes
+    }
+
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
+        let chunk = SendWrapper::new(self.0.chunk()).await;
+        chunk.map_err(|error| HttpError::Broken(cause_of(&error).into()))
+    }
+}
+
+impl Reading {
+    async fn chunk(&mut self) -> Result<Option<Bytes>, JsValue> {
+        let Some(reader) = &self.reader else {
+            return Ok(None);
+        };
+        let read = self.next.get_or_insert_with(|| reader.read().into()).await;
+        self.next = None;
+        let read: ReadableStreamReadResult = read?.unchecked_into();
+        if read.get_done() == Some(true) {
+            return Ok(None);
+        }
+        let bytes = read.get_value().unchecked_into::<Uint8Array>().to_vec();
+        let less = |remaining: u64| remaining.checked_sub(bytes.len() as u64);
+        self.remaining_bytes = self.remaining_bytes.and_then(less);
+        Ok(Some(bytes.into()))
+    }
+}
+
+/// Ends the request when it is dropped.
+struct HangUp(AbortController);
+
+impl Drop for HangUp {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// Node wraps the cause in a general error, and a browser keeps it from the page.
+fn cause_of(error: &JsValue) -> String {
+    match error.dyn_ref::<js_sys::Error>() {
+        Some(error) if error.cause().is_undefined() => error.message().into(),
+        Some(error) => cause_of(&error.cause()),
+        None => format!("{error:?}"),
+    }
+}

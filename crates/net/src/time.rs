@@ -1,0 +1,33 @@
+//! The monotonic clock and the timers of all code that a client runs.
+//!
+//! They are Tokio's, whose clock a simulation can pause. In WebAssembly they are JavaScript's.
+
+pub use system::*;
+
+#[cfg(not(target_family = "wasm"))]
+mod system {
+    pub use std::time::Instant as Reading;
+
+    pub use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+}
+
+#[cfg(target_family = "wasm")]
+mod system {
+    pub use wasmtimer::std::{Instant, Instant as Reading};
+    pub use wasmtimer::tokio::{sleep, sleep_until, timeout, timeout_at};
+}
+
+/// The present instant, for code that knows of no runtime.
+pub fn reading() -> Reading {
+    let now = Instant::now();
+    #[cfg(not(target_family = "wasm"))]
+    let now = now.into_std();
+    now
+}
+
+/// The instant at which a [`reading`] was taken.
+pub fn instant_of(reading: Reading) -> Instant {
+    #[cfg(not(target_family = "wasm"))]
+    let reading = Instant::from_std(reading);
+    reading
+}
