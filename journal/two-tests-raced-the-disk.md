@@ -10,3 +10,6 @@ The rival needs six stolen keys, so this is outside the promises. Whether the ne
 
 A third race was with the start. `changed_files_are_taken_up_and_broken_ones_stop_no_vote` failed once, and then in none of about 270 runs. Starting one of its seven authorities over 2 s late gave the same symptom every time.
 That one counts as lost, and the test stopped one of the six peers that it needed. The failed run had no logs, so this cause is likely and not proved. The test now waits for seven voters first.
+
+A fourth hung. `a_save_that_ends_late_does_not_bring_its_list_back` puts pipes in the place of two files, and took ten virtual minutes to be enough for a real thread to reach the first. On a slow disk the save met the second pipe first, while the test waited at the other.
+I suspected the store. Preloading a library that delays each sync by 0.2 s hung the test in both of two runs, and showed the order. It now waits until the save has opened the first pipe, and passed 15 runs with delays from none to 0.2 s.

@@ -84,15 +84,21 @@ async fn a_save_that_ends_late_does_not_bring_its_list_back() {
     let client = stage.client().state_dir(state.path());
     let client = client.holding(lists[0].clone()).build().unwrap();
     let base = stall_at(state.path().join("document-99"));
-    for list in &lists[1..] {
+    let refresh_to = async |index: usize| {
+        let list = &lists[index];
         tokio::time::advance(stage.top_of(list.period().0).since(stage.now())).await;
         stage.serve(10..11, &holding(&[list]), NO_QUEUE);
         let refresher = client.clone();
         tokio::spawn(async move { refresher.refresh().await });
         pass_ten_minutes().await;
-    }
+    };
+    refresh_to(1).await;
+    // Saves run in real time. This ends once that of list 100 has come to its base.
+    let late_save = tokio::task::spawn_blocking(|| fs::File::create(base).unwrap());
+    let late_save = late_save.await.unwrap();
+    refresh_to(2).await;
     let guards = stall(state.path());
-    fs::write(base, "").unwrap();
+    drop(late_save);
     // This blocks until the save of list 100 has ended, and the next has begun.
     let next_save = fs::File::create(guards).unwrap();
     assert_eq!(client.newest_period(), Some(Period(101)));
