@@ -60,6 +60,7 @@ pub struct Route<'a> {
     needed: Flags,
     family: Option<Family>,
     unreachable: &'a [Fingerprint],
+    guard: Option<&'a LeanEntry>,
 }
 
 impl<'a> Route<'a> {
@@ -70,6 +71,7 @@ impl<'a> Route<'a> {
             needed: Flags::empty(),
             family: None,
             unreachable: &[],
+            guard: None,
         }
     }
 
@@ -83,6 +85,12 @@ impl<'a> Route<'a> {
     pub fn exiting_by(self, family: Family) -> Self {
         let family = Some(family);
         Self { family, ..self }
+    }
+
+    /// From a guard that the program keeps by itself, as in [`Directory::path_from`].
+    pub fn starting_at(self, guard: &'a LeanEntry) -> Self {
+        let guard = Some(guard);
+        Self { guard, ..self }
     }
 
     /// Not from these guards, which the program has failed to reach.
@@ -138,6 +146,11 @@ impl Directory {
         let fits = |guard: &&LeanEntry| {
             guard.flags.contains(route.needed) && !route.unreachable.contains(&guard.id)
         };
+        if let Some(own) = route.guard {
+            // The entry may be from an earlier list, and only this one says what the relay is now.
+            let guard = self.listed(own).filter(|it| self.admits(Hop::Guard, it));
+            return self.complete(guard.filter(fits).ok_or(ChoiceError::NoGuard)?, route);
+        }
         let mut error = ChoiceError::NoGuard;
         // A later guard is used only if no path at all goes on from this one.
         for guard in self.guards.usable(self).filter(fits) {
@@ -157,11 +170,7 @@ impl Directory {
         guard: &'a LeanEntry,
         port: u16,
     ) -> Result<Path<'a>, ChoiceError> {
-        self.document()?;
-        // The entry may be from an earlier list, and only this one says what the relay is now.
-        let listed = self.listed(guard);
-        let guard = listed.filter(|relay| self.admits(Hop::Guard, relay));
-        self.complete(guard.ok_or(ChoiceError::NoGuard)?, Route::to(port))
+        self.path_for(Route::to(port).starting_at(guard))
     }
 
     /// A relay for `hop`, in proportion to the weight that it gives to that position.

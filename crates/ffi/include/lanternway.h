@@ -5,8 +5,12 @@
  * That includes a handler of atexit. A relative state_dir is fixed when the client is opened.
  * The library raises no SIGPIPE, changes no signal handler, and takes none of the host's signals.
  *
- * A client doesn't survive fork. In the child, lanternway_wait and the path functions give an error
- * at once, lanternway_document gives NULL, and lanternway_close does nothing. Open another there. */
+ * A client doesn't survive fork. In the child, each function that can give an error does so at once,
+ * lanternway_document gives NULL, and lanternway_close does nothing. Open another there.
+ *
+ * An ANSWER is JSON: either {"ok": VALUE} or {"error": TEXT, "kind": KIND}. The kinds are input, no_list,
+ * no_guard, no_relay, proof, no_annex, storage and library. A later release may add kinds, and fields to any
+ * value. An unknown field in JSON that is passed in is refused. Ids and keys are base64 without padding. */
 
 #ifndef LANTERNWAY_H
 #define LANTERNWAY_H
@@ -20,6 +24,7 @@ extern "C" {
 #endif
 
 typedef struct lanternway_client lanternway_client;
+typedef struct lanternway_task lanternway_task;
 
 /* Starts a client, which keeps the list current on a thread of its own.
  *   network    the text of the network file
@@ -28,8 +33,23 @@ typedef struct lanternway_client lanternway_client;
  * On failure it returns NULL and, if error isn't NULL, stores the reason there. */
 lanternway_client *lanternway_open(const char *network, const char *state_dir, const char *proxy, char **error);
 
+/* The same. It gives an ANSWER, and stores the client, or NULL. options is JSON, and needs only network:
+ *   network, state_dir, proxy  as above
+ *   only                       the URL of a server to ask, and no other
+ *   first_choice               the URL of a cache to ask first
+ *   reach                      such as {"family": "ipv6", "ports": [443]}; see lanternway_set_reach
+ *   dormant                    true to fetch nothing until told to
+ *   whole_lists                true to hold whole lists where relays prove their keys
+ *   checks_clock               true to let the authorities settle whether the clock is fast, which shows
+ *                              a client with such a clock to them */
+char *lanternway_open_with(const char *options, lanternway_client **client);
+
 /* Waits up to timeout_ms for a list of a later period than after_period, and gives the status as JSON:
- *   period, stale                the list in use; both null if there is none
+ *   period, digest, stale        the list in use; all null if there is none
+ *   proves_keys                  whether each hop must prove its key
+ *   upgrade_advice               what the authorities say of this release, or null if they recommend it
+ *   clock                        null, or evidence against the clock: offset_ms, which it lacks, and
+ *                                settled. Set a clock by it only if settled is true
  *   received_bytes, total_bytes  the download under way; total_bytes is null until it is known
  *   dormant                      see lanternway_set_dormant
  *   error                        why the last download left no usable list, or null
@@ -49,6 +69,29 @@ char *lanternway_path(const lanternway_client *client, const char *unreachable, 
  *   stable      use only relays that stay up for long, as a long-lived connection should
  *   ipv4, ipv6  the destination has only an address of that family, so the exit needs one too */
 char *lanternway_path_with(const lanternway_client *client, const char *unreachable, uint16_t port, const char *needs);
+
+/* An ANSWER with such a path. route is JSON, and needs only port:
+ *   port         the destination's
+ *   stable       true or false, as above
+ *   exit_family  "ipv4" or "ipv6", as above
+ *   avoiding     a list of the ids of guards to pass over
+ *   from_guard   the id or first address of a guard that the program keeps by itself */
+char *lanternway_path_for(const lanternway_client *client, const char *route);
+
+/* An ANSWER with one hop. choice is JSON: position ("guard", "middle" or "exit"), port for an exit, and
+ * optionally apart_from, a list of the ids or first addresses of the path's other relays. */
+char *lanternway_choose(const lanternway_client *client, const char *choice);
+
+/* ANSWERs with the relays that paths may use: all, the three guards that the client prefers, and the one
+ * with this id or first address, or null. Each has id, onion_key, addresses, flags, weight, version, policy
+ * and family. Where relays prove their keys, onion_key is null, and id holds only for this list. */
+char *lanternway_relays(const lanternway_client *client);
+char *lanternway_guards(const lanternway_client *client);
+char *lanternway_relay(const lanternway_client *client, const char *name);
+
+/* ANSWERs with the network's parameters by name: the positive ones, and those that may be zero or negative. */
+char *lanternway_params(const lanternway_client *client);
+char *lanternway_int_params(const lanternway_client *client);
 
 /* Checks the key proof that a hop sent for its period. target is that string of the hop; keep it on this
  * machine. If the hop needs no proof, none is read, and proof may be NULL.
@@ -71,7 +114,27 @@ char *lanternway_split_document(const lanternway_client *client, uint64_t period
 /* A dormant client sends nothing. On waking it catches up at once. */
 void lanternway_set_dormant(const lanternway_client *client, bool dormant);
 
-/* Both accept NULL. */
+/* Has the client add this to the system's time, in place of any earlier offset. Gives an ANSWER, which is
+ * an error beyond a century. */
+char *lanternway_set_clock_offset(const lanternway_client *client, int64_t offset_ms);
+
+/* Each of these starts a task on the client's thread, and returns at once. The task's ANSWER has:
+ *   refresh     period, via, source, wire_bytes and faults. It fetches now, even in a dormant client
+ *   list_after  the status, once a list of a later period is in use
+ *   details     each relay's id, nickname, identity_key, contact and bandwidth, from the annex, which it
+ *               fetches. Where relays prove their keys, it needs whole_lists
+ *   flush       null, once all is stored. It is needed only if the status has unsaved */
+lanternway_task *lanternway_refresh(const lanternway_client *client);
+lanternway_task *lanternway_list_after(const lanternway_client *client, uint64_t period);
+lanternway_task *lanternway_details(const lanternway_client *client);
+lanternway_task *lanternway_flush(const lanternway_client *client);
+
+/* Waits up to timeout_ms. Gives the task's ANSWER once, or NULL while it goes on. Only one thread at a
+ * time may use a task. It may outlast its client, and then ends with an error. */
+char *lanternway_task_wait(lanternway_task *task, uint32_t timeout_ms);
+
+/* All accept NULL. Freeing a task that hasn't ended gives it up. */
+void lanternway_task_free(lanternway_task *task);
 void lanternway_close(lanternway_client *client);
 void lanternway_free(char *text);
 

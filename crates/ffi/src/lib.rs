@@ -1,39 +1,55 @@
 //! The client as a C library. `include/lanternway.h` documents each function and what it needs of
-//! its pointers. This file only converts; `session` does the work, in safe code.
+//! its pointers. This crate only converts; `lanternway-app` does the work.
 
 #![expect(clippy::missing_safety_doc, reason = "the header states the rules")]
 
-mod session;
-mod signals;
-mod worker;
+mod convert;
+mod tasks;
+mod words;
 
-use std::ffi::{CStr, CString, c_char};
+use std::ffi::{CString, c_char};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::ptr::{null, null_mut};
+use std::ptr::null_mut;
 use std::time::Duration;
 
-use lanternway_client::Period;
-use serde_json::{Value, json};
+use lanternway_app::{Failure, Options, Session, Status};
 
-use session::Failure;
-pub use session::Session;
+use convert::{Text, answer, bare_answer, bytes, contained, give};
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lanternway_open(
-    network: *const c_char,
-    state_dir: *const c_char,
-    proxy: *const c_char,
+pub extern "C" fn lanternway_open(
+    network: Text,
+    state_dir: Text,
+    proxy: Text,
     error: Option<&mut *mut c_char>,
 ) -> Option<Box<Session>> {
-    // SAFETY: each is null or a C string that outlives this call.
-    let (network, state_dir, proxy) =
-        unsafe { (borrow(network), borrow(state_dir), borrow(proxy)) };
-    let open = || Session::open(network?.ok_or("the network is NULL")?, state_dir?, proxy?);
-    let opened = contained(open);
+    let opened = contained(|| {
+        Session::open(Options {
+            network: network.needed("the network")?.into(),
+            state_dir: state_dir.optional()?.map(Into::into),
+            proxy: proxy.optional()?.map(Into::into),
+            ..Options::default()
+        })
+    });
     if let (Err(cause), Some(error)) = (&opened, error) {
         *error = give(cause.to_string());
     }
     opened.ok().map(Box::new)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_open_with(
+    options: Text,
+    client: Option<&mut *mut Session>,
+) -> *mut c_char {
+    answer(|| {
+        let client = client.ok_or(Failure::input("the place for the client is NULL"))?;
+        *client = null_mut();
+        *client = Box::into_raw(Box::new(Session::open(
+            options.json("the set of options")?,
+        )?));
+        Ok(())
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -42,86 +58,122 @@ pub extern "C" fn lanternway_wait(
     after_period: u64,
     timeout_ms: u32,
 ) -> *mut c_char {
-    let limit = Duration::from_millis(timeout_ms.into());
-    let status = contained(|| Ok(client.wait(after_period, limit)));
-    give((status.unwrap_or_else(|cause| Session::status_of_failure(&cause))).to_string())
+    let status = contained(|| {
+        let status = client.app()?.status();
+        if status.period > Some(after_period) || timeout_ms == 0 {
+            return Ok(status);
+        }
+        let mut newer = client.start(|app| async move { Ok(app.list_after(after_period).await) });
+        (newer.wait(Duration::from_millis(timeout_ms.into())))
+            .unwrap_or_else(|| Ok(client.app()?.status()))
+    });
+    bare_answer(|| {
+        Ok(status.unwrap_or_else(|cause| Status {
+            error: Some(cause.to_string()),
+            ..Status::default()
+        }))
+    })
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lanternway_path(
-    client: &Session,
-    unreachable: *const c_char,
-    port: u16,
-) -> *mut c_char {
-    // SAFETY: the rules for the pointer are the same.
-    unsafe { lanternway_path_with(client, unreachable, port, null()) }
+pub extern "C" fn lanternway_path(client: &Session, unreachable: Text, port: u16) -> *mut c_char {
+    lanternway_path_with(client, unreachable, port, Text::NULL)
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lanternway_path_with(
+pub extern "C" fn lanternway_path_with(
     client: &Session,
-    unreachable: *const c_char,
+    unreachable: Text,
     port: u16,
-    needs: *const c_char,
+    needs: Text,
 ) -> *mut c_char {
-    // SAFETY: each is null or a C string that outlives this call.
-    let (unreachable, needs) = unsafe { (borrow(unreachable), borrow(needs)) };
-    let path = || client.path(unreachable?, port, needs?);
-    answer(path)
+    bare_answer(|| {
+        let route = words::route(unreachable.optional()?, port, needs.optional()?)?;
+        client.app()?.path(&route)
+    })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_path_for(client: &Session, route: Text) -> *mut c_char {
+    answer(|| client.app()?.path(&route.json("the route")?))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_choose(client: &Session, choice: Text) -> *mut c_char {
+    answer(|| client.app()?.choose(&choice.json("the choice")?))
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lanternway_keys(
     client: &Session,
-    target: *const c_char,
+    target: Text,
     proof: *const u8,
     proof_length: usize,
 ) -> *mut c_char {
-    // SAFETY: it is null or a C string that outlives this call.
-    let target = unsafe { borrow(target) };
-    // SAFETY: it has that many bytes unless it is null.
-    let proof =
-        (!proof.is_null()).then(|| unsafe { std::slice::from_raw_parts(proof, proof_length) });
-    answer(|| {
-        client.keys(
-            target?.ok_or("the target is NULL")?,
-            proof.unwrap_or_default(),
-        )
-    })
+    // SAFETY: the header asks for that.
+    let proof = unsafe { bytes(proof, proof_length) };
+    bare_answer(|| client.app()?.keys(target.needed("the target")?, proof))
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lanternway_set_reach(
-    client: &Session,
-    reach: *const c_char,
-) -> *mut c_char {
-    // SAFETY: it is null or a C string that outlives this call.
-    let outcome = unsafe { borrow(reach) }.and_then(|reach| contained(|| client.set_reach(reach)));
-    outcome.map_or_else(|cause| give(cause.to_string()), |()| null_mut())
+pub extern "C" fn lanternway_guards(client: &Session) -> *mut c_char {
+    answer(|| client.app()?.guards())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_relays(client: &Session) -> *mut c_char {
+    answer(|| client.app()?.relays())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_relay(client: &Session, name: Text) -> *mut c_char {
+    answer(|| client.app()?.relay(name.needed("the name")?))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_params(client: &Session) -> *mut c_char {
+    answer(|| client.app()?.params())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_int_params(client: &Session) -> *mut c_char {
+    answer(|| client.app()?.int_params())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_set_reach(client: &Session, reach: Text) -> *mut c_char {
+    let outcome = contained(|| {
+        let reach = words::reach(reach.optional()?)?;
+        let mut set = client.start(|app| async move { app.set_reach(reach).await });
+        set.wait(Duration::MAX).transpose()
+    });
+    outcome.map_or_else(|cause| give(cause.to_string()), |_| null_mut())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_set_clock_offset(client: &Session, offset_ms: i64) -> *mut c_char {
+    answer(|| client.app()?.set_clock_offset(offset_ms))
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_document(client: &Session) -> *mut c_char {
-    let text = contained(|| Ok(client.document()));
-    text.ok().flatten().map_or(null_mut(), give)
+    contained(|| client.app()?.document()).map_or(null_mut(), give)
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_split_document(client: &Session, period: u64) -> *mut c_char {
-    let text = contained(|| Ok(client.split_document(Period(period))));
+    let text = contained(|| Ok(client.app()?.split_document(period)));
     text.ok().flatten().map_or(null_mut(), give)
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_set_dormant(client: &Session, dormant: bool) {
-    let _ = catch_unwind(AssertUnwindSafe(|| client.set_dormant(dormant)));
+    let _ = contained(|| client.app().map(|app| app.set_dormant(dormant)));
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_close(client: Option<Box<Session>>) {
-    if let Some(client) = client {
-        let _ = catch_unwind(AssertUnwindSafe(|| client.close()));
-    }
+    let _ = catch_unwind(AssertUnwindSafe(|| drop(client)));
 }
 
 #[unsafe(no_mangle)]
@@ -130,34 +182,4 @@ pub unsafe extern "C" fn lanternway_free(text: *mut c_char) {
         // SAFETY: it came from `give`, and is freed once.
         drop(unsafe { CString::from_raw(text) });
     }
-}
-
-fn answer(work: impl FnOnce() -> Result<Value, Failure>) -> *mut c_char {
-    let reply = contained(work).unwrap_or_else(|cause| json!({ "error": cause.to_string() }));
-    give(reply.to_string())
-}
-
-/// A panic that reached the host would abort it.
-fn contained<T>(work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied());
-        Err(format!(
-            "the library failed: {}",
-            text.unwrap_or("no cause is known")
-        )
-        .into())
-    })
-}
-
-unsafe fn borrow<'a>(text: *const c_char) -> Result<Option<&'a str>, Failure> {
-    // SAFETY: the caller vouches for a pointer that isn't null.
-    let text = (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
-    Ok(text.map(CStr::to_str).transpose()?)
-}
-
-fn give(text: String) -> *mut c_char {
-    CString::new(text.replace('\0', " "))
-        .unwrap_or_default()
-        .into_raw()
 }

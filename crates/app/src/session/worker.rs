@@ -3,8 +3,6 @@
 //! A host's thread never enters the runtime. That takes thread-local values, which are gone in a
 //! handler of `atexit` or a thread's destructor.
 
-#![forbid(unsafe_code)]
-
 use std::io;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
@@ -19,8 +17,8 @@ const CLOSING_TIME: Duration = Duration::from_secs(1);
 pub(crate) struct Worker {
     runtime: Handle,
     /// The thread ends when this is dropped.
-    running: oneshot::Sender<()>,
-    thread: JoinHandle<()>,
+    running: Option<oneshot::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl Worker {
@@ -29,7 +27,7 @@ impl Worker {
         let (started, runtime) = mpsc::channel();
         let work = move || {
             // The threads that this one starts inherit it.
-            crate::signals::block_all();
+            super::signals::block_all();
             match Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => {
                     let _ = started.send(Ok(runtime.handle().clone()));
@@ -43,30 +41,26 @@ impl Worker {
         let thread = thread.spawn(work)?;
         Ok(Self {
             runtime: runtime.recv().map_err(io::Error::other)??,
-            running,
-            thread,
+            running: Some(running),
+            thread: Some(thread),
         })
     }
 
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(task);
-    }
-
-    /// Blocks until `task` is done. It is given up, with `None`, after `limit` or if it panics.
-    pub fn run<T: Send + 'static>(
+    pub fn spawn<T: Send + 'static>(
         &self,
         task: impl Future<Output = T> + Send + 'static,
-        limit: Duration,
-    ) -> Option<T> {
-        let (done, outcome) = mpsc::channel();
-        let task = (self.runtime).spawn(async move { drop(done.send(task.await)) });
-        let outcome = outcome.recv_timeout(limit).ok();
-        task.abort();
-        outcome
+    ) -> tokio::task::JoinHandle<T> {
+        self.runtime.spawn(task)
     }
+}
 
-    pub fn stop(self) {
-        drop(self.running);
-        let _ = self.thread.join();
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.running = None;
+        // This may be the thread itself, if a host's callback that it woke has let go of the client.
+        let is_own = Handle::try_current().is_ok_and(|it| it.id() == self.runtime.id());
+        if let Some(thread) = self.thread.take().filter(|_| !is_own) {
+            let _ = thread.join();
+        }
     }
 }

@@ -1,0 +1,193 @@
+//! Opening a client, and keeping it current.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use lanternway_client::download::Policy;
+use lanternway_client::format::Timestamp;
+use lanternway_client::{
+    self as client, Builder, Client, Network, Period, Progress, RefreshError, Socks5, Via,
+};
+
+use crate::{Failure, Options, Reach, Refresh, Result, Split, Status, WrongClock};
+
+/// A client. Clones share one state.
+#[derive(Clone)]
+pub struct App {
+    pub(crate) client: Client,
+    news: Arc<Mutex<News>>,
+    clock_offset_ms: Arc<AtomicI64>,
+}
+
+/// What downloads have to tell.
+#[derive(Clone, Default)]
+pub(crate) struct News {
+    progress: Progress,
+    pub error: Option<String>,
+    unsaved: Option<String>,
+    clock: Option<WrongClock>,
+}
+
+impl App {
+    /// Reads the state folder, and connects to nothing.
+    pub fn open(options: Options) -> Result<Self> {
+        Self::open_with(options, |builder| builder)
+    }
+
+    /// The same, for a binding that has more to set, such as a transport.
+    pub fn open_with(options: Options, adapt: impl FnOnce(Builder) -> Builder) -> Result<Self> {
+        let network: Network = options.network.parse().map_err(Failure::input)?;
+        let reach = options.reach.unwrap_or_default().checked()?;
+        let mut builder = Client::builder(network).reach(reach);
+        if let Some(folder) = options.state_dir {
+            builder = builder.state_dir(folder);
+        }
+        if let Some(proxy) = options.proxy {
+            let proxy: Socks5 = proxy.parse().map_err(Failure::input)?;
+            builder = builder.transport(proxy).policy(Policy::TUNNELLED);
+        }
+        if let Some(server) = options.only {
+            builder = builder.only(server.parse().map_err(Failure::input)?);
+        }
+        if let Some(cache) = options.first_choice {
+            builder = builder.first_choice(cache.parse().map_err(Failure::input)?);
+        }
+        if options.whole_lists {
+            builder = builder.whole_lists();
+        }
+        if options.checks_clock {
+            builder = builder.checking_clock();
+        }
+        let (news, clock_offset_ms) = (Arc::<Mutex<News>>::default(), Arc::<AtomicI64>::default());
+        let (progress, offset) = (news.clone(), clock_offset_ms.clone());
+        let builder = builder
+            .on_progress(move |now| lock(&progress).progress = now)
+            .clock(move || {
+                let Timestamp(now_ms) = lanternway_net::system_time();
+                Timestamp(now_ms.saturating_add_signed(offset.load(Relaxed)))
+            });
+        let client = adapt(builder).build().map_err(Failure::storage)?;
+        client.set_dormant(options.dormant);
+        Ok(Self {
+            client,
+            news,
+            clock_offset_ms,
+        })
+    }
+
+    /// Keeps the list current for as long as it is polled. The [status](Self::status) tells of any trouble.
+    pub async fn follow(self) -> Infallible {
+        let client = self.client.clone();
+        client.follow_with(|outcome| self.note(&outcome)).await
+    }
+
+    /// Brings the client up to the current period, even if it is dormant. It fails if no list may be used afterwards.
+    pub async fn refresh(&self) -> Result<Refresh> {
+        let outcome = self.client.refresh().await;
+        self.note(&outcome);
+        let done = outcome.map_err(Failure::no_list)?;
+        let via = match done.via {
+            Via::Unchanged => "unchanged",
+            Via::Delta => "delta",
+            Via::Snapshot => "snapshot",
+        };
+        Ok(Refresh {
+            period: done.directory.period().0,
+            via: via.into(),
+            source: done.report.source.map(|it| it.to_string()),
+            wire_bytes: done.report.wire_bytes,
+            faults: done.report.faults.iter().map(ToString::to_string).collect(),
+        })
+    }
+
+    /// Waits until a list of a later period is in use. With 0, any list will do.
+    pub async fn list_after(&self, period: u64) -> Status {
+        self.client.directory_after(Some(Period(period))).await;
+        self.status()
+    }
+
+    /// What the client holds, and how it fares.
+    pub fn status(&self) -> Status {
+        let (directory, news) = (self.client.directory().ok(), self.news().clone());
+        let directory = directory.as_ref();
+        let describe = |split: &client::Split| Split {
+            period: split.document.period().0,
+            digest: split.document.id().digest.to_string(),
+            confirmed: split.is_confirmed,
+        };
+        Status {
+            period: directory.map(|it| it.period().0),
+            digest: directory.and_then(|it| Some(it.document().ok()?.id().digest.to_string())),
+            stale: directory.map(|it| it.is_stale()),
+            proves_keys: directory.is_some_and(|it| it.proves_keys()),
+            upgrade_advice: directory.and_then(|it| Some(it.upgrade_advice()?.to_string())),
+            received_bytes: news.progress.received_bytes,
+            total_bytes: news.progress.total_bytes,
+            dormant: self.client.is_dormant(),
+            error: news.error,
+            unsaved: news.unsaved,
+            clock: news.clock,
+            splits: self.client.splits().iter().map(describe).collect(),
+        }
+    }
+
+    /// A dormant client sends nothing by itself. On waking it catches up at once.
+    pub fn set_dormant(&self, dormant: bool) {
+        self.client.set_dormant(dormant);
+    }
+
+    /// Says what the app can connect to from now on. That holds even if new guards can't be stored.
+    pub async fn set_reach(&self, reach: Reach) -> Result<()> {
+        if let Err(unsaved) = self.client.set_reach(reach.checked()?).await {
+            self.news().unsaved = Some(unsaved.to_string());
+        }
+        Ok(())
+    }
+
+    /// Has the client add this to the system's time, in place of any earlier offset. It is at most a century.
+    pub fn set_clock_offset(&self, offset_ms: i64) -> Result<()> {
+        // A device that has lost its time starts at 1970, and no clock is further out than that.
+        const MAX_OFFSET_MS: u64 = 36_525 * 86_400_000;
+        if offset_ms.unsigned_abs() > MAX_OFFSET_MS {
+            return Err(Failure::input("the clock's offset is more than a century"));
+        }
+        self.clock_offset_ms.store(offset_ms, Relaxed);
+        Ok(())
+    }
+
+    /// Stores what is held, however long that takes. It is needed only if the status has `unsaved`.
+    pub async fn flush(&self) -> Result<()> {
+        let saved = self.client.flush().await.map_err(Failure::storage);
+        self.news().unsaved = saved.as_ref().err().map(ToString::to_string);
+        saved
+    }
+
+    fn note(&self, outcome: &Result<client::Refresh, RefreshError>) {
+        let (clock, settled, unsaved) = match outcome {
+            Ok(done) => (done.clock, done.clock_settled, done.unsaved.as_ref()),
+            Err(RefreshError::NoList(cause)) => (cause.clock, cause.clock_settled, None),
+        };
+        let offset_ms = clock.map(|clock| {
+            use client::WrongClock::{Ahead, Behind, ProvenBehind};
+            match clock {
+                ProvenBehind(by) | Behind(by) => by.as_millis() as i64,
+                Ahead(by) => -(by.as_millis() as i64),
+            }
+        });
+        *self.news() = News {
+            progress: Progress::default(),
+            error: outcome.as_ref().err().map(ToString::to_string),
+            unsaved: unsaved.map(ToString::to_string),
+            clock: offset_ms.map(|offset_ms| WrongClock { offset_ms, settled }),
+        };
+    }
+
+    pub(crate) fn news(&self) -> MutexGuard<'_, News> {
+        lock(&self.news)
+    }
+}
+
+fn lock(news: &Mutex<News>) -> MutexGuard<'_, News> {
+    news.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,93 @@
+//! Reading the list in use.
+
+use std::collections::{BTreeMap, HashMap};
+
+use lanternway_client::format::{LeanDocument, Word};
+use lanternway_client::{Directory, LeanEntry, Period};
+
+use crate::{App, Details, Failure, Relay, Result};
+
+impl App {
+    /// The network's parameters, by name. None is zero.
+    pub fn params(&self) -> Result<HashMap<String, u32>> {
+        Ok(by_name(&self.client.directory()?.document()?.body().params))
+    }
+
+    /// Those that may be zero or negative. They have nothing to do with any of the same name above.
+    pub fn int_params(&self) -> Result<HashMap<String, i32>> {
+        let directory = self.client.directory()?;
+        Ok(by_name(&directory.document()?.body().int_params))
+    }
+
+    /// The three guards that the client prefers among those that it can use, the best first.
+    pub fn guards(&self) -> Result<Vec<Relay>> {
+        Ok(self.client.directory()?.guards()?.map(describe).collect())
+    }
+
+    /// The relays that paths may use.
+    pub fn relays(&self) -> Result<Vec<Relay>> {
+        Ok(self.client.directory()?.relays()?.map(describe).collect())
+    }
+
+    /// The one among them that has this id or first address.
+    pub fn relay(&self, name: &str) -> Result<Option<Relay>> {
+        Ok(find(&self.client.directory()?, name)?.map(describe))
+    }
+
+    /// Fetches the annex, which has each relay's nickname. A client that holds only the map can't.
+    pub async fn details(&self) -> Result<Vec<Details>> {
+        let directory = self.client.directory()?;
+        let whole = self.client.with_annex(&directory, None).await;
+        let whole = whole.map_err(|cause| Failure::NoAnnex(cause.to_string()))?;
+        let details = whole.body().relays().map(|relay| Details {
+            id: relay.id().to_string(),
+            nickname: relay.profile.nickname.to_string(),
+            identity_key: relay.profile.identity.to_string(),
+            contact: relay.profile.contact.as_ref().map(|it| it.as_str().into()),
+            bandwidth: relay.bandwidth,
+        });
+        Ok(details.collect())
+    }
+
+    /// The list's signed text. In a client that holds only the map it is the map's, which has the same header.
+    pub fn document(&self) -> Result<String> {
+        Ok(text_of(self.client.directory()?.document()?))
+    }
+
+    /// The signed text of the list of this period among the status's splits.
+    pub fn split_document(&self, period: u64) -> Option<String> {
+        let mut lists = self.client.splits().into_iter().map(|it| it.document);
+        Some(text_of(&lists.find(|it| it.period() == Period(period))?))
+    }
+}
+
+pub(crate) fn find<'a>(directory: &'a Directory, name: &str) -> Result<Option<&'a LeanEntry>> {
+    match (name.parse(), name.parse()) {
+        (Ok(id), _) => Ok(directory.relay(id)?),
+        (_, Ok(address)) => Ok(directory.relay_at(address)?),
+        _ => Err(Failure::Input(format!(
+            "{name:?} is neither a relay's id nor an address with a port"
+        ))),
+    }
+}
+
+fn describe(relay: &LeanEntry) -> Relay {
+    Relay {
+        id: relay.id.to_string(),
+        onion_key: (!relay.lacks_keys()).then(|| relay.onion_key.to_string()),
+        addresses: relay.addresses().map(|it| it.to_string()).collect(),
+        flags: relay.flags.names().map(Into::into).collect(),
+        weight: relay.weight,
+        version: relay.version.as_str().into(),
+        policy: relay.policy.as_str().into(),
+        family: relay.family.map(|it| it.to_string()),
+    }
+}
+
+fn text_of(document: &LeanDocument) -> String {
+    String::from_utf8_lossy(&document.to_text()).into()
+}
+
+fn by_name<T: Copy>(params: &BTreeMap<Word, T>) -> HashMap<String, T> {
+    HashMap::from_iter(params.iter().map(|(name, it)| (name.to_string(), *it)))
+}

@@ -1,0 +1,76 @@
+//! Choosing relays, and checking their keys.
+
+use lanternway_client::format::binary;
+use lanternway_client::{self as client, ChoiceError, Fingerprint, LeanEntry, Target};
+
+use crate::list::find;
+use crate::requests::checked_port;
+use crate::{App, Choice, Failure, Hop, Keys, Path, Position, Result, Route};
+
+impl App {
+    /// A path from the first of the client's guards that fits `route`.
+    pub fn path(&self, route: &Route) -> Result<Path> {
+        let ids = route.avoiding.iter().map(|id| id.parse::<Fingerprint>());
+        let unreachable: Vec<_> = ids.collect::<Result<_, _>>().map_err(Failure::input)?;
+        let mut wanted = client::Route::to(checked_port(route.port)?).avoiding(&unreachable);
+        let directory = self.client.directory()?;
+        if route.stable {
+            wanted = wanted.stable();
+        }
+        if let Some(family) = route.exit_family {
+            wanted = wanted.exiting_by(family.into());
+        }
+        if let Some(guard) = &route.from_guard {
+            wanted = wanted.starting_at(find(&directory, guard)?.ok_or(ChoiceError::NoGuard)?);
+        }
+        let path = directory.path_for(wanted)?;
+        let [guard, middle, exit] = directory.targets(path);
+        Ok(Path {
+            guard: describe(path.guard, &guard),
+            middle: describe(path.middle, &middle),
+            exit: describe(path.exit, &exit),
+        })
+    }
+
+    /// One relay, in proportion to the weight that it gives to the position.
+    pub fn choose(&self, choice: &Choice) -> Result<Hop> {
+        let hop = match choice.position {
+            Position::Guard => client::Hop::Guard,
+            Position::Middle => client::Hop::Middle,
+            Position::Exit => client::Hop::Exit {
+                port: checked_port(choice.port)?,
+            },
+        };
+        let directory = self.client.directory()?;
+        // Only the list knows a relay's family, so nothing can be kept apart from one that has left it.
+        let listed = |name: &String| {
+            find(&directory, name)?
+                .ok_or_else(|| Failure::NoRelay(format!("{name} is not a usable relay")))
+        };
+        let others: Result<Vec<_>> = choice.apart_from.iter().map(listed).collect();
+        let relay = directory.choose(hop, &others?)?;
+        Ok(describe(relay, &directory.target(hop, relay)))
+    }
+
+    /// The keys of the hop with this `target`, given the proof that it sent. If it needs none, `proof` is ignored.
+    pub fn keys(&self, target: &str, proof: &[u8]) -> Result<Keys> {
+        let target = (hex::decode(target).ok()).and_then(|bytes| binary::decode(&bytes).ok());
+        let target = target.ok_or_else(|| Failure::input("the target is not one that a path gave"));
+        let keys = self.client.keys_of(&target?, proof)?;
+        Ok(Keys {
+            id: keys.id.to_string(),
+            onion_key: keys.onion_key.to_string(),
+        })
+    }
+}
+
+fn describe(relay: &LeanEntry, target: &Target) -> Hop {
+    Hop {
+        id: relay.id.to_string(),
+        onion_key: (!target.needs_proof()).then(|| relay.onion_key.to_string()),
+        addresses: target.addresses().iter().map(ToString::to_string).collect(),
+        period: target.period().0,
+        needs_proof: target.needs_proof(),
+        target: hex::encode(binary::encode(target)),
+    }
+}

@@ -1,0 +1,119 @@
+//! The records that an app passes in. An unknown field is refused, since a misspelt `proxy` would expose its user.
+
+use lanternway_client as client;
+use serde::Deserialize;
+
+use crate::{Failure, Result};
+
+/// How to set a client up.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// The text of the network file.
+    pub network: String,
+    /// A folder for the guards and the newest lists. Without one they are kept in memory.
+    pub state_dir: Option<String>,
+    /// `socks5h://USER:PASSWORD@HOST:PORT`. Without one the client connects directly.
+    pub proxy: Option<String>,
+    /// The URL of a server to ask, and no other.
+    pub only: Option<String>,
+    /// The URL of a cache to ask first, whether or not the list names it.
+    pub first_choice: Option<String>,
+    /// What the app can connect to. By default, everything.
+    pub reach: Option<Reach>,
+    /// Whether to start dormant, and so fetch nothing unless told to.
+    pub dormant: bool,
+    /// Whether to hold whole lists where relays prove their keys, at about seven times the bytes of a first download.
+    pub whole_lists: bool,
+    /// Whether to let the authorities settle if the clock is fast, which shows such a client to them.
+    pub checks_clock: bool,
+}
+
+/// A kind of address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Family {
+    Ipv4,
+    Ipv6,
+}
+
+/// The addresses that an app can connect to, and so start a path at.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Reach {
+    /// Without one, both.
+    pub family: Option<Family>,
+    /// Without any, all.
+    pub ports: Vec<u16>,
+}
+
+/// What a path is wanted for.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Route {
+    /// The destination's port.
+    pub port: u16,
+    /// Whether to use only relays that stay up for long, as a long-lived connection should.
+    pub stable: bool,
+    /// The destination's kind of address, if it has only one.
+    pub exit_family: Option<Family>,
+    /// The ids of guards that the app has failed to reach.
+    pub avoiding: Vec<String>,
+    /// The id or first address of a guard that the app keeps by itself, in place of the client's.
+    pub from_guard: Option<String>,
+}
+
+/// A place in a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Position {
+    Guard,
+    Middle,
+    Exit,
+}
+
+/// What one hop is wanted for.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Choice {
+    /// Its place in the path.
+    pub position: Position,
+    /// The destination's port, which an exit needs.
+    #[serde(default)]
+    pub port: u16,
+    /// The ids or first addresses of the path's other relays.
+    #[serde(default)]
+    pub apart_from: Vec<String>,
+}
+
+impl From<Family> for client::Family {
+    fn from(family: Family) -> Self {
+        match family {
+            Family::Ipv4 => Self::Ipv4,
+            Family::Ipv6 => Self::Ipv6,
+        }
+    }
+}
+
+impl Reach {
+    pub(crate) fn checked(self) -> Result<client::Reach> {
+        let mut reach = client::Reach::default();
+        if let Some(family) = self.family {
+            reach = reach.family(family.into());
+        }
+        if !self.ports.is_empty() {
+            let ports: Result<Vec<_>> = self.ports.into_iter().map(checked_port).collect();
+            reach = reach.ports(ports?);
+        }
+        Ok(reach)
+    }
+}
+
+pub(crate) fn checked_port(port: u16) -> Result<u16> {
+    match port {
+        0 => Err(Failure::input("a port from 1 to 65535 is needed")),
+        port => Ok(port),
+    }
+}
