@@ -6,6 +6,7 @@ mod conditions;
 mod datagrams;
 mod downloads;
 mod old_texts;
+mod origins;
 mod port;
 mod precedence;
 mod progress;
@@ -34,7 +35,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::Bytes;
 use headers::{Date, HeaderMapExt as _};
 use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use http::{HeaderValue, Request, Response, StatusCode, Version};
+use http::request::Parts;
+use http::{HeaderValue, Method, Request, Response, StatusCode, Version};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
@@ -359,14 +361,9 @@ where
             Err(refusal) => return refusal,
         };
         progress.begin_reply(is_last);
-        if let Some(download) = Download::parse(&head.uri) {
-            return self.downloads.reply(download, &head, progress).await;
-        }
-        if head.uri.path() == wire::SEALED_PATH {
-            let (downloads, party) = (&self.downloads, progress.party);
-            downloads.metrics.sealed_streams.inc();
-            let (key, introduce) = (&self.key, &*self.introduce);
-            return sealed::reply(downloads, key, introduce, party, &head, &body).await;
+        let download = Download::parse(&head.uri);
+        if download.is_some() || head.uri.path() == wire::SEALED_PATH {
+            return origins::allow(&head, self.download(download, &head, &body, progress).await);
         }
         progress.begin_work();
         if progress.is_first_try() {
@@ -384,6 +381,26 @@ where
         match self.downloads.uplink.admit(progress.party, Class::Large) {
             Ok(transfer) => reply.map(|bytes| Paced::new(bytes, Some(transfer), sent_bytes)),
             Err(_) => self.downloads.shed(wire::BUSY, false),
+        }
+    }
+
+    /// The reply to a `plain` request for a download, or else to a sealed one.
+    async fn download(
+        &self,
+        plain: Option<Download>,
+        head: &Parts,
+        body: &Bytes,
+        progress: &Progress,
+    ) -> Response<Paced> {
+        match plain {
+            _ if head.method == Method::OPTIONS => origins::preflight(),
+            Some(download) => self.downloads.reply(download, head, progress).await,
+            None => {
+                let (downloads, party) = (&self.downloads, progress.party);
+                downloads.metrics.sealed_streams.inc();
+                let (key, introduce) = (&self.key, &*self.introduce);
+                sealed::reply(downloads, key, introduce, party, head, body).await
+            }
         }
     }
 
