@@ -8,10 +8,13 @@ use lanternway_codec::{DecodeError, decode_held_within, decode_map_head};
 use lanternway_format::{
     AnyDocument, DocumentId, LeanDocument, Period, Trust, Verified, VerifyError,
 };
+use lanternway_net::time::Instant;
+use lanternway_net::wire::MAX_PROMISE;
 use serde::Serialize;
 
 use crate::Client;
 use crate::holding::OnlyMap;
+use crate::mirrors::Lease;
 use lanternway_download::{Outsized, Receiver, Rejection};
 
 /// No sound network has signed a document further ahead of the true time than this.
@@ -20,10 +23,11 @@ pub(crate) const MAX_PERIODS_AHEAD: u64 = 2;
 pub(crate) const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
 
 /// How a document reached the client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Via {
     /// Nothing new came.
+    #[default]
     Unchanged,
     /// As changes to a document that was held.
     Delta,
@@ -34,6 +38,7 @@ pub enum Via {
 pub(crate) struct Assembler<'a> {
     /// Gets each newer document as soon as it is verified, since the download may go on for long.
     pub client: &'a Client,
+    pub lease: &'a Lease,
     pub trust: Trust,
     pub base: Option<LeanDocument>,
     pub may_ask_for_map: bool,
@@ -44,7 +49,7 @@ pub(crate) struct Assembler<'a> {
     pub parent: Option<DocumentId>,
     pub wanted: Period,
     /// When the download began, by a clock that stands still while the machine sleeps.
-    pub began: lanternway_net::time::Instant,
+    pub began: Instant,
     /// How the newest document came.
     pub via: Via,
     /// The documents that are set aside until the download ends, and how each came.
@@ -54,7 +59,70 @@ pub(crate) struct Assembler<'a> {
     pub was_misfit: bool,
 }
 
-impl Assembler<'_> {
+impl<'a> Assembler<'a> {
+    /// For a download that starts from what the client holds now.
+    pub fn new(client: &'a Client, wanted: Period, lease: &'a Lease) -> Self {
+        let (held, holding) = (&mut *client.held(), &client.0.settings.holding);
+        if held.lists.newest_period() >= Some(client.schedule().period_at(client.now())) {
+            held.name_newest();
+        }
+        let parent = client.wanted_parent(held);
+        let (base, newest) = match parent {
+            Some(_) => (None, held.lists.current_period()),
+            None => (held.base().cloned(), held.lists.newest_period()),
+        };
+        Self {
+            began: Instant::now(),
+            client,
+            lease,
+            trust: held.trust.clone(),
+            base,
+            may_ask_for_map: holding.starts_with_map(),
+            needs_whole: false,
+            newest: newest.max(holding.passed()),
+            parent,
+            wanted,
+            via: Via::Unchanged,
+            premature: Vec::new(),
+            doubted: None,
+            was_misfit: false,
+        }
+    }
+
+    /// Holds a verified document, sets it aside or leaves it. Returns its period.
+    pub fn take(&mut self, document: LeanDocument, via: Via) -> Period {
+        let period = document.period();
+        if Some(period) <= self.newest || self.is_premature(period) {
+            return period;
+        }
+        // Its server isn't to blame: after an outage that outlasts the keys, the true list looks the same.
+        if self.trust.doubts(&document, self.client.now()) {
+            self.doubted = self.doubted.max(Some(period));
+            return period;
+        }
+        let Some(document) = self.client.0.settings.holding.keep(document) else {
+            self.needs_whole = true;
+            return period;
+        };
+        if self.must_wait(&document) {
+            self.premature.push((document, via));
+            return period;
+        }
+        self.trust.learn(&document);
+        (self.newest, self.via) = (Some(period), via);
+        let is_stale = period < self.wanted
+            || self
+                .client
+                .is_overtaken(period, self.wanted, self.began.elapsed());
+        if is_stale && self.parent.is_none() {
+            self.client.held().keep_base();
+        }
+        self.client.adopt(document);
+        // The save at the end of the download reports any failure.
+        self.client.start_save();
+        period
+    }
+
     fn verify<D: AnyDocument>(&self, document: D) -> Result<Verified<D>, VerifyError> {
         let (period, digest) = (document.unverified_body().period, document.digest());
         match Some(DocumentId { period, digest }) == self.parent {
@@ -101,37 +169,13 @@ impl Receiver for Assembler<'_> {
             Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
             document => document?,
         };
-        let document = self.verify(document)?;
-        let period = document.period();
-        if Some(period) <= self.newest || self.is_premature(period) {
-            return Ok(period);
-        }
-        // Its server isn't to blame: after an outage that outlasts the keys, the true list looks the same.
-        if self.trust.doubts(&document, self.client.now()) {
-            self.doubted = self.doubted.max(Some(period));
-            return Ok(period);
-        }
-        let Some(document) = self.client.0.settings.holding.keep(document) else {
-            self.needs_whole = true;
-            return Ok(period);
-        };
-        if self.must_wait(&document) {
-            self.premature.push((document, via));
-            return Ok(period);
-        }
-        self.trust.learn(&document);
-        (self.newest, self.via) = (Some(period), via);
-        let is_stale = period < self.wanted
-            || self
-                .client
-                .is_overtaken(period, self.wanted, self.began.elapsed());
-        if is_stale && self.parent.is_none() {
-            self.client.held().keep_base();
-        }
-        self.client.adopt(document);
-        // The save at the end of the download reports any failure.
-        self.client.start_save();
-        Ok(period)
+        Ok(self.take(self.verify(document)?, via))
+    }
+
+    /// A client that waits in a cache's line is getting through.
+    fn note_answer(&mut self) {
+        self.lease
+            .renew(MAX_PROMISE + self.client.0.settings.policy.silence_limit);
     }
 
     fn was_misfit(&self) -> bool {

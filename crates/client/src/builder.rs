@@ -11,7 +11,7 @@ use crate::derived::Derivations;
 use crate::holding::Holding;
 use crate::pins::Pins;
 use crate::store::Store;
-use crate::{Client, Progress, Reach};
+use crate::{Client, Mirror, Progress, Reach, Roots, Source};
 use lanternway_download::Policy;
 use lanternway_net::{Direct, Endpoint, Transport, system_time};
 
@@ -35,7 +35,11 @@ pub(crate) struct Settings {
     pub derived: Derivations,
     pub pins: Pins,
     pub store: Option<Store>,
-    pub only: Option<Endpoint>,
+    /// The servers to ask, if not the usual ones. The network file's mirrors are then left out too.
+    pub only: Option<Vec<Endpoint>>,
+    /// Those that the program named at first.
+    pub mirrors: Vec<Mirror>,
+    pub roots: Roots,
     pub first: Option<Endpoint>,
     pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
 }
@@ -54,6 +58,8 @@ impl Builder {
             pins: Pins::default(),
             store: None,
             only: None,
+            mirrors: Vec::new(),
+            roots: Roots::default(),
             first: None,
             on_progress: Box::new(drop),
         };
@@ -87,7 +93,32 @@ impl Builder {
 
     /// Asks this server and no other.
     pub fn only(mut self, server: Endpoint) -> Self {
-        self.settings.only = Some(server);
+        self.settings.only = Some(vec![server]);
+        self
+    }
+
+    /// Asks these servers and mirrors, and none that the network file or a list names.
+    pub fn only_from(mut self, sources: impl IntoIterator<Item = Source>) -> Self {
+        let servers = self.settings.only.get_or_insert_default();
+        for source in sources {
+            match source {
+                Source::Server(server) if servers.contains(&server) => {}
+                Source::Server(server) => servers.push(server),
+                Source::Mirror(mirror) => self.settings.mirrors.push(mirror),
+            }
+        }
+        self
+    }
+
+    /// Asks these mirrors first, and the servers only if they lack the list. [`Client::set_mirrors`] changes them.
+    pub fn mirrors(mut self, mirrors: impl IntoIterator<Item = Mirror>) -> Self {
+        self.settings.mirrors.extend(mirrors);
+        self
+    }
+
+    /// Recognises mirrors by these certificate authorities instead of the system's.
+    pub fn tls_roots(mut self, roots: Roots) -> Self {
+        self.settings.roots = roots;
         self
     }
 

@@ -11,6 +11,7 @@ use crate::builder::{Builder, Settings};
 use crate::derived::Derived;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
+use crate::mirrors::Mirrors;
 use crate::path_guards::PathGuards;
 use crate::runtime::driven;
 use crate::saving::{Saved, extent_of};
@@ -33,6 +34,8 @@ pub(crate) struct Shared {
     /// Keeps downloads from overlapping.
     pub downloading: tokio::sync::Mutex<()>,
     pub gained: Notify,
+    /// Told when the program gives the client something new to try.
+    pub new_sources: Notify,
     pub dormant: watch::Sender<bool>,
 }
 
@@ -50,6 +53,7 @@ pub(crate) struct Held {
     pub splits: Splits,
     pub has_split_to_tell: bool,
     pub memory: Memory,
+    pub mirrors: Mirrors,
     /// The start of a download that was cut short.
     pub prefix: Option<Prefix>,
     /// The newest list that path guards have been drawn from.
@@ -111,7 +115,9 @@ impl Client {
             memory.directory_guards.impose(first.clone());
         }
         let splits = settings.store.as_ref().map(|it| it.load_splits(&trust));
+        let spares_of = settings.only.is_none().then_some(&*settings.network);
         let held = Mutex::new(Held {
+            mirrors: Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of),
             splits: splits.unwrap_or_default(),
             has_split_to_tell: false,
             trust,
@@ -137,6 +143,7 @@ impl Client {
             saved: Mutex::new(saved),
             downloading: tokio::sync::Mutex::new(()),
             gained: Notify::new(),
+            new_sources: Notify::new(),
             dormant: watch::Sender::new(false),
         }));
         given.into_iter().for_each(|given| client.adopt(given));
@@ -232,7 +239,7 @@ impl Client {
         let Settings { network, only, .. } = &self.0.settings;
         let caches = Caches::new(network, newest.map(|newest| &**newest.body()));
         only.as_ref()
-            .map(|server| caches.only(server))
+            .map(|servers| caches.only_these(servers))
             .unwrap_or(caches)
     }
 

@@ -138,6 +138,7 @@ impl Client {
             tokio::select! {
                 biased;
                 () = watches.call() => {}
+                () = self.0.new_sources.notified() => {}
                 _ = timeout(retry.since(now), self.sleep_until(retry)) => {}
             }
         }

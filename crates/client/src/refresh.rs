@@ -9,6 +9,7 @@ use lanternway_net::time::{Instant, sleep};
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
+use crate::mirrors::Lease;
 use crate::runtime::driven;
 use crate::saving::extent_of;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
@@ -61,7 +62,7 @@ impl Client {
             time_to_top: None,
         };
         let (began, first) = (Instant::now(), present());
-        let (mut via, mut report) = self.run_download(first, None).await;
+        let (mut via, mut report) = self.download_from_any(first, None).await;
         // What servers said before the top says nothing of the new period. Once is enough, or a link
         // that takes a period for a list would never be done.
         let second = present();
@@ -71,7 +72,7 @@ impl Client {
             Outcome::TimedOut => false,
         };
         if was_answered && second.wanted > first.wanted && report.held < Some(second.wanted) {
-            let (later_via, later) = self.run_download(second, None).await;
+            let (later_via, later) = self.download_from_any(second, None).await;
             (via, report) = (via.max(later_via), joined(report, later));
         }
         self.conclude(via, report, began).await
@@ -85,7 +86,7 @@ impl Client {
     ) -> (Result<Refresh, RefreshError>, Miss) {
         let _downloading = self.0.downloading.lock().await;
         let began = Instant::now();
-        let (via, report) = self.run_download(attempt, Some(watches)).await;
+        let (via, report) = self.download_from_any(attempt, Some(watches)).await;
         let miss = Miss::of(&report);
         (self.conclude(via, report, began).await, miss)
     }
@@ -111,7 +112,7 @@ impl Client {
 
     /// The list in use, if the client holds the next one without it. The machine's own clock must say
     /// so: to one that is slow, servers have only the next one to give.
-    fn wanted_parent(&self, held: &Held) -> Option<DocumentId> {
+    pub(crate) fn wanted_parent(&self, held: &Held) -> Option<DocumentId> {
         let (parent, next) = (held.lists.missing_parent()?, held.lists.newest_period()?);
         let (schedule, clock) = (self.schedule(), &self.0.settings.clock);
         let is_wanted = (schedule.check_usable(parent.period, clock.machine_time())).is_ok()
@@ -138,21 +139,11 @@ impl Client {
         &self,
         attempt: Try,
         watches: Option<&Watches>,
+        lease: &Lease,
     ) -> (Via, Report) {
         let settings = &self.0.settings;
-        let (caches, trust, base, newest, parent) = {
-            let held = &mut *self.held();
-            if held.lists.newest_period() >= Some(self.schedule().period_at(self.now())) {
-                held.name_newest();
-            }
-            let parent = self.wanted_parent(held);
-            let (base, newest) = match parent {
-                Some(_) => (None, held.lists.current_period()),
-                None => (held.base().cloned(), held.lists.newest_period()),
-            };
-            let caches = Arc::new(self.caches_to_ask(held));
-            (caches, held.trust.clone(), base, newest, parent)
-        };
+        let mut assembler = Assembler::new(self, attempt.wanted, lease);
+        let caches = Arc::new(self.caches_to_ask(&self.held()));
         // Guards are stored before they are used, or a client that is killed each time would wander.
         // If that fails the download still goes ahead, and the next save reports it.
         let (listed, listed_in) = (caches.clone(), self.held().lists.newest_period());
@@ -163,10 +154,10 @@ impl Client {
         let guards_before = self.held().memory.directory_guards.clone();
         let mut guards = guards_before.clone();
         let prefix = self.held().prefix.clone();
-        let newest = newest.max(settings.holding.passed());
+        let (base, newest) = (&assembler.base, assembler.newest);
         let job = Job {
             form: base.as_ref().map(|base| base.form()).unwrap_or_default(),
-            starts_with_map: settings.holding.starts_with_map(),
+            starts_with_map: assembler.may_ask_for_map,
             prefix: prefix.as_ref(),
             newest,
             present: self.schedule().period_at(self.now()),
@@ -182,21 +173,7 @@ impl Client {
             )
         };
         let began = Instant::now();
-        let mut assembler = Assembler {
-            began,
-            client: self,
-            trust,
-            base,
-            may_ask_for_map: job.starts_with_map,
-            needs_whole: false,
-            newest,
-            parent,
-            wanted: attempt.wanted,
-            via: Via::Unchanged,
-            premature: Vec::new(),
-            doubted: None,
-            was_misfit: false,
-        };
+        assembler.began = began;
         let (mut told, mut kept) = (None, extent_of(prefix.as_ref()));
         let observe = |download: &Download<'_>| {
             // At once, since the program may be killed, or drop this future, at any moment.
@@ -237,7 +214,7 @@ impl Client {
         }
         if assembler.needs_whole {
             settings.holding.ask_for_whole();
-            let (via, later) = Box::pin(self.download_from_base(attempt, watches)).await;
+            let (via, later) = Box::pin(self.download_from_base(attempt, watches, lease)).await;
             return (via.max(assembler.via), joined(report, later));
         }
         if assembler.doubted > assembler.newest {
@@ -258,7 +235,7 @@ impl Client {
         if report.corroborated && !is_overtaken {
             held.name_newest();
         }
-        if was_answered && (parent.is_some() || via != Via::Unchanged) {
+        if was_answered && (assembler.parent.is_some() || via != Via::Unchanged) {
             held.parent_sought_of = held.lists.newest_period();
         }
         (via, report)

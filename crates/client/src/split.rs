@@ -10,6 +10,7 @@ use lanternway_download::{Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{DocumentId, LeanDocument};
 
 use crate::client::Held;
+use crate::mirrors::Lease;
 use crate::refresh::joined;
 use crate::{Client, Via};
 
@@ -114,6 +115,7 @@ impl Client {
         &self,
         attempt: Try,
         watches: Option<&Watches>,
+        lease: &Lease,
     ) -> (Via, Report) {
         // The last refresh may have been dropped in the middle.
         self.held().splits.disputed = None;
@@ -134,7 +136,7 @@ impl Client {
             };
             return (Via::Unchanged, report);
         }
-        let (via, mut report) = self.download_from_base(attempt, watches).await;
+        let (via, mut report) = self.download_from_base(attempt, watches, lease).await;
         if report.other_base.is_none() {
             return (via, report);
         }
@@ -142,7 +144,7 @@ impl Client {
             excuse_misfits(&mut report);
             return (via, report);
         }
-        let (later_via, later) = self.download_from_base(attempt, None).await;
+        let (later_via, later) = self.download_from_base(attempt, None, lease).await;
         let splits = &self.held().splits;
         // Those who only claimed it stay to blame if their snapshot shows a lie, or is withheld.
         if (splits.disputed.as_ref()).is_none_or(|it| splits.find(it.id()).is_some()) {

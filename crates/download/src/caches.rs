@@ -109,8 +109,14 @@ impl Caches {
     /// One server and no other: its hints are ignored. Its key is used if it is known here.
     #[must_use]
     pub fn only(&self, endpoint: &Endpoint) -> Self {
+        self.only_these(std::slice::from_ref(endpoint))
+    }
+
+    /// The same for any number of servers, each of which the user chose.
+    #[must_use]
+    pub fn only_these(&self, endpoints: &[Endpoint]) -> Self {
         Self {
-            fallbacks: Table::new([(self.describe(endpoint), 1)]),
+            fallbacks: Table::new(endpoints.iter().map(|it| (self.describe(it), 1))),
             file_keys: self.file_keys.clone(),
             founding: self.founding.clone(),
             ..Self::default()

@@ -29,7 +29,7 @@ use bytes::Bytes;
 use lanternway_format::{Form, Period};
 
 pub use self::caches::{Caches, Server};
-pub use self::driver::{Watches, run, run_observed};
+pub use self::driver::{MirrorVisit, Watches, run, run_observed};
 pub use self::guards::Guards;
 pub use self::machine::Prefix;
 pub use self::policy::Policy;
@@ -117,6 +117,9 @@ pub trait Receiver {
     /// It is a snapshot, or a delta from the job's base, whatever was accepted since. If it would
     /// add more than `limit_bytes` of text, the rejection is [`Outsized`].
     fn check(&mut self, update: &Bytes, limit_bytes: usize) -> Result<Period, Rejection>;
+
+    /// Told whenever a server answers, or sends more of an update.
+    fn note_answer(&mut self) {}
 
     /// Whether the update that was checked last is a delta from the base's period that doesn't fit the base.
     fn was_misfit(&self) -> bool {

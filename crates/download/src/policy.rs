@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Bytes keep a request alive only at this rate, so a trickle runs out of time as silence does.
+pub(crate) const LIVE_BYTES_PER_S: u32 = 512;
+
 /// The ways, the patience and the limits of a download.
 #[derive(Clone, Debug)]
 pub struct Policy {

@@ -78,6 +78,8 @@ pub enum Way {
     Stream,
     /// As plain HTTP, because the server's key isn't known.
     Plain,
+    /// To a mirror, by TLS.
+    Https,
 }
 
 /// A server's word on the time. Nobody signs it.
@@ -146,6 +148,9 @@ pub enum Offence {
     /// Its bytes were refused.
     #[error("sent a bad update: {0}")]
     Wrong(Rejection),
+    /// It is a mirror, and something is wrong with one of its files.
+    #[error("its file {0}")]
+    Mirror(Rejection),
 }
 
 impl Report {
@@ -163,6 +168,7 @@ impl Way {
             Self::Datagram => "datagram",
             Self::Stream => "stream",
             Self::Plain => "plain",
+            Self::Https => "https",
         }
     }
 }

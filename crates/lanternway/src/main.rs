@@ -4,6 +4,7 @@ mod client;
 mod inspect;
 mod logging;
 mod manuals;
+mod mirror;
 mod node;
 mod operator;
 mod output;
@@ -40,6 +41,9 @@ enum Command {
     Up(up::Options),
     #[command(flatten)]
     Node(node::Command),
+    /// Keep a folder of static files from which any web server can serve clients
+    #[command(after_help = mirror::EXAMPLE)]
+    Mirror(mirror::Options),
     /// Get a relay listed: make its keys, answer probes, upload, and check the receipt
     #[command(after_help = relay::EXAMPLE)]
     Relay(relay::Options),
@@ -59,6 +63,7 @@ impl Command {
     fn serves_others(&self) -> bool {
         match self {
             Self::Node(_) | Self::Up(_) => true,
+            Self::Mirror(options) => !options.once,
             Self::Relay(options) => options.runs_until_stopped(),
             _ => false,
         }
@@ -99,6 +104,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         command,
         Command::Node(node::Command::Authority { .. } | node::Command::Cache { .. })
             | Command::Client(_)
+            | Command::Mirror(_)
     ) {
         lanternway_allocator::return_freed_memory_at_once();
     }
@@ -110,6 +116,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         match command {
             Command::Node(command) => node::run(command, output).await,
             Command::Up(options) => up::run(options, output).await,
+            Command::Mirror(options) => mirror::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),
             Command::Client(command) => client::run(command, output).await,

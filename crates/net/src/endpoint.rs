@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use http::Uri;
+use lanternway_format::MirrorUrl;
 use serde::{Deserialize, Serialize};
 
 /// A server's host and port, written `host:port` or `http://host:port`.
@@ -58,6 +59,18 @@ impl From<SocketAddr> for Endpoint {
         Self {
             host: Host::Ip(address.ip()),
             port: address.port(),
+        }
+    }
+}
+
+impl From<&MirrorUrl> for Endpoint {
+    fn from(mirror: &MirrorUrl) -> Self {
+        let host = mirror.host();
+        Self {
+            host: host
+                .parse()
+                .map_or_else(|_| Host::Name(host.into()), Host::Ip),
+            port: mirror.port(),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod connection;
 #[cfg(target_family = "wasm")]
 pub mod fetch;
+mod mirror;
 
 use std::io;
 use std::time::Duration;
@@ -18,6 +19,7 @@ pub use self::carrier::send_on;
 use self::connection as carrier;
 #[cfg(target_family = "wasm")]
 use self::fetch as carrier;
+pub use self::mirror::MirrorLink;
 use crate::{Endpoint, Transport};
 
 /// The most that is buffered of a reply's head, or of its body between two reads.

@@ -24,6 +24,8 @@ mod socks;
 #[cfg(not(target_family = "wasm"))]
 mod tcp;
 pub mod time;
+#[cfg_attr(any(not(feature = "tls"), target_family = "wasm"), path = "no_tls.rs")]
+mod tls;
 mod transport;
 pub mod wire;
 
@@ -34,6 +36,7 @@ pub use endpoint::{Endpoint, EndpointError, Host};
 pub use http::fetch::Fetch as Direct;
 #[cfg(not(target_family = "wasm"))]
 pub use socks::{ProxyError, Socks5};
+pub use tls::Roots;
 pub use transport::{Connecting, Datagrams, Moving, Opening, SentFrom, Stream, Transport};
 #[cfg(not(target_family = "wasm"))]
 pub use {tcp::Tcp, tcp::Tcp as Direct, transport::Binding};

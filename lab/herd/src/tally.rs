@@ -85,6 +85,7 @@ impl Effort {
                 Offence::WrongRange
                 | Offence::FalseRange
                 | Offence::Wrong(_)
+                | Offence::Mirror(_)
                 | Offence::Premature(_) => "wrong",
             };
             self.count(cause, 1);

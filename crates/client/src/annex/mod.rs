@@ -18,10 +18,10 @@ use crate::runtime::driven;
 use crate::{Client, Directory};
 
 /// After a silence of this many patiences the next server is asked too: 2 s, or 18 s with a proxy.
-const SILENT_PATIENCES: u32 = 6;
+pub(crate) const SILENT_PATIENCES: u32 = 6;
 /// So it is after this long, whatever comes, and then after each doubling. A link of 100 kbit/s
 /// carries the annex of 8,000 relays in that time.
-const SLOW: Duration = Duration::from_secs(30);
+pub(crate) const SLOW: Duration = Duration::from_secs(30);
 
 /// No server gave the annex that the document names.
 #[derive(Debug, thiserror::Error)]
@@ -71,9 +71,16 @@ impl Client {
             let fault = "none was asked, as later lists have taken this one's place";
             return Err(AnnexError::of(fault));
         }
-        let caches = Arc::new(self.caches(Some(document)));
-        let servers = self.annex_servers(&caches, document.period()).await;
-        let whole = self.ask_in_turn(servers, &caches, document, base).await?;
+        let mut faults = Vec::new();
+        let whole = match self.annex_from_mirrors(document, base, &mut faults).await {
+            Some(whole) => whole,
+            None => {
+                let caches = Arc::new(self.caches(Some(document)));
+                let servers = self.annex_servers(&caches, document.period()).await;
+                self.ask_in_turn(servers, &caches, document, base, faults)
+                    .await?
+            }
+        };
         directory.document().map_err(AnnexError::of_age)?;
         Ok(whole)
     }
@@ -95,6 +102,7 @@ impl Client {
         caches: &Caches,
         document: &LeanDocument,
         base: Option<&Document>,
+        mut faults: Vec<String>,
     ) -> Result<Document, AnnexError> {
         let (mut servers, mut open) = (servers.into_iter(), Vec::new());
         let (mut limit, heard) = (
@@ -119,7 +127,7 @@ impl Client {
         };
         let silence = self.0.settings.policy.patience * SILENT_PATIENCES;
         let (began, mut slow) = (Instant::now(), SLOW);
-        let (mut faults, mut moved_on, mut asks_next) = (Vec::new(), 0, true);
+        let (mut moved_on, mut asks_next) = (0, true);
         loop {
             if std::mem::take(&mut asks_next)
                 && let Some(server) = servers.next()
@@ -181,7 +189,7 @@ impl Client {
 }
 
 /// Polls them all, and takes out the first that ends. Cancelling this loses nothing.
-async fn next_to_end<F: Future>(open: &mut Vec<Pin<Box<F>>>) -> Option<F::Output> {
+pub(crate) async fn next_to_end<F: Future>(open: &mut Vec<Pin<Box<F>>>) -> Option<F::Output> {
     poll_fn(|context| {
         for index in 0..open.len() {
             if let Poll::Ready(output) = open[index].as_mut().poll(context) {

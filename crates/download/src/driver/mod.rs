@@ -2,6 +2,7 @@
 
 mod asker;
 mod datagram;
+mod mirror;
 mod plain;
 mod portal;
 mod pull;
@@ -24,6 +25,7 @@ use lanternway_net::time::{self, Instant};
 use lanternway_net::{Endpoint, Transport};
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::mirror::MirrorVisit;
 pub use self::watches::Watches;
 use super::machine::{Action, Answer, Download, Event, Head, LinkId, Request, Subject};
 use super::{Guards, Job, Offence, Policy, Receiver, Report, Server};
@@ -86,6 +88,16 @@ pub async fn run_observed(
             }
         });
         for (id, news) in news.await {
+            if let News::Event(
+                Event::Answer(_)
+                | Event::Offered { .. }
+                | Event::Queue(_)
+                | Event::Bytes { .. }
+                | Event::Chunk { .. },
+            ) = news
+            {
+                receiver.note_answer();
+            }
             match news {
                 News::Event(event) => download.handle_event(start.elapsed(), id, event, receiver),
                 News::Time(time) => download.handle_server_time(id, time, time::reading()),

@@ -127,7 +127,7 @@ async fn get(
 }
 
 /// A caching proxy repeats the origin's `Date`, and says in `Age` how long ago that was.
-fn server_time(headers: &HeaderMap) -> Option<SystemTime> {
+pub(super) fn server_time(headers: &HeaderMap) -> Option<SystemTime> {
     let date = httpdate::parse_http_date(headers.get(DATE)?.to_str().ok()?).ok()?;
     date.checked_add(Duration::from_secs(
         wire::number(headers, &AGE).unwrap_or(0),

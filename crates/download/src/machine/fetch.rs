@@ -10,11 +10,10 @@ use super::links::{FIRST_WINDOW_BYTES, GRACE};
 use super::message::LinkId;
 use super::roster::SourceId;
 use super::session::Session;
+use crate::policy::LIVE_BYTES_PER_S;
 
 /// A body is expected at this rate, besides its round trips.
 const FAIR_BYTES_PER_S: u32 = 1_000_000;
-/// Bytes keep a request alive only at this rate, so a trickle runs out of time as silence does.
-const LIVE_BYTES_PER_S: u32 = 512;
 /// The finish of a request that isn't expected to finish.
 pub(super) const NEVER: Duration = Duration::from_secs(1 << 32);
 

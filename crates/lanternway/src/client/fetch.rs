@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::Args;
 use lanternway_client::download::{Policy, Way};
-use lanternway_client::{Client, Directory, Via};
+use lanternway_client::{Client, Directory, Source, Via};
 use lanternway_format::{Digest, Document, LeanDocument, Period};
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
@@ -30,9 +30,10 @@ pub struct Options {
     /// The folder that keeps the newest documents; made if it is missing
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
-    /// Ask this cache or authority, and no other
+    /// Ask this cache, authority or mirror, and no other; repeat it for each. A mirror is
+    /// `https://HOST/PREFIX/`, and SSL_CERT_FILE names other roots than the system's
     #[arg(long, value_name = "URL")]
-    from: Option<Endpoint>,
+    from: Vec<Source>,
     /// Write the document in use to this file, and remove it once it has expired
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -310,7 +311,7 @@ fn is_stale(client: &Client, document: &LeanDocument) -> bool {
     client.now() >= document.body().valid_until
 }
 
-fn report_beside(
+pub(super) fn report_beside(
     out: Option<&Out<'_>>,
     output: &Output,
     object: &impl Serialize,
@@ -330,8 +331,8 @@ impl Options {
         if !self.map {
             builder = builder.whole_lists();
         }
-        if let Some(server) = &self.from {
-            builder = builder.only(server.clone());
+        if !self.from.is_empty() {
+            builder = builder.only_from(self.from.clone());
         }
         if let Some(proxy) = &self.socks5 {
             builder = builder.transport(proxy.clone()).policy(Policy::TUNNELLED);

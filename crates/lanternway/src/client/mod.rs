@@ -1,6 +1,7 @@
-//! The client's commands: `fetch`, `follow`, `verify` and `show`.
+//! The client's commands: `fetch`, `follow`, `import`, `verify` and `show`.
 
 mod fetch;
+mod import;
 mod out;
 mod show;
 mod verify;
@@ -30,6 +31,11 @@ pub enum Command {
         after_help = "Example:\n  lanternway follow --network network.toml --state state --out list.txt"
     )]
     Follow(fetch::Options),
+    /// Verify a list that was carried in by hand, and store it for `fetch` and `follow`
+    #[command(
+        after_help = "Example:\n  lanternway import --network network.toml --state state list.txt"
+    )]
+    Import(import::Options),
     /// Say whether a client would use a document, and if not, why
     #[command(
         after_help = "Example:\n  lanternway verify --network network.toml --at 2027-01-04T12:00:00Z list.txt"
@@ -46,6 +52,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Fetch(options) => fetch::once(&options, output).await,
         Command::Follow(options) => until_stopped(fetch::follow(&options, output)).await,
+        Command::Import(options) => import::run(&options, output).await,
         Command::Verify(options) => verify::run(&options, output),
         Command::Show(options) => show::run(&options, output),
     }

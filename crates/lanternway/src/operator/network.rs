@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::{Args, Subcommand};
 use lanternway_files::{config, founding};
 use lanternway_format::{
-    Network, NetworkFile, Period, PublicKey, STALE_PERIODS, Timestamp, VoidPeriods, Word,
+    MirrorUrl, Network, NetworkFile, Period, PublicKey, STALE_PERIODS, Timestamp, VoidPeriods, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use serde_json::json;
@@ -75,7 +75,7 @@ pub struct Assemble {
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::period)]
     period: Duration,
     /// A cache that new clients start from; repeat it for each. KEYS is what `keys fallback` prints
-    /// for it, without which new clients ask it in plain text
+    /// for it, without which new clients ask it in plain text. A URL with https or a path is a mirror
     #[arg(long = "fallback", value_name = "URL[=KEYS]", value_parser = fallback)]
     fallbacks: Vec<Fallback>,
     /// Accept relays at private addresses, and any number at one address
@@ -98,6 +98,14 @@ struct Fallback {
 }
 
 fn fallback(text: &str) -> anyhow::Result<Fallback> {
+    // A key may have a slash.
+    if MirrorUrl::is_meant_by(text.split('=').next().unwrap_or(text)) {
+        return Ok(Fallback {
+            url: text.parse::<MirrorUrl>()?.to_string(),
+            sealing_key: None,
+            identity: None,
+        });
+    }
     let (url, keys) = text
         .split_once('=')
         .map_or((text, None), |(url, keys)| (url, Some(keys)));
@@ -133,9 +141,9 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         quorum,
         liars,
         authorities,
-        fallbacks,
         ..
     } = network.file();
+    let fallbacks = network.fallbacks();
     let (kind, size) = (
         if network.is_test() {
             "Test network"
@@ -173,6 +181,12 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             fallbacks.join(" ")
         }
     )?;
+    for mirror in network.mirrors() {
+        writeln!(
+            text,
+            "Mirror, for which release 0.4 refuses this file: {mirror}"
+        )?;
+    }
     for VoidPeriods { first, last } in &network.file().void {
         let schedule = network.schedule();
         let (from, until) = (schedule.valid_after(*first), schedule.valid_until(*last));

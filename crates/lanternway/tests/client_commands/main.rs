@@ -1,5 +1,6 @@
 //! `fetch`, `follow` and `show` as processes, against the real cache server.
 
+mod mirrors;
 mod on_the_path;
 mod out;
 #[path = "../support/mod.rs"]
@@ -39,8 +40,12 @@ struct Site {
 
 impl Site {
     fn new(period: Duration) -> Self {
+        Self::in_period(10, period)
+    }
+
+    fn in_period(present: u32, period: Duration) -> Self {
         let (folder, servers) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
-        let test = TestNetwork::new(system_time() - period * 9, period);
+        let test = TestNetwork::new(system_time() - period * (present - 1), period);
         let archive = Archive::open(
             &folder.path().join("archive"),
             &test.network,
@@ -208,7 +213,7 @@ fn fetch_writes_no_expired_list_and_names_bad_options() {
     assert!(!dir.join("list.txt").exists());
     fail(
         dir,
-        &format!("{FETCH} --from https://cache.invalid"),
+        &format!("{FETCH} --from ftp://cache.invalid"),
         2,
         "plain http",
     );

@@ -25,19 +25,34 @@ pub async fn send_on(
     request
         .headers_mut()
         .insert(CONNECTION, HeaderValue::from_static("close"));
+    send_first(stream, request).await
+}
 
-    let (mut sender, connection) = http1::Builder::new()
+/// Sends `request` with no more headers than it has.
+pub(super) async fn send_first(
+    stream: Box<dyn Stream>,
+    request: Request<Bytes>,
+) -> Result<Response<Body>, HttpError> {
+    let (sender, connection) = http1::Builder::new()
         .max_buf_size(MAX_BUFFER_BYTES)
         .handshake(TokioIo::new(stream))
         .await
         .map_err(broken)?;
-    let mut connection = Connection(Some(Box::new(connection)));
+    send_by(sender, Connection(Some(Box::new(connection))), request).await
+}
+
+async fn send_by(
+    mut sender: Sender,
+    mut connection: Connection,
+    request: Request<Bytes>,
+) -> Result<Response<Body>, HttpError> {
     let response = connection
         .drive(sender.send_request(request.map(Full::new)))
         .await;
     Ok(response.map_err(broken)?.map(|incoming| {
         Body(Source {
             incoming,
+            sender,
             connection,
         })
     }))
@@ -45,10 +60,27 @@ pub async fn send_on(
 
 pub(super) struct Source {
     incoming: Incoming,
+    sender: Sender,
     connection: Connection,
 }
 
 impl Source {
+    /// Sends another request on this reply's connection. It skips a short rest, such as an error's page.
+    pub async fn send_next(mut self, request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
+        let (limit_bytes, mut skipped_bytes) = (MAX_BUFFER_BYTES, 0);
+        while let Some(chunk) = self.chunk().await? {
+            skipped_bytes += chunk.len();
+            if skipped_bytes > limit_bytes {
+                return Err(HttpError::TooLarge { limit_bytes });
+            }
+        }
+        self.connection
+            .drive(self.sender.ready())
+            .await
+            .map_err(broken)?;
+        send_by(self.sender, self.connection, request).await
+    }
+
     pub fn remaining_bytes(&self) -> Option<u64> {
         self.incoming.size_hint().exact()
     }
@@ -63,6 +95,7 @@ impl Source {
     }
 }
 
+type Sender = http1::SendRequest<Full<Bytes>>;
 type HyperConnection = http1::Connection<TokioIo<Box<dyn Stream>>, Full<Bytes>>;
 
 /// Hyper's half of a connection, which moves bytes only while it is polled.

@@ -1,0 +1,78 @@
+//! Taking a list that was carried in by hand.
+
+use lanternway_format::{AgeError, ParseError, Period, UnverifiedLean, VerifyError};
+
+use crate::runtime::driven;
+use crate::{Client, FileError};
+
+/// What came of [`Client::import`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Imported {
+    /// The period of the list that was given.
+    pub period: Period,
+    /// Whether it is now the newest held. If not, the client had it or a later one, and nothing has changed.
+    pub is_new: bool,
+}
+
+/// Why a list wasn't imported. What the client held stays as it was.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ImportError {
+    /// The text is not a list.
+    #[error(transparent)]
+    Parse(#[from] ParseError),
+    /// It isn't this network's, or isn't properly signed.
+    #[error(transparent)]
+    Verify(#[from] VerifyError),
+    /// It is a map, and this client or this network needs whole lists.
+    #[error("it is only a map, and the whole list is needed")]
+    OnlyMap,
+    /// It is so far ahead that it would shut out the lists in use.
+    #[error("{0}; if it is in use elsewhere, set this machine's clock")]
+    Early(AgeError),
+    /// It is so old that whoever found its signers' keys could have made up its hand-over.
+    #[error("it has expired, and so have the keys that vouch for its hand-over; get a newer list")]
+    Doubted,
+    /// The list is held, but only in memory.
+    #[error("it couldn't be stored: {0}")]
+    Unsaved(#[from] FileError),
+}
+
+impl Client {
+    /// Verifies and holds a list's text, as `fetch --out` writes it. It connects to nothing.
+    ///
+    /// An expired list is taken too, though never used for paths: it names caches, and is a base for deltas.
+    pub async fn import(&self, text: &[u8]) -> Result<Imported, ImportError> {
+        let trust = self.trust();
+        let document = trust.verify(UnverifiedLean::parse_held(text)?)?;
+        let (period, now) = (document.period(), self.now());
+        if document.map().is_some() && !document.body().proves_keys() {
+            return Err(ImportError::OnlyMap);
+        }
+        let newest = self.held().lists.newest_period();
+        if Some(period) <= newest.max(self.0.settings.holding.passed()) {
+            return Ok(Imported {
+                period,
+                is_new: false,
+            });
+        }
+        let present = self.schedule().period_at(now);
+        if self.is_far_ahead(period, present) {
+            self.schedule()
+                .check_usable(period, now)
+                .map_err(ImportError::Early)?;
+        }
+        if trust.doubts(&document, now) {
+            return Err(ImportError::Doubted);
+        }
+        let document = self.0.settings.holding.keep(document);
+        self.adopt(document.ok_or(ImportError::OnlyMap)?);
+        self.held().name_newest();
+        driven(self.save()).await?;
+        self.0.new_sources.notify_one();
+        Ok(Imported {
+            period,
+            is_new: true,
+        })
+    }
+}

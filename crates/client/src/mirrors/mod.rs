@@ -1,0 +1,121 @@
+//! Mirrors: which ones a client knows, and in what order it asks them.
+
+mod race;
+mod visit;
+
+use std::fmt;
+use std::str::FromStr;
+
+use lanternway_format::{DocumentId, FieldError, Network, Period};
+use lanternway_net::{Endpoint, EndpointError};
+use rand::seq::SliceRandom as _;
+
+pub(crate) use self::race::Lease;
+use crate::{Client, Mirror};
+
+/// A place to get the list from, as a user writes it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A cache or an authority: `host:port` or `http://host:port`. If it lacks their paths, it is asked as a mirror.
+    Server(Endpoint),
+    /// A URL with `https` or a path.
+    Mirror(Mirror),
+}
+
+/// Text that names no [`Source`].
+#[derive(Debug, thiserror::Error)]
+pub enum SourceError {
+    /// It is meant as a server's address.
+    #[error(transparent)]
+    Server(#[from] EndpointError),
+    /// It is meant as a mirror's.
+    #[error(transparent)]
+    Mirror(#[from] FieldError),
+}
+
+#[derive(Default)]
+pub(crate) struct Mirrors {
+    /// The program's, which are asked before any server.
+    pub named: Vec<Mirror>,
+    /// The network file's, which are asked when no server is reached.
+    spare: Vec<Mirror>,
+    /// Whether no server has answered since a mirror last had to stand in.
+    are_servers_blocked: bool,
+    /// The list that witnesses have said there is none of. Later polls for it ask only a few others, who may be down.
+    denied: Option<Period>,
+    /// The mirrors whose deltas didn't fit the base, which is given with each.
+    misfits: Vec<(Mirror, DocumentId)>,
+}
+
+impl Mirrors {
+    pub fn new(named: Vec<Mirror>, spares_of: Option<&Network>) -> Self {
+        let mut spare = spares_of.map_or(Vec::new(), |network| network.mirrors().into());
+        spare.shuffle(&mut crate::random::rng());
+        Self {
+            named: distinct(named),
+            spare,
+            ..Self::default()
+        }
+    }
+
+    pub fn spare(&self) -> Vec<Mirror> {
+        Vec::from_iter(
+            self.spare
+                .iter()
+                .filter(|it| !self.named.contains(it))
+                .cloned(),
+        )
+    }
+
+    /// Those to ask for an annex. One that wasn't needed for the list must not see the client for this.
+    pub fn in_use(&self) -> Vec<Mirror> {
+        let spare = self
+            .spare()
+            .into_iter()
+            .filter(|_| self.are_servers_blocked);
+        self.named.iter().cloned().chain(spare).collect()
+    }
+
+    /// The client keeps to a mirror that works, so that few see it.
+    fn prefer(&mut self, mirror: &Mirror) {
+        for mirrors in [&mut self.named, &mut self.spare] {
+            mirrors.sort_by_key(|it| it != mirror);
+        }
+    }
+}
+
+/// A mirror that is named twice must not be its own second source.
+fn distinct(mut mirrors: Vec<Mirror>) -> Vec<Mirror> {
+    let mut seen = std::collections::BTreeSet::new();
+    mirrors.retain(|it| seen.insert(it.clone()));
+    mirrors
+}
+
+impl Client {
+    /// Replaces the mirrors that [`Builder::mirrors`](crate::Builder::mirrors) named. A client that
+    /// [follows](Self::follow) the list, and lacks one, tries them at once. They aren't stored.
+    pub fn set_mirrors(&self, mirrors: impl IntoIterator<Item = Mirror>) {
+        self.held().mirrors.named = distinct(mirrors.into_iter().collect());
+        self.0.new_sources.notify_one();
+    }
+}
+
+impl FromStr for Source {
+    type Err = SourceError;
+
+    fn from_str(text: &str) -> Result<Self, SourceError> {
+        Ok(match Mirror::is_meant_by(text) {
+            true => Self::Mirror(text.parse()?),
+            false => Self::Server(text.trim().parse()?),
+        })
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(server) => server.fmt(f),
+            Self::Mirror(mirror) => mirror.fmt(f),
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! One download from mirrors and servers together.
+//!
+//! They are asked in order: the program's mirrors, the servers, and the network file's mirrors. The next joins in when
+//! all before it have ended or gone quiet. Nobody is believed that there is no newer list.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::time::Duration;
+
+use lanternway_download::pace::Try;
+use lanternway_download::{Offence, Outcome, Report, Watches};
+use lanternway_format::{LeanDocument, Period};
+use lanternway_net::time::{Instant, sleep_until};
+
+use super::distinct;
+use crate::annex::{SILENT_PATIENCES, next_to_end};
+use crate::refresh::joined;
+use crate::{Client, Mirror, Via};
+
+/// Until when the next source is held back. Whoever makes progress renews it.
+#[derive(Default)]
+pub(crate) struct Lease(Mutex<Option<Instant>>);
+
+impl Lease {
+    pub fn renew(&self, length: Duration) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now() + length);
+    }
+
+    /// `None` once it has run out.
+    fn end(&self) -> Option<Instant> {
+        let end = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        end.filter(|end| *end > Instant::now())
+    }
+}
+
+#[derive(Clone, PartialEq)]
+enum Party {
+    Named(Mirror),
+    Servers,
+    /// One at the address of a server that the user named.
+    Guessed(Mirror),
+    Spare(Mirror),
+}
+
+/// What one party, or all of them, brought.
+#[derive(Default)]
+pub(super) struct Haul {
+    pub is_from_mirror: bool,
+    pub via: Via,
+    pub report: Report,
+    /// Lists that must wait until the others have had their turn.
+    pub premature: Vec<(LeanDocument, Via)>,
+}
+
+impl Client {
+    pub(crate) async fn download_from_any(
+        &self,
+        attempt: Try,
+        watches: Option<&Watches>,
+    ) -> (Via, Report) {
+        let (had_base, began) = (self.held().base().is_some(), Instant::now());
+        let Haul {
+            via,
+            mut report,
+            premature,
+            is_from_mirror,
+        } = self.race(attempt, watches).await;
+        if !is_from_mirror {
+            return (via, report);
+        }
+        (report.held, report.outcome) = (self.period_reached(), Outcome::Exhausted);
+        if report.held >= Some(attempt.wanted) {
+            report.outcome = Outcome::Current;
+        }
+        // A mirror that could move a base by a stale list would see which of its deltas the client had needed.
+        report.corroborated |= !had_base && self.is_agreed(&report);
+        let settled = self
+            .settle_premature(premature, attempt.wanted, &mut report)
+            .await;
+        let via = settled.unwrap_or(via);
+        report.source.take_if(|_| via == Via::Unchanged);
+        let is_overtaken = |held| self.is_overtaken(held, attempt.wanted, began.elapsed());
+        if report.corroborated && !report.held.is_some_and(is_overtaken) {
+            self.held().name_newest();
+        }
+        (via, report)
+    }
+
+    async fn race(&self, attempt: Try, watches: Option<&Watches>) -> Haul {
+        let (mut waiting, mut haul) = (self.parties(attempt.wanted), Haul::default());
+        let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
+        let mut has_news = false;
+        loop {
+            let lease = started
+                .iter()
+                .filter_map(|(_, it)| it.upgrade()?.end())
+                .max();
+            if (std::mem::take(&mut has_news) || lease.is_none())
+                && let Some(party) = waiting.pop_front()
+            {
+                let lease = Arc::new(Lease::default());
+                lease.renew(self.head_start(&party));
+                started.push((party.clone(), Arc::downgrade(&lease)));
+                running.push(Box::pin(async move {
+                    (
+                        self.ask_party(&party, attempt, watches, &lease).await,
+                        party,
+                    )
+                }));
+                continue;
+            }
+            // Waiting for those who are blocked would cost the next polls of a mirror that answers.
+            let is_poll =
+                watches.is_some() && haul.report.stale_answers() > 0 && self.lacks_only(attempt);
+            if lease.is_none() && is_poll {
+                let is_running = |(party, lease): &(Party, Weak<Lease>)| {
+                    *party == Party::Servers && lease.strong_count() > 0
+                };
+                self.held().mirrors.are_servers_blocked |= started.iter().any(is_running);
+                return haul;
+            }
+            let ended = tokio::select! {
+                biased;
+                () = self.0.new_sources.notified() => {
+                    let is_new = |it: &Party| !waiting.contains(it) && started.iter().all(|(old, _)| old != it);
+                    let new = Vec::from_iter(self.parties(attempt.wanted).into_iter().filter(|it| matches!(it, Party::Named(_))).filter(is_new));
+                    has_news = !new.is_empty();
+                    waiting = new.into_iter().chain(waiting).collect();
+                    continue;
+                }
+                ended = next_to_end(&mut running) => ended,
+                () = sleep_until(lease.unwrap_or_else(Instant::now)), if lease.is_some() => continue,
+            };
+            let Some((brought, party)) = ended else {
+                return haul;
+            };
+            match party {
+                Party::Servers => self.handle_servers(attempt, &brought.report, &mut waiting),
+                mirror => self.handle_mirror(mirror, &brought, &mut haul.report),
+            }
+            let is_settled = brought.report.outcome == Outcome::Current;
+            haul.add(brought);
+            if is_settled || self.period_reached() >= Some(attempt.wanted) {
+                return haul;
+            }
+        }
+    }
+
+    /// Remembers a mirror that works.
+    fn handle_mirror(&self, party: Party, brought: &Haul, earlier: &mut Report) {
+        let mirrors = &mut self.held().mirrors;
+        if brought.report.faults.len() > brought.report.stale_answers() {
+            return;
+        }
+        mirrors.are_servers_blocked |= matches!(party, Party::Spare(_));
+        match party {
+            Party::Guessed(mirror) => {
+                earlier.faults.retain(|it| it.cache != (&mirror).into());
+                mirrors.named = distinct([&[mirror], &mirrors.named[..]].concat());
+            }
+            Party::Named(mirror) | Party::Spare(mirror) if brought.via != Via::Unchanged => {
+                mirrors.prefer(&mirror)
+            }
+            _ => {}
+        }
+    }
+
+    fn parties(&self, wanted: Period) -> VecDeque<Party> {
+        let mirrors = &self.held().mirrors;
+        let has_servers = (self.0.settings.only.as_ref()).is_none_or(|it| !it.is_empty());
+        let named = mirrors.named.iter().cloned().map(Party::Named);
+        let spare = mirrors.spare().into_iter().map(Party::Spare);
+        let spare = spare.filter(|_| mirrors.denied != Some(wanted));
+        named
+            .chain(has_servers.then_some(Party::Servers))
+            .chain(spare)
+            .collect()
+    }
+
+    fn head_start(&self, party: &Party) -> Duration {
+        let (policy, held) = (&self.0.settings.policy, self.held());
+        let silence = policy.patience * SILENT_PATIENCES;
+        match party {
+            Party::Servers if held.mirrors.are_servers_blocked => silence / 2,
+            // Silent guards are waited for before any witness is asked.
+            Party::Servers if held.lists.newest().is_some() => policy.silence_limit + 2 * silence,
+            Party::Servers => 2 * silence,
+            _ => silence,
+        }
+    }
+
+    async fn ask_party(
+        &self,
+        party: &Party,
+        attempt: Try,
+        watches: Option<&Watches>,
+        lease: &Lease,
+    ) -> Haul {
+        match party {
+            Party::Named(mirror) | Party::Guessed(mirror) | Party::Spare(mirror) => {
+                Box::pin(self.ask_mirror(mirror, attempt.wanted, lease)).await
+            }
+            Party::Servers => {
+                let (via, report) = self.run_download(attempt, watches, lease).await;
+                Haul {
+                    via,
+                    report,
+                    ..Haul::default()
+                }
+            }
+        }
+    }
+
+    /// Decides who is still to be asked after the servers.
+    fn handle_servers(&self, attempt: Try, report: &Report, waiting: &mut VecDeque<Party>) {
+        // A censor may let a few stale caches through, and block the witnesses.
+        let most_stale = report
+            .failed_witnesses
+            .min(self.network().founders().liars());
+        let got_through = report.outcome == Outcome::Current
+            || report.other_base.is_some()
+            || report.stale_answers() > most_stale;
+        if got_through {
+            let mirrors = &mut self.held().mirrors;
+            mirrors.are_servers_blocked = false;
+            if attempt.witnesses.count > 0 && report.failed_witnesses == 0 {
+                mirrors.denied = Some(attempt.wanted);
+            }
+            waiting.retain(|it| !matches!(it, Party::Spare(_)));
+        }
+        // A mirror at the root of a plain web server is written just like a cache.
+        for server in self.0.settings.only.iter().flatten() {
+            let mut faults = report.faults.iter().filter(|it| it.cache == *server);
+            if faults.any(|it| matches!(it.offence, Offence::Status(403 | 404))) {
+                waiting.extend(format!("http://{server}").parse().map(Party::Guessed));
+            }
+        }
+    }
+
+    /// Whether the wanted list is the only one missed.
+    fn lacks_only(&self, attempt: Try) -> bool {
+        self.period_reached()
+            .is_some_and(|it| it.next() == attempt.wanted)
+    }
+
+    /// Whether two sources, or the only one that the user allows, have the stale list that is held and no other.
+    fn is_agreed(&self, report: &Report) -> bool {
+        let named = self.held().mirrors.named.len();
+        let allowed = (self.0.settings.only.as_ref()).map_or(2, |it| it.len() + named);
+        let agreeing = (report.faults.iter())
+            .filter(|it| matches!(it.offence, Offence::Stale { newest } if newest == report.held));
+        let hosts = BTreeSet::from_iter(agreeing.map(|it| &it.cache));
+        hosts.len() >= allowed.clamp(1, 2)
+    }
+}
+
+impl Haul {
+    fn add(&mut self, mut later: Self) {
+        let mut earlier = std::mem::take(&mut self.report);
+        later.report.times.append(&mut earlier.times);
+        later.report.failed_witnesses += earlier.failed_witnesses;
+        later.report.corroborated |= earlier.corroborated && later.via == Via::Unchanged;
+        later.report.introduced_in = later.report.introduced_in.or(earlier.introduced_in);
+        later
+            .report
+            .way
+            .take_if(|_| earlier.source.is_some() && later.report.source.is_none());
+        self.report = joined(earlier, later.report);
+        self.is_from_mirror |= later.is_from_mirror;
+        self.premature.append(&mut later.premature);
+        if later.via != Via::Unchanged {
+            self.via = later.via;
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Asking one mirror, and what the client makes of its answer.
+
+use bytes::Bytes;
+use lanternway_codec::mirror::{self, Folder, Head, Update, Want};
+use lanternway_download::{MirrorVisit, Offence, Prefix};
+use lanternway_format::{Digest, Document, DocumentId, Form, LeanDocument, Period, Trust};
+use lanternway_net::time::Instant;
+
+use super::Lease;
+use super::race::Haul;
+use crate::annex::{SILENT_PATIENCES, SLOW};
+use crate::assembler::Assembler;
+use crate::{Client, Mirror, Progress, Via};
+
+/// A mirror's folder, as this client reads it.
+struct Reader<'a> {
+    client: &'a Client,
+    mirror: &'a Mirror,
+    visit: MirrorVisit<'a>,
+    lease: &'a Lease,
+    base: Option<DocumentId>,
+    began: Instant,
+}
+
+impl Client {
+    pub(super) async fn ask_mirror(&self, mirror: &Mirror, wanted: Period, lease: &Lease) -> Haul {
+        let mut reader = Reader::new(self, mirror, lease);
+        let mut assembler = reader.update(wanted).await;
+        if assembler.needs_whole {
+            self.0.settings.holding.ask_for_whole();
+            assembler = reader.update(wanted).await;
+        }
+        let Assembler { via, premature, .. } = assembler;
+        let mut report = reader.visit.report;
+        report.source = (via != Via::Unchanged || !premature.is_empty()).then(|| mirror.into());
+        Haul {
+            is_from_mirror: true,
+            via,
+            report,
+            premature,
+        }
+    }
+
+    /// Adds to `faults` what each mirror did that gave none.
+    pub(crate) async fn annex_from_mirrors(
+        &self,
+        list: &LeanDocument,
+        base: Option<&Document>,
+        faults: &mut Vec<String>,
+    ) -> Option<Document> {
+        let (trust, lease) = (
+            Trust::new(self.0.settings.network.clone()),
+            Lease::default(),
+        );
+        let mirrors = self.held().mirrors.in_use();
+        for url in &mirrors {
+            let reader = &mut Reader::new(self, url, &lease);
+            match mirror::annex(reader, &trust, list, base, crate::random::random()).await {
+                Ok(whole) => return Some(whole),
+                Err(error) => faults.push(format!("{url}: {error}")),
+            }
+        }
+        None
+    }
+}
+
+impl<'a> Reader<'a> {
+    fn new(client: &'a Client, mirror: &'a Mirror, lease: &'a Lease) -> Self {
+        let settings = &client.0.settings;
+        let visit = MirrorVisit::new(
+            mirror,
+            &*settings.transport,
+            &settings.roots,
+            &settings.policy,
+        );
+        Self {
+            client,
+            mirror,
+            visit,
+            lease,
+            base: None,
+            began: Instant::now(),
+        }
+    }
+
+    async fn update(&mut self, wanted: Period) -> Assembler<'a> {
+        let client = self.client;
+        let asking = Assembler::new(client, wanted, self.lease);
+        let (base, held) = (asking.base.as_ref(), asking.newest);
+        self.base = base.map(|it| it.id());
+        let is_barred = |id| {
+            client
+                .held()
+                .mirrors
+                .misfits
+                .contains(&(self.mirror.clone(), id))
+        };
+        let base = base.filter(|it| !is_barred(it.id()));
+        let first_form = if asking.may_ask_for_map {
+            Form::Map
+        } else {
+            Form::List
+        };
+        let has_usable = held.is_some_and(|it| client.now() <= client.schedule().usable_until(it));
+        let want = Want {
+            trust: &asking.trust,
+            base,
+            form: base.map_or(first_form, |it| it.form()),
+            // As from a cache, a client that is up to date takes the next list.
+            wanted: base.map_or(wanted, |it| it.period().next().max(wanted)),
+            // Otherwise each poll in an outage would bring the same snapshot.
+            takes_stale: base.is_some() || !has_usable,
+            nonce: crate::random::random(),
+        };
+        let update = mirror::update(self, want).await;
+        // Another source may have brought a list meanwhile.
+        let mut assembler = Assembler {
+            began: self.began,
+            ..Assembler::new(client, wanted, self.lease)
+        };
+        let newest = match update {
+            Ok(Update::List {
+                document,
+                is_from_snapshot,
+            }) => Some(assembler.take(
+                document,
+                if is_from_snapshot {
+                    Via::Snapshot
+                } else {
+                    Via::Delta
+                },
+            )),
+            Ok(Update::Nothing { newest }) => newest,
+            Err(error) => {
+                self.visit.blame(error.into());
+                return assembler;
+            }
+        };
+        if let Some((early, _)) = assembler.premature.first() {
+            self.visit.blame(Offence::Premature(early.period()));
+        } else if assembler.newest < Some(wanted) && !assembler.needs_whole {
+            self.visit.blame(Offence::Stale { newest });
+        }
+        assembler
+    }
+
+    /// What one mirror has sent is never resumed at another, or the two could recognise the client.
+    fn name_of(&self, snapshot: Digest) -> Digest {
+        Digest::of_value(&(self.mirror.to_string(), snapshot))
+    }
+}
+
+impl Folder for Reader<'_> {
+    type Error = Offence;
+
+    async fn open(&mut self, path: &str, from_byte: usize) -> Result<Head, Offence> {
+        self.visit.open(path, from_byte).await
+    }
+
+    async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, Offence> {
+        self.visit.read(into).await
+    }
+
+    fn kept(&mut self, snapshot: Digest) -> Vec<u8> {
+        let prefix = self.client.held().prefix.clone();
+        let own = prefix.filter(|it| it.outline == self.name_of(snapshot));
+        own.map_or(Vec::new(), |it| it.bytes.into())
+    }
+
+    fn keep(&mut self, snapshot: Digest, start: &[u8]) {
+        let outline = self.name_of(snapshot);
+        if start.is_empty() {
+            self.client
+                .held()
+                .prefix
+                .take_if(|it| it.outline == outline);
+        } else {
+            // At once, since the program may be killed at any moment.
+            let bytes = Bytes::copy_from_slice(start);
+            self.client.held().prefix = Some(Prefix { outline, bytes });
+            self.client.start_save();
+        }
+    }
+
+    fn progress(&mut self, received_bytes: usize, total_bytes: usize) {
+        let settings = &self.client.0.settings;
+        if self.began.elapsed() < SLOW {
+            self.lease
+                .renew(settings.policy.patience * SILENT_PATIENCES);
+        }
+        (settings.on_progress)(Progress {
+            received_bytes: received_bytes as u64,
+            total_bytes: Some(total_bytes as u64),
+        });
+    }
+
+    fn note_misfit(&mut self) {
+        let misfits = &mut self.client.held().mirrors.misfits;
+        misfits.retain(|(_, base)| Some(*base) == self.base);
+        misfits.extend(self.base.map(|base| (self.mirror.clone(), base)));
+    }
+}

@@ -1,0 +1,150 @@
+//! Mirrors that are stale, half written or false.
+
+use super::*;
+use crate::mock::{Cache, Conduct};
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_or_silent_source_hides_no_newer_list() {
+    let scene = Scene::new(&[]);
+    scene.publish(98);
+    scene.net.b.publish(&scene.history, 95, 100);
+    for (number, period) in [(0, 98), (1, 100)] {
+        let content = scene.world.only(&scene.list(period));
+        scene
+            .net
+            .links
+            .put(number, Cache::new(&content, Conduct::Honest));
+    }
+    let [stale, fresh, silent] = [0, 1, 2].map(|it| address(it).to_string());
+    let blocked = "http://blocked.test/lists/";
+    for sources in [
+        [A, B],
+        [B, A],
+        [blocked, B],
+        [A, &fresh],
+        [&stale, B],
+        [&stale, &fresh],
+        [&silent, &fresh],
+    ] {
+        let got = refresh(scene.from(&sources)).await;
+        assert_eq!(got.directory.period(), Period(100), "{sources:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_stale_cache_that_a_censor_lets_through_keeps_no_client_from_the_mirrors() {
+    let scene = Scene::new(&[A]);
+    scene.publish(100);
+    let content = scene.world.only(&scene.list(98));
+    scene
+        .net
+        .links
+        .put(0, Cache::new(&content, Conduct::Honest));
+    assert_eq!(
+        refresh(scene.client()).await.directory.period(),
+        Period(100)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_mirror_sets_no_client_back() {
+    let scene = Scene::new(&[]);
+    scene.net.a.publish(&[scene.list(97)], 97, 97);
+    let got = refresh(scene.from(&[A]).holding(scene.list(98))).await;
+    assert_eq!(outcome(&got), (98, Via::Unchanged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_mirror_costs_no_snapshot() {
+    let scene = Scene::new(&[]);
+    scene.publish(92);
+    let error = scene
+        .from(&[A])
+        .build()
+        .unwrap()
+        .refresh()
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("has nothing after period 92"),
+        "{error}"
+    );
+    assert_eq!(scene.net.a.take_paths().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_a_slow_clock_gets_the_list() {
+    let scene = Scene::new(&[]);
+    scene.publish(106);
+    let client = scene.from(&[A]).build().unwrap();
+    let error = client.refresh().await.unwrap_err().to_string();
+    assert!(error.contains("clock is behind"), "{error}");
+    assert_eq!(client.directory_after(None).await.period(), Period(106));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_file_is_named_with_its_fault_and_costs_no_list() {
+    type Spoil = fn(&[u8]) -> Option<Vec<u8>>;
+    let cases: [(Spoil, _); 5] = [
+        (|_| None, "is missing (status 404)"),
+        (
+            |it| Some(it[..it.len() / 2].into()),
+            "is cut short or damaged",
+        ),
+        (|_| Some(Vec::new()), "is cut short or damaged"),
+        (|it| Some(vec![0; it.len()]), "is cut short or damaged"),
+        (
+            |_| Some(b"\n<!DOCTYPE html>Sign in".into()),
+            "captive portal",
+        ),
+    ];
+    for (spoil, cause) in cases {
+        for folder in ["v1/base", "v1/list"] {
+            let scene = Scene::new(&[]);
+            scene.publish(100);
+            let files = std::mem::take(&mut scene.net.a.state().files).into_iter();
+            scene
+                .net
+                .a
+                .state()
+                .files
+                .extend(files.filter_map(|(path, bytes)| {
+                    let bytes = if path.starts_with(folder) {
+                        spoil(&bytes)?
+                    } else {
+                        bytes
+                    };
+                    Some((path, bytes))
+                }));
+            let cold = scene.from(&[A]).build().unwrap();
+            let error = cold.refresh().await.unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+            let warm = refresh(scene.from(&[A]).holding(scene.list(99))).await;
+            assert_eq!(
+                warm.directory.period().0,
+                if folder == "v1/list" { 99 } else { 100 }
+            );
+            scene.publish(100);
+            assert_eq!(
+                outcome(&cold.refresh().await.unwrap()),
+                (100, Via::Snapshot)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_networks_mirror_is_named_as_such() {
+    let scene = Scene::new(&[]);
+    let other = TestNetwork::new(scene.world.top_of(50), PERIOD);
+    let list = other.sign(other.body(Period(51), None, Vec::new()));
+    scene.net.a.publish(&[list], 51, 51);
+    let error = scene
+        .from(&[A])
+        .build()
+        .unwrap()
+        .refresh()
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("belongs to network"), "{error}");
+}

@@ -1,0 +1,47 @@
+//! Lists that are carried in by hand.
+
+use lanternway_client::ImportError;
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn an_imported_list_is_stored_and_an_expired_one_is_still_a_base() {
+    for period in [95, 99] {
+        let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+        let client = || scene.from(&[A]).state_dir(state.path()).build().unwrap();
+        assert!(
+            client()
+                .import(scene.list(period).text())
+                .await
+                .unwrap()
+                .is_new
+        );
+        assert_eq!(client().directory().is_ok(), period == 99);
+        assert_eq!(scene.net.a.state().connections, 0);
+        scene.publish(100);
+        assert_eq!(
+            outcome(&client().refresh().await.unwrap()),
+            (100, Via::Delta)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_early_or_false_list_changes_nothing() {
+    let scene = Scene::new(&[]);
+    let client = scene.from(&[A]).holding(scene.list(99)).build().unwrap();
+    assert!(!client.import(scene.list(98).text()).await.unwrap().is_new);
+    let early = client.import(scene.list(103).text()).await;
+    assert!(matches!(early, Err(ImportError::Early(_))), "{early:?}");
+    let weak = scene
+        .world
+        .test
+        .sign_by(Body::clone(scene.list(100).body()), 0..5);
+    assert!(matches!(
+        client.import(weak.text()).await,
+        Err(ImportError::Verify(_))
+    ));
+    let half = client.import(&scene.list(100).text()[..5000]).await;
+    assert!(matches!(half, Err(ImportError::Parse(_))), "{half:?}");
+    assert_eq!(client.newest_period(), Some(Period(99)));
+}

@@ -1,0 +1,262 @@
+//! A client behind a censor, in virtual time.
+
+mod faults;
+mod imports;
+mod privacy;
+mod site;
+
+use std::time::Duration;
+
+use lanternway_client::{Builder, Client, Mirror, Refresh, Via};
+use lanternway_format::testing::{self, TestNetwork, entry};
+use lanternway_format::{Body, Document, Form, Period};
+
+use self::site::Censored;
+use crate::mock::address;
+use crate::world::{PERIOD, World};
+
+const A: &str = "http://a.test/lists/";
+const B: &str = "http://b.test/lists/";
+
+/// It is the start of period 100.
+struct Scene {
+    world: World,
+    net: Censored,
+    history: Vec<Document>,
+}
+
+impl Scene {
+    /// The network file names six fallbacks and these mirrors. The history has periods 85 to 106.
+    fn new(mirrors: &[&str]) -> Self {
+        Self::with(mirrors, |_| {})
+    }
+
+    fn with(mirrors: &[&str], edit: impl Fn(&mut Body)) -> Self {
+        let mut world = World::new((0..6).map(address));
+        let plain = world.test.network.clone();
+        world.test = TestNetwork::with(plain.schedule().genesis, PERIOD, |file| {
+            file.fallbacks = plain.fallbacks().into();
+            file.fallbacks
+                .extend(mirrors.iter().map(|it| it.to_string()));
+        });
+        assert_eq!(world.test.network.id(), plain.id());
+        let mut history = Vec::new();
+        for period in 85..=106 {
+            let entries = (period..period + 600).map(entry).collect();
+            let mut body = world
+                .test
+                .body(Period(period.into()), history.last(), entries);
+            edit(&mut body);
+            history.push(world.test.sign(body));
+        }
+        Self {
+            world,
+            net: Censored::default(),
+            history,
+        }
+    }
+
+    fn list(&self, period: u64) -> Document {
+        self.history[period as usize - 85].clone()
+    }
+
+    fn client(&self) -> Builder {
+        self.world.client().transport(self.net.clone())
+    }
+
+    fn from(&self, sources: &[&str]) -> Builder {
+        self.client()
+            .only_from(sources.iter().map(|it| it.parse().unwrap()))
+    }
+
+    fn publish(&self, period: u64) {
+        self.net.a.publish(&self.history, 90, period);
+    }
+
+    /// Publishes each list at its cut, and checks that the client uses it from the top of its period.
+    async fn check_following(&self, client: &Client, periods: std::ops::RangeInclusive<u64>) {
+        for period in periods {
+            self.world
+                .sleep_until(self.world.test.network.schedule().cut(Period(period)))
+                .await;
+            self.publish(period);
+            self.world.sleep_until(self.world.top_of(period)).await;
+            assert_eq!(client.directory().unwrap().period(), Period(period));
+        }
+    }
+}
+
+fn mirror(url: &str) -> [Mirror; 1] {
+    [url.parse().unwrap()]
+}
+
+async fn refresh(client: Builder) -> Refresh {
+    client.build().unwrap().refresh().await.unwrap()
+}
+
+fn outcome(refresh: &Refresh) -> (u64, Via) {
+    (refresh.directory.period().0, refresh.via)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_start_takes_two_requests_on_one_connection_and_dials_nobody_else() {
+    let scene = Scene::new(&[B]);
+    scene.publish(100);
+    let got = refresh(scene.from(&[A])).await;
+    assert_eq!(
+        got.directory.document().unwrap().text(),
+        scene.list(100).text()
+    );
+    assert_eq!((got.via, got.report.requests), (Via::Snapshot, 2));
+    assert_eq!(
+        (
+            scene.net.a.state().connections,
+            scene.net.b.state().connections
+        ),
+        (1, 0)
+    );
+    assert_eq!(*scene.net.links.dialled.lock().unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plain_web_server_is_found_to_be_a_mirror_without_a_path() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let got = refresh(scene.from(&["http://a.test"])).await;
+    assert_eq!(
+        (outcome(&got), got.report.faults.len()),
+        ((100, Via::Snapshot), 0)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_every_server_blocked_the_network_files_mirror_keeps_a_client_on_time() {
+    let scene = Scene::new(&[A]);
+    scene.publish(100);
+    let client = scene.client().build().unwrap();
+    tokio::spawn(client.clone().follow());
+    scene.check_following(&client, 101..=104).await;
+    let paths = scene.net.a.take_paths();
+    assert_eq!(
+        paths[2..],
+        [101, 102, 103, 104].map(|it| format!("v1/list/{it}/list-1.bin"))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_list_is_polled_for_though_the_servers_stay_silent() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let client = scene.client().mirrors(mirror(A)).build().unwrap();
+    tokio::spawn(client.clone().follow());
+    scene.world.sleep_until(scene.world.top_of(101)).await;
+    scene.net.a.take_paths();
+    tokio::time::sleep(Duration::from_secs(50)).await;
+    let polls = scene.net.a.take_paths().len() / 2;
+    assert!(polls >= 5, "{polls}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_is_named_at_run_time_is_tried_at_once() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let client = scene.client().build().unwrap();
+    tokio::spawn(client.clone().follow());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    client.set_mirrors(mirror(A));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.directory().unwrap().period(), Period(100));
+    scene.check_following(&client, 101..=102).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_that_remembers_a_missing_file_delays_no_list() {
+    let scene = Scene::new(&[]);
+    scene.net.a.state().remembered = Some(Default::default());
+    scene.publish(99);
+    let client = scene.from(&[A]).build().unwrap();
+    assert_eq!(
+        outcome(&client.refresh().await.unwrap()),
+        (99, Via::Snapshot)
+    );
+    scene.publish(100);
+    assert_eq!(outcome(&client.refresh().await.unwrap()), (100, Via::Delta));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_process_resumes_a_snapshot_in_a_later_period() {
+    for ignores_ranges in [false, true] {
+        let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+        let client = || scene.from(&[A]).state_dir(state.path()).build().unwrap();
+        scene.publish(100);
+        let whole = refresh(scene.from(&[A])).await.report.wire_bytes;
+        scene.net.a.state().breaks_at = Some(whole as usize * 2 / 3);
+        scene.net.a.state().ignores_ranges = ignores_ranges;
+        let error = client().refresh().await.unwrap_err().to_string();
+        assert!(error.contains("broken reply"), "{error}");
+        scene.net.a.state().breaks_at = None;
+        scene.world.sleep_until(scene.world.top_of(103)).await;
+        scene.publish(103);
+        let got = client().refresh().await.unwrap();
+        assert_eq!(outcome(&got), (103, Via::Snapshot));
+        assert_eq!(got.report.wire_bytes > whole / 2, ignores_ranges);
+        assert!(!state.path().join("partial").exists());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_breaks_each_connection_only_slows_a_snapshot() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    scene.net.a.state().breaks_after = Some(5000);
+    assert_eq!(
+        outcome(&refresh(scene.from(&[A])).await),
+        (100, Via::Snapshot)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_of_maps_and_of_whole_lists_follow_as_key_proofs_come_and_go() {
+    let proves = |period: u64| [100, 101, 104, 105].contains(&period);
+    let scene = Scene::with(&[], |body| {
+        if proves(body.period.0) {
+            testing::prove_keys(body);
+        }
+    });
+    let [map, whole] =
+        [scene.from(&[A]), scene.from(&[A]).whole_lists()].map(|it| it.build().unwrap());
+    for period in 100..=106 {
+        scene.world.sleep_until(scene.world.top_of(period)).await;
+        scene.publish(period);
+        let new = scene.from(&[A]).build().unwrap();
+        for (client, is_map) in [
+            (&map, proves(period)),
+            (&new, proves(period)),
+            (&whole, false),
+        ] {
+            let directory = client.refresh().await.unwrap().directory;
+            let list = directory.document().unwrap();
+            assert_eq!(
+                (list.id(), list.form() == Form::Map),
+                (scene.list(period).id(), is_map)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_annex_comes_whole_and_then_as_its_changes() {
+    let (scene, mut held) = (Scene::new(&[]), None);
+    let client = scene.from(&[A]).build().unwrap();
+    for (period, name) in [(100, "new"), (101, "1"), (103, "new")] {
+        scene.world.sleep_until(scene.world.top_of(period)).await;
+        scene.publish(period);
+        let directory = client.refresh().await.unwrap().directory;
+        let whole = client.with_annex(&directory, held.as_ref()).await.unwrap();
+        assert_eq!(held.insert(whole).body(), scene.list(period).body());
+        assert_eq!(
+            scene.net.a.take_paths().pop().unwrap(),
+            format!("v1/list/{period}/annex-{name}.bin")
+        );
+    }
+}

@@ -1,0 +1,107 @@
+//! What a mirror learns of a client.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::mock::{Cache, Conduct, Content};
+
+#[tokio::test(start_paused = true)]
+async fn all_of_a_bucket_ask_alike_whatever_the_mirror_has() {
+    for (newest, oldest) in [(100, 85), (100, 95), (97, 85), (98, 96), (101, 85)] {
+        let scene = Scene::new(&[]);
+        (scene.net.a).publish(&scene.history[oldest - 85..], newest, newest);
+        for bucket in [88..=93, 94..=96, 97..=98] {
+            let mut seen = Vec::new();
+            for held in bucket {
+                let client = scene.from(&[A]).holding(scene.list(held)).build().unwrap();
+                let _ = client.refresh().await;
+                assert_eq!(client.newest_period(), Some(Period(newest.max(held))));
+                seen.push(scene.net.a.take_paths());
+            }
+            seen.dedup();
+            assert_eq!(seen.len(), 1, "{seen:?}");
+            let takes_snapshot = seen[0].iter().any(|it| it.starts_with("v1/base"));
+            assert!(oldest > 85 || !takes_snapshot, "{seen:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_list_from_a_mirror_does_not_move_the_base() {
+    let scene = Scene::new(&[]);
+    scene.publish(99);
+    let client = scene.from(&[A]).holding(scene.list(95)).build().unwrap();
+    for _ in 0..2 {
+        assert_eq!(
+            client.refresh().await.unwrap().directory.period(),
+            Period(99)
+        );
+        assert_eq!(scene.net.a.take_paths()[0], "v1/list/100/list-6.bin");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_whose_deltas_did_not_fit_is_not_asked_from_that_base_again() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let new = "v1/list/100/map-new.bin";
+    scene.net.a.state().files.insert(new.into(), Vec::new());
+    let twin = scene.world.document(98);
+    let client = scene.from(&[A]).holding(twin).build().unwrap();
+    scene
+        .net
+        .a
+        .state()
+        .files
+        .insert(new.replace("map", "list"), Vec::new());
+    assert_eq!(
+        outcome(&client.refresh().await.unwrap()),
+        (98, Via::Unchanged)
+    );
+    scene.net.a.take_paths();
+    scene.publish(100);
+    assert_eq!(
+        outcome(&client.refresh().await.unwrap()),
+        (100, Via::Snapshot)
+    );
+    assert_eq!(scene.net.a.take_paths()[0], new);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_network_files_mirror_never_sees_a_client_that_gets_through() {
+    let scene = Scene::new(&[A]);
+    scene.publish(100);
+    let honest = scene.world.up_to(102);
+    let content: Content = Arc::new(move |held| honest(if held == 99 { 0 } else { held }));
+    for number in 0..6 {
+        (scene.net.links).put(number, Cache::new(&content, Conduct::Honest));
+    }
+    // Its guards are all silent, and from period 103 on there is an outage.
+    let guards = crate::world::listing(&scene.world.test, 99, 20..30);
+    let client = scene.client().holding(guards).build().unwrap();
+    tokio::spawn(client.clone().follow());
+    scene.world.sleep_until(scene.world.top_of(108)).await;
+    assert_eq!(client.newest_period(), Some(Period(102)));
+    assert_eq!(scene.net.a.state().connections, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_one_mirror_began_is_not_resumed_at_another() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    scene.net.b.publish(&scene.history, 90, 100);
+    scene.net.a.state().breaks_at = Some(15_000);
+    assert_eq!(
+        outcome(&refresh(scene.from(&[A, B])).await),
+        (100, Via::Snapshot)
+    );
+    assert!(
+        scene
+            .net
+            .b
+            .state()
+            .requests
+            .iter()
+            .all(|(_, from)| *from == 0)
+    );
+}

@@ -1,0 +1,145 @@
+//! Web servers in memory, which serve mirrors' files. Every other address is blocked.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_codec::mirror::{INDEX_PATH, Index, Publisher};
+use lanternway_format::{Document, Period};
+use lanternway_net::{Connecting, Endpoint, Stream, Transport};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::time::sleep;
+
+use crate::mock::{Links, ROUND_TRIP};
+
+#[derive(Clone, Default)]
+pub struct Site(Arc<Mutex<State>>);
+
+#[derive(Default)]
+pub struct State {
+    pub files: HashMap<String, Vec<u8>>,
+    /// Each request's path in the folder, and the byte that it starts at.
+    pub requests: Vec<(String, usize)>,
+    pub connections: usize,
+    /// No byte of a file is sent from this one on.
+    pub breaks_at: Option<usize>,
+    /// Each connection breaks after so much of a body.
+    pub breaks_after: Option<usize>,
+    pub ignores_ranges: bool,
+    /// If set, every URL is answered for ever as it was at first, as by a proxy.
+    pub remembered: Option<HashMap<String, Option<Vec<u8>>>>,
+    publisher: Publisher,
+    periods: Vec<Period>,
+}
+
+impl Site {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn publish(&self, history: &[Document], start: u64, target: u64) {
+        let load = |period| history.iter().find(|it| it.period() == period).cloned();
+        let [start, target] = [start, target].map(|it| load(Period(it)).unwrap());
+        let state = &mut *self.state();
+        let files = state.publisher.files(&target, &start, load);
+        state
+            .files
+            .extend(files.into_iter().map(|it| (it.path, it.bytes)));
+        state.periods.push(target.period());
+        let index = Index {
+            network: target.body().network,
+            periods: state.periods.clone(),
+        };
+        state
+            .files
+            .insert(INDEX_PATH.into(), index.to_text().into());
+    }
+
+    /// The paths asked for since the last call.
+    pub fn take_paths(&self) -> Vec<String> {
+        self.state().requests.drain(..).map(|it| it.0).collect()
+    }
+
+    async fn serve(self, stream: impl Stream) -> io::Result<()> {
+        let mut stream = BufReader::new(stream);
+        self.state().connections += 1;
+        loop {
+            let mut head = String::new();
+            while !head.ends_with("\r\n\r\n") {
+                if stream.read_line(&mut head).await? == 0 {
+                    return Ok(());
+                }
+            }
+            let (reply, is_whole) = self.state().reply(&head);
+            sleep(ROUND_TRIP).await;
+            stream.write_all(&reply).await?;
+            if !is_whole {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl State {
+    fn reply(&mut self, head: &str) -> (Vec<u8>, bool) {
+        let url = head.split(' ').nth(1).unwrap();
+        let url = url.strip_prefix("/lists/").unwrap_or(&url[1..]);
+        let path = url.split('?').next().unwrap();
+        let range = head
+            .split_once("range: bytes=")
+            .filter(|_| !self.ignores_ranges);
+        let from = range.map_or(0, |it| it.1.split('-').next().unwrap().parse().unwrap());
+        self.requests.push((path.into(), from));
+        let mut file = self.files.get(path).cloned();
+        if let Some(remembered) = &mut self.remembered {
+            file = remembered.entry(url.into()).or_insert(file).clone();
+        }
+        let (status, file) = match file {
+            Some(file) => (if from > 0 { 206 } else { 200 }, file[from..].to_vec()),
+            None => (404, b"<html>Not found</html>".into()),
+        };
+        let limits = [
+            self.breaks_at.map(|at| at.saturating_sub(from)),
+            self.breaks_after,
+        ];
+        let sent = limits.into_iter().flatten().fold(file.len(), usize::min);
+        let head = format!(
+            "HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n",
+            file.len()
+        );
+        (
+            [head.as_bytes(), &file[..sent]].concat(),
+            sent == file.len(),
+        )
+    }
+}
+
+/// The sites `a.test` and `b.test`, and whatever caches are put in `links`.
+#[derive(Clone, Default)]
+pub struct Censored {
+    pub a: Site,
+    pub b: Site,
+    pub links: Links,
+}
+
+impl Transport for Censored {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        let site = match &*server.to_string() {
+            "a.test:80" => self.a.clone(),
+            "b.test:80" => self.b.clone(),
+            _ if self.links.caches.lock().unwrap().contains_key(server) => {
+                return self.links.connect(server);
+            }
+            _ => {
+                self.links.dialled.lock().unwrap().push(server.clone());
+                return Box::pin(std::future::pending());
+            }
+        };
+        Box::pin(async {
+            sleep(ROUND_TRIP).await;
+            let (near, far) = tokio::io::duplex(4096);
+            tokio::spawn(site.serve(far));
+            Ok(Box::new(near) as _)
+        })
+    }
+}

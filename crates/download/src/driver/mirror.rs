@@ -1,0 +1,101 @@
+//! Requests to a mirror, within a policy's limits and on a report's account.
+
+use std::time::Duration;
+
+use lanternway_codec::mirror::{Error, Flaw, Head};
+use lanternway_format::{MirrorUrl, Timestamp};
+use lanternway_net::http::MirrorLink;
+use lanternway_net::time::{Instant, reading, timeout_at};
+use lanternway_net::{Roots, Transport};
+
+use super::{plain, portal};
+use crate::policy::LIVE_BYTES_PER_S;
+use crate::{Fault, Offence, Policy, Report, ServerTime, Way};
+
+/// One visit to a mirror. It has the two methods that a [`Folder`](lanternway_codec::mirror::Folder) needs.
+pub struct MirrorVisit<'a> {
+    /// The requests so far.
+    pub report: Report,
+    mirror: &'a MirrorUrl,
+    link: MirrorLink<'a>,
+    policy: &'a Policy,
+    began: Instant,
+}
+
+impl<'a> MirrorVisit<'a> {
+    /// It connects with the first request.
+    pub fn new(
+        mirror: &'a MirrorUrl,
+        transport: &'a dyn Transport,
+        roots: &'a Roots,
+        policy: &'a Policy,
+    ) -> Self {
+        Self {
+            report: Report::default(),
+            mirror,
+            link: MirrorLink::new(mirror, transport, roots),
+            policy,
+            began: Instant::now(),
+        }
+    }
+
+    /// Asks for a file from this byte on.
+    pub async fn open(&mut self, path: &str, from_byte: usize) -> Result<Head, Offence> {
+        self.report.requests += 1;
+        let head = timeout_at(self.deadline(), self.link.get(path, from_byte)).await;
+        let head = head.map_err(|_| Offence::Slow(self.began.elapsed()))??;
+        portal::check_head(head.status, &head.headers)?;
+        let time = plain::server_time(&head.headers);
+        self.report.times = Vec::from_iter(time.map(|time| ServerTime {
+            server: self.mirror.into(),
+            time,
+            heard: reading(),
+            is_sealed: false,
+        }));
+        self.report.way = Some(if self.mirror.is_https() {
+            Way::Https
+        } else {
+            Way::Plain
+        });
+        Ok(Head {
+            status: head.status.as_u16(),
+            time: time.map(Timestamp::from),
+        })
+    }
+
+    /// Adds the reply's next bytes to `into`, and returns whether there were any.
+    pub async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, Offence> {
+        let chunk = timeout_at(self.deadline(), self.link.chunk()).await;
+        let Some(chunk) = chunk.map_err(|_| Offence::Slow(self.began.elapsed()))?? else {
+            return Ok(false);
+        };
+        self.report.wire_bytes += chunk.len() as u64;
+        into.extend_from_slice(&chunk);
+        Ok(true)
+    }
+
+    /// Records what the mirror did wrong.
+    pub fn blame(&mut self, offence: Offence) {
+        self.report.faults.push(Fault {
+            cache: self.mirror.into(),
+            offence,
+        });
+    }
+
+    fn deadline(&self) -> Instant {
+        let earned = Duration::from_secs(self.report.wire_bytes) / LIVE_BYTES_PER_S;
+        let allowed =
+            (self.policy.silence_limit * self.report.requests + earned).min(self.policy.time_limit);
+        (Instant::now() + self.policy.silence_limit).min(self.began + allowed)
+    }
+}
+
+impl From<Error<Offence>> for Offence {
+    fn from(error: Error<Offence>) -> Self {
+        match error {
+            Error::Folder(offence) => offence,
+            Error::File(_, Flaw::WebPage) => Self::WebPage,
+            Error::File(path, flaw) => Self::Mirror(Box::new(Error::<Self>::File(path, flaw))),
+        }
+    }
+}

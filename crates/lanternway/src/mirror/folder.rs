@@ -1,0 +1,182 @@
+//! A mirror's folder on disk.
+//!
+//! It follows from the history of documents alone, so the next run repairs whatever a kill or a fault has left. Each
+//! file appears whole and after those that it points to, and goes only when nothing points to it.
+
+use std::fmt;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context as _;
+use lanternway_codec::mirror::{
+    INDEX_PATH, Index, LISTS_FOLDER, Publisher, SNAPSHOT_PERIODS, SNAPSHOTS_FOLDER, snapshot_period,
+};
+use lanternway_files::{Draft, config, take_over};
+use lanternway_format::{Digest, Network, Period, STALE_PERIODS};
+use lanternway_server::Archive;
+use serde::Serialize;
+
+/// What no client needs. All of it is public, so it does no harm to serve it.
+const OWN_FOLDER: &str = ".lanternway";
+/// The next list, the one in use, and those that may still be used.
+const KEPT_LISTS: usize = 2 + STALE_PERIODS as usize;
+
+pub struct Folder {
+    root: PathBuf,
+    network: Digest,
+    publisher: Publisher,
+    _lock: File,
+}
+
+#[derive(Serialize)]
+pub struct Published {
+    /// The newest.
+    pub period: Period,
+    digest: Digest,
+    /// That of the snapshot which new clients start from.
+    snapshot_period: Period,
+}
+
+impl Folder {
+    pub fn open(root: &Path, network: &Network) -> anyhow::Result<Self> {
+        let index = read_index(root);
+        anyhow::ensure!(
+            index.is_none_or(|it| it.network == network.id()),
+            "{} is another network's mirror; give each network its own folder",
+            root.display()
+        );
+        let own = root.join(OWN_FOLDER);
+        let lock = fs::create_dir_all(&own).and_then(|()| File::create(own.join("lock")));
+        let lock =
+            lock.with_context(|| format!("{} can't be used as a mirror's folder", root.display()))?;
+        take_over(
+            || lock.try_lock(),
+            |error| matches!(error, TryLockError::WouldBlock),
+        )
+        .with_context(|| {
+            format!(
+                "another `lanternway mirror` may be keeping {}",
+                root.display()
+            )
+        })?;
+        Ok(Self {
+            root: root.into(),
+            network: network.id(),
+            publisher: Publisher::default(),
+            _lock: lock,
+        })
+    }
+
+    pub fn history(&self) -> PathBuf {
+        self.root.join(OWN_FOLDER).join("history")
+    }
+
+    /// Writes the files of the list in use and the next. `None` if there is no list.
+    pub fn publish(&mut self, archive: &Archive) -> anyhow::Result<Option<Published>> {
+        let (held, present) = (
+            archive.periods(),
+            archive.schedule().period_at(archive.now()),
+        );
+        let in_use = archive.in_use(present).unwrap_or_default();
+        let kept = &held[held.len().saturating_sub(KEPT_LISTS)..];
+        let load = |period| archive.load(period).ok().flatten();
+        // First, since a full disk may need the room.
+        let named = read_index(&self.root).map_or(Vec::new(), |it| it.periods);
+        self.prune(&[kept, &named].concat())?;
+        let (mut published, mut periods) = (None, Vec::new());
+        for target in kept
+            .iter()
+            .filter(|it| **it >= in_use)
+            .filter_map(|it| load(*it))
+        {
+            let period = target.period();
+            let start = self
+                .entries(SNAPSHOTS_FOLDER, snapshot_period)
+                .map(|it| it.0)
+                .filter(|it| may_start(*it, period))
+                .min();
+            let start = start.and_then(load).unwrap_or_else(|| target.clone());
+            for file in self.publisher.files(&target, &start, load) {
+                self.write(&file.path, &file.bytes)?;
+            }
+            periods.push(period);
+            published = Some(Published {
+                period,
+                digest: target.digest(),
+                snapshot_period: start.period(),
+            });
+        }
+        if published.is_some() {
+            let index = Index {
+                network: self.network,
+                periods,
+            };
+            self.write(INDEX_PATH, index.to_text().as_bytes())?;
+        }
+        Ok(published)
+    }
+
+    /// A file that is right is left alone, so that proxies and tools that sync see no change.
+    fn write(&self, path: &str, bytes: &[u8]) -> anyhow::Result<()> {
+        let path = self.root.join(path);
+        if config::read_bytes(&path, bytes.len() as u64).is_ok_and(|it| it == bytes) {
+            return Ok(());
+        }
+        let folder = path.parent().unwrap_or(&self.root);
+        fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
+        Draft::remove_all(folder);
+        Ok(config::write_atomically(&path, bytes)?)
+    }
+
+    fn prune(&self, kept: &[Period]) -> anyhow::Result<()> {
+        let lists = self.entries(LISTS_FOLDER, |name| name.parse().ok().map(Period));
+        for (_, path) in lists.filter(|(period, _)| !kept.contains(period)) {
+            fs::remove_dir_all(&path).with_context(|| path.display().to_string())?;
+        }
+        let is_needed = |start| kept.iter().any(|it| may_start(start, *it));
+        for (_, path) in self
+            .entries(SNAPSHOTS_FOLDER, snapshot_period)
+            .filter(|it| !is_needed(it.0))
+        {
+            fs::remove_file(&path).with_context(|| path.display().to_string())?;
+        }
+        Ok(())
+    }
+
+    /// What has one of the mirror's names in this subfolder.
+    fn entries(
+        &self,
+        folder: &str,
+        period_of: fn(&str) -> Option<Period>,
+    ) -> impl Iterator<Item = (Period, PathBuf)> {
+        let entries = fs::read_dir(self.root.join(folder))
+            .into_iter()
+            .flatten()
+            .flatten();
+        entries
+            .filter_map(move |entry| Some((period_of(entry.file_name().to_str()?)?, entry.path())))
+    }
+}
+
+/// Whether new clients may reach the list of `period` from the snapshot of `start`.
+fn may_start(start: Period, period: Period) -> bool {
+    (period.0.checked_sub(start.0)).is_some_and(|age| age < SNAPSHOT_PERIODS)
+}
+
+fn read_index(root: &Path) -> Option<Index> {
+    Index::parse(&fs::read(root.join(INDEX_PATH)).ok()?)
+}
+
+impl fmt::Display for Published {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            period,
+            snapshot_period,
+            ..
+        } = self;
+        write!(
+            f,
+            "period {period} is mirrored; new clients start from the snapshot of period {snapshot_period}"
+        )
+    }
+}

@@ -1,0 +1,248 @@
+//! `mirror` and `import`, and `fetch` through stock web servers.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt as _;
+use std::path::Path;
+use std::process::Command;
+use std::time::Instant;
+
+use lanternway_testnet::Process;
+
+use super::*;
+
+const MIRROR: &str = "mirror --network network.toml --out www/lists";
+
+/// Lists that name their parents.
+fn publish(site: &Site, periods: impl IntoIterator<Item = u32>) -> Document {
+    for period in periods {
+        let (entries, parent) = ((period..period + 300).map(entry), site.archive.newest());
+        let body = (site.test).body(Period(period.into()), parent.as_ref(), entries.collect());
+        site.archive.insert(site.test.sign(body)).unwrap();
+    }
+    site.archive.newest().unwrap()
+}
+
+fn names_in(folder: &Path) -> Vec<String> {
+    let names = fs::read_dir(folder)
+        .unwrap()
+        .map(|it| it.unwrap().file_name().into_string().unwrap());
+    let mut names = Vec::from_iter(names);
+    names.sort();
+    names
+}
+
+fn eventually(what: &str, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(
+            began.elapsed() < Duration::from_secs(60),
+            "waited for {what}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
+    let site = Site::in_period(61, HOUR);
+    let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists/v1"));
+    publish(&site, [1]);
+    let mut mirror = command(folder, &format!("{MIRROR} --log-level error"));
+    mirror.stdout(Stdio::null());
+    let mirror = Process::spawn(mirror).unwrap();
+    let snapshots = || {
+        Vec::from_iter(
+            names_in(&root.join("base"))
+                .iter()
+                .map(|it| it.split('-').next().unwrap().to_owned()),
+        )
+    };
+    for (period, expected) in [
+        (1, "1"),
+        (24, "1"),
+        (25, "1 25"),
+        (48, "1 25"),
+        (49, "1 25 49"),
+    ] {
+        publish(&site, [period]);
+        let index = || fs::read_to_string(root.join("newest.txt")).unwrap_or_default();
+        eventually("the list", || {
+            index().ends_with(&format!(" {period} end\n"))
+        });
+        assert_eq!(snapshots().join(" "), expected);
+    }
+    fail(
+        folder,
+        &format!("{MIRROR} --once"),
+        1,
+        "another `lanternway mirror`",
+    );
+    drop(mirror);
+
+    publish(&site, 50..=60);
+    fs::write(root.join("newest.txt"), "lanternway-mi").unwrap();
+    assert_eq!(
+        succeed(folder, &format!("{MIRROR} --once"))["snapshot_period"],
+        49
+    );
+    assert_eq!(
+        (snapshots(), names_in(&root.join("list"))),
+        (vec!["49".into()], vec!["60".into()])
+    );
+
+    let (file, draft) = (
+        root.join("list/60/list-3.bin"),
+        root.join("list/60/.list-3.bin.0123abcd.draft"),
+    );
+    let whole = fs::read(&file).unwrap();
+    for path in [&file, &draft] {
+        fs::write(path, &whole[..100]).unwrap();
+    }
+    succeed(folder, &format!("{MIRROR} --once"));
+    assert_eq!((fs::read(&file).unwrap(), draft.exists()), (whole, false));
+}
+
+#[test]
+fn a_list_that_is_imported_is_the_base_of_the_next_fetch() {
+    let site = Site::new(HOUR);
+    let (folder, list) = (site.folder.path(), publish(&site, [9]));
+    let import = "import --network network.toml --state state --out list.txt carried.txt";
+    fs::write(folder.join("carried.txt"), list.text()).unwrap();
+    assert_eq!(
+        succeed(folder, import),
+        json!({"period": 9, "imported": true, "in_use": 9})
+    );
+    assert_eq!(site.list(), *list.text());
+    let later = publish(&site, [10]);
+    assert_eq!(succeed(folder, FETCH)["via"], "delta");
+    assert_eq!(
+        succeed(folder, import),
+        json!({"period": 9, "imported": false, "in_use": 10})
+    );
+    fs::write(folder.join("carried.txt"), "<html>").unwrap();
+    fail(folder, import, 1, "can't import carried.txt");
+    assert_eq!(site.list(), *later.text());
+}
+
+fn make_certificates(folder: &Path) {
+    let leaf = "-CA root.pem -CAkey root.key -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE";
+    for (name, more) in [("root", ""), ("other", ""), ("leaf", leaf)] {
+        let line = format!(
+            "req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN={name} -keyout {name}.key -out {name}.pem {more}"
+        );
+        let made = Command::new("openssl")
+            .current_dir(folder)
+            .args(line.split_whitespace())
+            .output()
+            .unwrap();
+        assert!(made.status.success(), "{made:?}");
+    }
+}
+
+/// Nginx serves the folder by TLS and in plain. It also ends TLS for Varnish, which is in front of the plain site.
+fn start_web_servers(folder: &Path) -> ([SocketAddr; 4], [Process; 2]) {
+    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses @ [direct, edge, proxy, plain] = listeners.map(|it| it.local_addr().unwrap());
+    let (_, manual) = include_str!("../../../../docs/mirrors.md")
+        .split_once("```nginx")
+        .unwrap();
+    let (manual, _) = manual.split_once("```").unwrap();
+    let configuration = format!(
+        "daemon off; master_process off; pid nginx.pid; error_log errors; events {{}}
+        http {{
+            access_log off; root www; ssl_certificate leaf.pem; ssl_certificate_key leaf.key;
+            client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
+            uwsgi_temp_path temp; scgi_temp_path temp;
+            log_format resumed $ssl_session_reused;
+            server {{ listen {direct} ssl; access_log resumed.log resumed; {manual} }}
+            server {{ listen {plain}; access_log origin.log; }}
+            server {{ listen {edge} ssl; location / {{ proxy_pass http://{proxy}; }} }}
+        }}"
+    );
+    fs::write(folder.join("nginx.conf"), configuration).unwrap();
+    fs::set_permissions(folder, fs::Permissions::from_mode(0o777)).unwrap();
+    let (mut nginx, mut varnish) = (Command::new("nginx"), Command::new("varnishd"));
+    nginx
+        .args(["-c", "nginx.conf", "-e", "stderr", "-p"])
+        .arg(folder);
+    varnish.args(format!("-F -j none -T none -s malloc,16m -a {proxy} -b {plain} -n").split(' '));
+    varnish
+        .arg(folder.join("work"))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null());
+    let processes = [nginx, varnish].map(|it| Process::spawn(it).unwrap());
+    eventually("the web servers", || {
+        addresses.iter().all(|it| TcpStream::connect(it).is_ok())
+    });
+    (addresses, processes)
+}
+
+#[test]
+#[ignore = "needs nginx, Varnish and OpenSSL"]
+fn with_no_server_left_a_client_follows_through_nginx_and_a_caching_proxy() {
+    let mut site = Site::new(HOUR);
+    let folder = &site.folder.path().to_owned();
+    make_certificates(folder);
+    let ([direct, edge, proxy, plain], _running) = start_web_servers(folder);
+    let https = |address: SocketAddr| format!("https://localhost:{}/lists", address.port());
+    let fetch = |state: usize, url: &str, roots: &str| {
+        let line = format!(
+            "fetch --network network.toml --state state{state} --from {url} --out {state}.txt --annex --json"
+        );
+        let output = command(folder, &line)
+            .env("SSL_CERT_FILE", roots)
+            .env_remove("SSL_CERT_DIR")
+            .output()
+            .unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
+    };
+    let urls = [https(direct), https(edge), format!("http://{proxy}/lists/")];
+    for (period, via) in [(9, "snapshot"), (10, "delta")] {
+        let list = publish(&site, [period]);
+        succeed(folder, &format!("{MIRROR} --once"));
+        if period == 10 {
+            drop(site.servers.take());
+            // The proxy remembers that this list was missing, until the mirror's clock shows another second.
+            let second = system_time().as_secs();
+            eventually("the next second", || system_time().as_secs() > second + 1);
+        }
+        for (state, url) in urls.iter().enumerate() {
+            let got = fetch(state, url, "root.pem");
+            assert_eq!(
+                (&got["via"], &got["annex"]),
+                (&json!(via), &json!(true)),
+                "{got}"
+            );
+            assert_eq!(
+                fs::read(folder.join(format!("{state}.txt"))).unwrap(),
+                *list.text()
+            );
+        }
+    }
+    let log = |name| fs::read_to_string(folder.join(name)).unwrap();
+    assert!(log("resumed.log").lines().count() > 4 && !log("resumed.log").contains('r'));
+    assert_eq!(log("origin.log").matches("/v1/base/").count(), 1);
+
+    for (url, roots, cause) in [
+        (https(direct), "other.pem", "certificate is refused"),
+        (
+            format!("https://{direct}/lists/"),
+            "root.pem",
+            "not valid for name",
+        ),
+        (https(direct), "absent.pem", "absent.pem"),
+        (https(plain), "root.pem", "doesn't speak TLS"),
+        (
+            https(direct) + "/wrong",
+            "root.pem",
+            "not that of a mirror's folder",
+        ),
+    ] {
+        let (cold, warm) = (fetch(9, &url, roots), fetch(0, &url, roots));
+        assert!(cold["error"].as_str().unwrap().contains(cause), "{cold}");
+        assert!(
+            warm["period"] == 10 && warm["faults"].to_string().contains(cause),
+            "{warm}"
+        );
+    }
+}

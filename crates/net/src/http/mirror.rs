@@ -1,0 +1,90 @@
+//! Requests to a mirror. Those of one visit share a connection, since TLS makes a new one costly.
+
+use bytes::Bytes;
+use http::header::RANGE;
+use http::{Request, Response, response::Parts};
+use lanternway_format::MirrorUrl;
+
+use super::{Body, HttpError};
+use crate::{Roots, Transport};
+
+/// One visit to a mirror. Dropping it closes its connection.
+#[cfg_attr(
+    target_family = "wasm",
+    expect(dead_code, reason = "the host connects")
+)]
+pub struct MirrorLink<'a> {
+    mirror: &'a MirrorUrl,
+    transport: &'a dyn Transport,
+    roots: &'a Roots,
+    /// That of the last reply.
+    body: Option<Body>,
+}
+
+impl<'a> MirrorLink<'a> {
+    /// It connects with the first request.
+    pub fn new(mirror: &'a MirrorUrl, transport: &'a dyn Transport, roots: &'a Roots) -> Self {
+        Self {
+            mirror,
+            transport,
+            roots,
+            body: None,
+        }
+    }
+
+    /// Asks for the file at `path` under the mirror's prefix, from this byte on, and returns the reply's head.
+    pub async fn get(&mut self, path: &str, from_byte: usize) -> Result<Parts, HttpError> {
+        let mut request = super::get(&[self.mirror.prefix(), path].concat());
+        if from_byte > 0 {
+            let range = format!("bytes={from_byte}-").try_into();
+            request
+                .headers_mut()
+                .insert(RANGE, range.expect("plain ASCII"));
+        }
+        let (head, body) = self.send(request).await?.into_parts();
+        self.body = Some(body);
+        Ok(head)
+    }
+
+    /// The next bytes of that reply, or `None` at its end.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
+        match &mut self.body {
+            Some(body) => body.chunk().await,
+            None => Ok(None),
+        }
+    }
+
+    #[cfg(target_family = "wasm")]
+    async fn send(&mut self, request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
+        let url = self.mirror.to_string();
+        let origin = url.strip_suffix(self.mirror.prefix()).unwrap_or(&url);
+        super::fetch::send_to(origin, request).await
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    async fn send(&mut self, mut request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
+        use http::header::{HOST, HeaderValue, USER_AGENT};
+
+        let headers = request.headers_mut();
+        headers.insert(
+            HOST,
+            self.mirror.authority().try_into().expect("part of a URL"),
+        );
+        // Some CDNs refuse a request that has none.
+        headers.insert(USER_AGENT, HeaderValue::from_static("lanternway"));
+        // A server may close a connection between any two requests.
+        if let Some(last) = self.body.take()
+            && let Ok(reply) = last.0.send_next(request.clone()).await
+        {
+            return Ok(reply);
+        }
+        let connect = async {
+            let stream = self.transport.connect(&self.mirror.into()).await?;
+            match self.mirror.is_https() {
+                true => self.roots.secure(stream, self.mirror.host()).await,
+                false => Ok(stream),
+            }
+        };
+        super::connection::send_first(connect.await.map_err(HttpError::Connect)?, request).await
+    }
+}

@@ -1,0 +1,22 @@
+//! What stands for [`Roots`] where this crate has no TLS of its own.
+
+/// This build has no TLS of its own, and so no roots.
+#[derive(Clone, Debug, Default)]
+pub struct Roots(());
+
+impl Roots {
+    /// It always fails.
+    pub fn from_pem(_pem: &[u8]) -> std::io::Result<Self> {
+        Err(unsupported())
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    pub(crate) async fn secure<S>(&self, _stream: S, _host: &str) -> std::io::Result<S> {
+        Err(unsupported())
+    }
+}
+
+fn unsupported() -> std::io::Error {
+    let cause = "this program was built without the feature `tls`";
+    std::io::Error::new(std::io::ErrorKind::Unsupported, cause)
+}

@@ -1,0 +1,88 @@
+//! TLS to a mirror, over any [`Transport`](crate::Transport).
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject as _;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::TlsConnector;
+
+use crate::Stream;
+
+/// The certificate authorities by which a mirror is recognised.
+///
+/// By default they are the system's, or those that `SSL_CERT_FILE` or `SSL_CERT_DIR` names, and are read when first needed.
+/// A list is verified whoever sends it, so they only keep the path from reading and spoiling a download.
+#[derive(Clone, Debug, Default)]
+pub struct Roots(OnceLock<Arc<ClientConfig>>);
+
+impl Roots {
+    /// The certificates in this text, and no others.
+    pub fn from_pem(pem: &[u8]) -> io::Result<Self> {
+        let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem);
+        let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem).collect();
+        let config = config(certificates.map_err(io::Error::other)?);
+        let none = || io::Error::other("it has no certificate in PEM form");
+        Ok(Self(config.ok_or_else(none)?.into()))
+    }
+
+    pub(crate) async fn secure(
+        &self,
+        stream: Box<dyn Stream>,
+        host: &str,
+    ) -> io::Result<Box<dyn Stream>> {
+        let config = match self.0.get() {
+            Some(config) => config,
+            None => system_config().map(|config| self.0.get_or_init(|| config))?,
+        };
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        let secured = TlsConnector::from(config.clone())
+            .connect(name, stream)
+            .await;
+        Ok(Box::new(secured.map_err(explain)?))
+    }
+}
+
+fn system_config() -> io::Result<Arc<ClientConfig>> {
+    let found = rustls_native_certs::load_native_certs();
+    config(found.certs).ok_or_else(|| {
+        let cause = found.errors.first().map(|it| format!(" ({it})"));
+        io::Error::other(format!(
+            "no root certificate was found{}; install the system's, or name a PEM file in SSL_CERT_FILE",
+            cause.unwrap_or_default()
+        ))
+    })
+}
+
+/// `None` if no certificate can be read.
+fn config(certificates: Vec<CertificateDer<'static>>) -> Option<Arc<ClientConfig>> {
+    let mut roots = RootCertStore::empty();
+    let (added, _unreadable) = roots.add_parsable_certificates(certificates);
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum secrecy, but the files are public, and their lengths tell them apart"
+    )]
+    let provider = rustls::crypto::ring::default_provider();
+    let mut config = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has suites for each")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    // A ticket would let the mirror link visits from different addresses or circuits.
+    config.resumption = Resumption::disabled();
+    config.alpn_protocols = vec![b"http/1.1".into()];
+    (added > 0).then(|| config.into())
+}
+
+fn explain(error: io::Error) -> io::Error {
+    let meaning = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            "its TLS certificate is refused, so someone else may have answered"
+        }
+        Some(rustls::Error::InvalidMessage(_)) => "what answered doesn't speak TLS",
+        _ => "the TLS handshake failed",
+    };
+    io::Error::new(error.kind(), format!("{meaning} ({error})"))
+}
