@@ -1,6 +1,6 @@
 # Renewals were never probed again
 
-The first two ways of giving an upload up [have since been closed](late-uploads-outlive-upgrades-and-disks.md).
+The first two ways of giving an upload up [have since been closed](late-uploads-outlive-upgrades-and-disks.md), and [so has the third](three-holders-outlive-their-keys.md).
 
 Only a key that answers at an address may spend that range's budget. So a [renewal](a-forgotten-upload-is-posted-again.md) was to need a probe from 24 documents after its batch. Reading the code showed two ways
 round that for one lying authority, and each then reached the 200th document in the protocol's test rig. Neither was played on real processes, since no liar there sends renewals.

@@ -94,6 +94,8 @@ pub enum Purpose {
     Introduction,
     /// An authority tells an agent which lists it holds.
     Testimony,
+    /// An authority says that it held a certificate while its keys still proved it.
+    Renewal,
 }
 
 impl Purpose {
@@ -122,6 +124,7 @@ impl Purpose {
             Self::Tenure => "tenure",
             Self::Introduction => "introduction",
             Self::Testimony => "testimony",
+            Self::Renewal => "renewal",
         }
     }
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Entry, Epoch,
-    Format, Handover, HandoverError, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD,
-    MAX_DESCRIPTOR_BYTES, Network, Period, Revoked, Signature, SignedDescriptor, Statement,
-    Timestamp, Trust, Voidings, binary,
+    Format, Handover, HandoverError, Height, KeyCertificate, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD,
+    MAX_DESCRIPTOR_BYTES, Network, Period, PublicKey, Revoked, Seat, Signature, SignedDescriptor,
+    Statement, Trust, Voidings, binary,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use serde::{Deserialize, Serialize};
@@ -108,6 +108,13 @@ impl Basis {
 }
 
 impl Context {
+    /// Whether a key has neither expired nor been revoked. Any other may be in anybody's hands.
+    pub fn key_counts(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
+        key.until > self.now.wall.as_secs()
+            && !self.distrusted.has(identity, key)
+            && !self.trust.is_revoked(identity, key, Revoked::ByNow)
+    }
+
     /// The height that counts for a batch, on our newest document.
     pub fn counted_height(&self, batch: Date) -> Height {
         let count = |body: &Body| body.voidings.counted_height(batch.period, batch.height);
@@ -185,42 +192,50 @@ impl Certified {
         self.verify_as_seated(trust, parent.revoked(self.date))
     }
 
-    /// Checks it as the proof, at any age, that relays signed its descriptors. Returns those that it proves.
-    ///
-    /// Keys that have expired or were revoked may be in anybody's hands. So more acceptances than there are
-    /// liars must be by keys that still count. One of those is honest, and its signer checked the relay's.
-    pub(crate) fn verify_for_renewal(&self, cx: &Context) -> Result<Vec<Digest>, CertificateError> {
-        self.verify_as_seated(&cx.trust, Revoked::Ignored)?;
-        let still_counts = |acceptance: &&Acceptance| {
-            let Endorsement {
-                seat,
-                certificate: key,
-                ..
-            } = &acceptance.endorsement;
-            let signed = [self.signed(&cx.trust, acceptance)];
-            key.until > cx.now.wall.as_secs()
-                && (cx.committee.member(*seat))
-                    .is_some_and(|it| !cx.distrusted.has(&it.identity, key))
-                && (cx.trust.check(cx.committee.epoch(), Revoked::ByNow, signed)).is_ok()
-        };
+    /// The present members that accepted a descriptor under keys that still count. Its signatures must have been checked.
+    pub(crate) fn speakers(&self, cx: &Context, descriptor: Digest) -> impl Iterator<Item = Seat> {
         let Certificate { batch, acceptances } = &self.certificate;
-        let counted = Vec::from_iter(acceptances.iter().filter(still_counts));
-        let mask = accepted_by(cx.committee.liars() + 1, counted.into_iter());
-        Ok(bits(mask & self.mask)
-            .map(|bit| batch.header.descriptors[bit])
-            .collect())
+        let counts = move |Acceptance { mask, endorsement }: &&Acceptance| {
+            let signer = seated(
+                &cx.trust,
+                self.date.epoch,
+                &self.handovers,
+                endorsement.seat,
+            );
+            bits(*mask).any(|bit| batch.header.descriptors.get(bit) == Some(&descriptor))
+                && signer.is_some_and(|it| {
+                    cx.committee.seat_of(&it) == Some(endorsement.seat)
+                        && cx.key_counts(&it, &endorsement.certificate)
+                })
+        };
+        (acceptances.iter().filter(counts)).map(|it| it.endorsement.seat)
     }
 
-    /// When so many of its keys have expired that it can't be [renewed](Self::verify_for_renewal).
-    pub(crate) fn renewable_until(&self, liars: usize) -> Timestamp {
-        let acceptances = self.certificate.acceptances.iter();
-        let mut ends = Vec::from_iter(acceptances.map(|it| it.endorsement.certificate.until));
-        ends.sort_unstable();
-        Timestamp::from_secs(ends.into_iter().nth_back(liars).unwrap_or(0))
+    /// Whether one of those must be honest, so that the relay has signed the descriptor.
+    pub(crate) fn proves(&self, cx: &Context, descriptor: Digest) -> bool {
+        self.speakers(cx, descriptor)
+            .nth(cx.committee.liars())
+            .is_some()
+    }
+
+    /// The descriptors that it carries.
+    pub(crate) fn carried(&self) -> impl Iterator<Item = Dated> {
+        self.descriptors.iter().map(|it| self.dated(it))
+    }
+
+    pub(crate) fn dated(&self, descriptor: &SignedDescriptor) -> Dated {
+        Dated {
+            descriptor: descriptor.digest(),
+            date: self.date,
+        }
     }
 
     /// Checks its acceptances, in the committee that any hand-overs which it carries have seated.
-    fn verify_as_seated(&self, trust: &Trust, revoked: Revoked) -> Result<(), CertificateError> {
+    pub(crate) fn verify_as_seated(
+        &self,
+        trust: &Trust,
+        revoked: Revoked,
+    ) -> Result<(), CertificateError> {
         let (Some(first), Some(last)) = (self.handovers.first(), self.handovers.last()) else {
             return self.verify(trust, revoked);
         };
@@ -367,19 +382,22 @@ impl Certificate {
     pub(crate) fn has_revoked_key(&self, trust: &Trust, parent: &Basis) -> bool {
         let header = &self.batch.header;
         let (_, handovers) = self.batch.split().expect("read before");
-        let base = (handovers.first()).map_or(header.epoch, |first| first.epoch.previous());
+        let when = parent.revoked(Date::of(header));
         self.acceptances
             .iter()
             .any(|Acceptance { endorsement, .. }| {
-                let seating = handovers.iter().rfind(|it| it.seat == endorsement.seat);
-                let member = (seating.map(|it| &it.member))
-                    .or_else(|| trust.committee_at(base)?.member(endorsement.seat));
-                let when = parent.revoked(Date::of(header));
-                member.is_some_and(|it| {
-                    trust.is_revoked(&it.identity, &endorsement.certificate, when)
-                })
+                seated(trust, header.epoch, &handovers, endorsement.seat)
+                    .is_some_and(|it| trust.is_revoked(&it, &endorsement.certificate, when))
             })
     }
+}
+
+/// Who had a seat for a certificate of this epoch, which carries these hand-overs.
+fn seated(trust: &Trust, epoch: Epoch, handovers: &[Handover], seat: Seat) -> Option<PublicKey> {
+    let base = (handovers.first()).map_or(epoch, |first| first.epoch.previous());
+    let seating = handovers.iter().rfind(|it| it.seat == seat);
+    let member = (seating.map(|it| &it.member)).or_else(|| trust.committee_at(base)?.member(seat));
+    member.map(|it| it.identity)
 }
 
 /// A descriptor's bytes without the relay's signature. Acceptances don't cover that, so a certificate

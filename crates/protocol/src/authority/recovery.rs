@@ -66,6 +66,7 @@ impl Authority {
         if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
+            self.reserve.handle_caught_up(cx, effects);
             self.reposter.start_again(cx, &self.held, &self.reserve);
         }
         // One with an empty folder is a founder only if no fallback has a document either.

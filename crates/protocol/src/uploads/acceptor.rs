@@ -7,21 +7,21 @@ use std::{
 
 use lanternway_format::{
     BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
-    admission::MAX_DATE_ERROR,
 };
 
 use super::{
     Dropped, Ledger, Target,
     ledger::{Admitted, Source},
     quota::PeerQuotas,
+    renewals::{Proven, Renewals},
     tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
-    CertificateError, Certified, Message,
-    certified::{Date, check_shape},
+    CertificateError, Message,
+    certified::check_shape,
     context::Context,
     effects::Effects,
-    message::{Acceptance, Batch, Certificate},
+    message::{Acceptance, Batch, Renewal},
     offence::{Offence, require},
     phase::Permit,
 };
@@ -43,6 +43,7 @@ pub(crate) struct Acceptor {
     /// The descriptors whose signatures we have checked since the newest document. A relay that uploads
     /// to all nine, or an origin that asks again because we are slow, must not make us slower.
     signed: BTreeSet<Digest>,
+    renewals: Renewals,
 }
 
 struct Open {
@@ -62,8 +63,7 @@ pub(crate) enum Offer<'a> {
     Signed(&'a Batch),
     /// Those of a certificate that is to be [renewed](super::reposter).
     Renewal {
-        header: &'a BatchHeader,
-        old: &'a Certificate,
+        renewal: &'a Renewal,
         dropped: &'a Dropped,
     },
 }
@@ -72,8 +72,10 @@ impl<'a> Offer<'a> {
     fn checked_header(self) -> Result<&'a BatchHeader, CertificateError> {
         match self {
             Self::Signed(batch) => check_shape(batch).map(|()| &batch.header),
-            Self::Renewal { header, .. } if header.descriptors.len() <= MAX_BATCH_DESCRIPTORS => {
-                Ok(header)
+            Self::Renewal { renewal, .. }
+                if renewal.header.descriptors.len() <= MAX_BATCH_DESCRIPTORS =>
+            {
+                Ok(&renewal.header)
             }
             Self::Renewal { .. } => Err(CertificateError::Shape),
         }
@@ -140,21 +142,21 @@ impl Acceptor {
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
-            let (proven, old_date) = match offer {
-                Offer::Signed(batch) => (well_signed(cx, &mut self.signed, batch), None),
-                Offer::Renewal { old, dropped, .. } => {
-                    let old = Certified::unchecked(old, cx.committee.quorum())?;
-                    (
-                        renewable(cx, effects, dropped, header, &old)?,
-                        Some(old.date),
-                    )
+            let proven = match offer {
+                Offer::Signed(batch) => well_signed(cx, &mut self.signed, batch),
+                Offer::Renewal { renewal, dropped } => {
+                    self.renewals.handle(cx, effects, dropped, renewal)?
                 }
             };
-            for (bit, descriptor) in proven {
-                let probed = old_date.is_some_and(|it| first_probe_serves(cx, &descriptor, it));
+            for Proven {
+                bit,
+                descriptor,
+                is_probed,
+            } in proven
+            {
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_OPEN_UPLOADS)
-                    .then(|| ledger.admit(cx, effects, &descriptor, probed, open.source))
+                    .then(|| ledger.admit(cx, effects, &descriptor, is_probed, open.source))
                 {
                     Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
@@ -226,6 +228,7 @@ impl Acceptor {
     pub fn handle_document(&mut self) {
         self.quotas = PeerQuotas::default();
         self.signed.clear();
+        self.renewals = Renewals::default();
     }
 
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
@@ -252,50 +255,8 @@ impl Open {
     }
 }
 
-/// The descriptors of the header that an old certificate proves and no document has listed, with their bits.
-/// The origin is told of those that have been dropped.
-fn renewable(
-    cx: &Context,
-    effects: &mut Effects,
-    dropped: &Dropped,
-    header: &BatchHeader,
-    old: &Certified,
-) -> Result<Vec<(usize, SignedDescriptor)>, CertificateError> {
-    let proven = old.verify_for_renewal(cx)?;
-    let (mut good, mut gone) = (Vec::new(), Vec::new());
-    for (bit, digest) in header.descriptors.iter().enumerate() {
-        let descriptor = old.descriptors.iter().find(|it| it.digest() == *digest);
-        let descriptor = descriptor.ok_or(CertificateError::Shape)?;
-        let profile = descriptor.profile();
-        if dropped.has(cx, profile.identity.id(), profile.rank(), old.date) {
-            gone.push(*digest);
-        } else if proven.contains(digest)
-            && dropped.can_judge(cx, profile, old.date)
-            && !cx.newest_body().is_some_and(|it| it.supersedes(profile))
-        {
-            good.push((bit, descriptor.clone()));
-        }
-    }
-    if !gone.is_empty() {
-        effects.send(cx.identity_of(header.origin), Message::Dropped(gone));
-    }
-    Ok(good)
-}
-
-/// Whether an old certificate of this date stands in for a probe. It does for as long as the entry would have
-/// lasted without another, if it can be the descriptor's first. A renewal's own certificate shows no probe.
-fn first_probe_serves(cx: &Context, descriptor: &SignedDescriptor, old: Date) -> bool {
-    let last_upload = descriptor.descriptor().published + MAX_DATE_ERROR;
-    let last_vote = cx.network().schedule().round_at(last_upload).next();
-    cx.would_still_list(old) && old.period.0 <= last_vote.0.saturating_add(MAX_DRIFT)
-}
-
-/// The descriptors that are what the header names and whose signatures are good, with their bits.
-fn well_signed(
-    cx: &Context,
-    signed: &mut BTreeSet<Digest>,
-    batch: &Batch,
-) -> Vec<(usize, SignedDescriptor)> {
+/// The descriptors that are what the header names and whose signatures are good.
+fn well_signed(cx: &Context, signed: &mut BTreeSet<Digest>, batch: &Batch) -> Vec<Proven> {
     let named = |(bit, bytes): (usize, &bytes::Bytes)| {
         let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
         (descriptor.digest() == batch.header.descriptors[bit]).then_some((bit, descriptor))
@@ -308,5 +269,10 @@ fn well_signed(
     let checked = new.into_iter().zip(verdicts);
     good.extend(checked.filter_map(|(each, verdict)| verdict.is_ok().then_some(each)));
     signed.extend(good.iter().map(|(_, each)| each.digest()));
-    good
+    let proven = |(bit, descriptor)| Proven {
+        bit,
+        descriptor,
+        is_probed: false,
+    };
+    good.into_iter().map(proven).collect()
 }

@@ -6,7 +6,7 @@
 //!
 //! - While the certificate may be stamped, it is sent as it is. Peers of every release take that.
 //! - After that it is *renewed*: peers admit its descriptors to a new batch, at the usual price. The old
-//!   certificate stands in for the relays' signatures, which nobody keeps.
+//!   certificate and the holders' words [stand in](super::renewals) for the relays' signatures.
 //!
 //! Nothing here is stored. What is owed follows from the [`Holdings`], the [`Reserve`] and the newest document,
 //! so no refusal, outage or restart can end it. Nor can a lost disk or seat, since a peer that catches up is given it too.
@@ -30,7 +30,7 @@ use crate::{
     certified::{Basis, Dated},
     context::Context,
     effects::Effects,
-    message::{Batch, Certificate},
+    message::{Batch, Certificate, Renewal},
 };
 
 /// Posts take at most this part of our share, so that liars who leave our votes out can't crowd out our relays.
@@ -89,7 +89,12 @@ impl Reposter {
                 each.uploads.contains(&(relay, rank)) && best[&relay] == rank && !it.is_version_1()
             });
             if !owed.is_empty() {
-                self.add(cx, held, Post { certified, owed });
+                self.note_to_hand_on(cx, held, &certified, &owed);
+            }
+            // Hearsay that is proven ends as we catch up, and we post nothing before that.
+            owed.retain(|it| !reserve.is_hearsay(certified.dated(it)));
+            if !owed.is_empty() {
+                self.queue.push(Post { certified, owed });
             }
         }
         // A period may be too short for all, so each has an order of its own. A batch's later certificates
@@ -100,16 +105,21 @@ impl Reposter {
         });
     }
 
-    fn add(&mut self, cx: &Context, held: &Holdings, post: Post) {
-        let (digests, date) = (post.owed.iter().map(|it| it.digest()), post.certified.date);
+    fn note_to_hand_on(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        certified: &Certified,
+        owed: &[SignedDescriptor],
+    ) {
+        let (digests, date) = (owed.iter().map(|it| it.digest()), certified.date);
         let ground = Ground::Stamped(RECOVERED);
-        let proof = held.new_proof(cx, &post.certified, digests.clone().collect(), ground);
+        let proof = held.new_proof(cx, certified, digests.clone().collect(), ground);
         if let Some(proof) = proof.filter(|it| !it.is_suspect && may_recover(cx, date)) {
             let proof = Arc::new(proof);
             let entry = |descriptor| (Dated { descriptor, date }, proof.clone());
             self.to_hand_on.extend(digests.map(entry));
         }
-        self.queue.push(post);
     }
 
     /// Adds what is owed to the uploads that we name for a peer that catches up. It may have been a holder.
@@ -171,11 +181,14 @@ impl Reposter {
             descriptors: owed.iter().map(SignedDescriptor::digest).collect(),
         };
         let old = certificate.carrying(header.descriptors.iter().copied().collect());
+        let old = old.seated_by(&handovers);
+        let (signer, _) = cx.signer(period).expect("it has a heading");
+        let word = signer.endorse(origin, &Renewal::statement(cx.network(), &header, &old));
         let batch = Batch {
-            header,
+            header: header.clone(),
             descriptors: owed.iter().map(|it| it.bytes().clone()).collect(),
         };
-        receipts.renew(cx, effects, batch, old.seated_by(&handovers));
+        receipts.renew(cx, effects, batch, Renewal { header, old, word });
     }
 
     /// We may have been away for all the time that an upload was listed. One honest peer's word settles that.

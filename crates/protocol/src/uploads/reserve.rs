@@ -13,19 +13,22 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Fingerprint, Height, Network, Period, Standing, Timestamp,
+    Digest, Fingerprint, Height, Network, Period, SignedDescriptor, Standing,
     binary::{self, BinaryError},
     limits::MAX_RETIRED,
 };
 
-use super::{Dropped, Ground, Holdings, RECOVERED, reposter::Missing, stamper::is_too_far_ahead};
+use super::{
+    Dropped, Ground, Holdings, RECOVERED, hearsay::Hearsay, reposter::Missing,
+    stamper::is_too_far_ahead,
+};
 use crate::{
     Certified, Evidence, Stored, Topic,
-    certified::Date,
+    certified::{Date, Dated},
     context::Context,
     effects::Effects,
     message::Certificate,
-    records::{self, RESERVE, Record, StartError},
+    records::{self, RESERVE, Record, STAMPED, StartError, WATCH},
 };
 
 /// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
@@ -40,6 +43,7 @@ type Reserved = (Period, Height, Certificate);
 pub(crate) struct Reserve {
     lots: Vec<Lot>,
     pub dropped: Dropped,
+    hearsay: Hearsay,
 }
 
 /// One stored certificate.
@@ -47,7 +51,6 @@ struct Lot {
     record: Record,
     dropped_at: Height,
     date: Date,
-    renewable_until: Timestamp,
     /// The record's value.
     sealed: Bytes,
     /// Those for which it is still needed.
@@ -55,6 +58,7 @@ struct Lot {
 }
 
 struct Upload {
+    descriptor: Digest,
     relay: Fingerprint,
     rank: u64,
     standing: Standing,
@@ -70,13 +74,22 @@ impl Reserve {
         stored: &Stored,
         held: &mut Holdings,
     ) -> Result<Self, StartError> {
+        let reserved = records::read_all::<Reserved>(stored, RESERVE)?;
+        let mut hearsay = Hearsay::restore(cx, stored)?;
+        // Only an earlier release's data lacks this record, which is written after these.
+        if !stored.contains_key(&WATCH.into_name()) {
+            let stamped = records::read_all::<Certificate>(stored, STAMPED)?;
+            let reserved = reserved.iter().map(|(_, (.., certificate))| certificate);
+            for certificate in reserved.chain(stamped.iter().map(|(_, it)| it)) {
+                hearsay.note(cx, effects, certificate);
+            }
+        }
         let mut reserve = Self {
             lots: Vec::new(),
+            hearsay,
             dropped: Dropped::restore(cx, effects, stored)?,
         };
-        for (record, (period, height, certificate)) in
-            records::read_all::<Reserved>(stored, RESERVE)?
-        {
+        for (record, (period, height, certificate)) in reserved {
             let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
                 return Err(record.unreadable(BinaryError::Content));
             };
@@ -88,7 +101,7 @@ impl Reserve {
                 let sealed = stored[&record.clone().into_name()].clone();
                 reserve
                     .lots
-                    .push(Lot::new(cx, record, sealed, height, &certified));
+                    .push(Lot::new(record, sealed, height, &certified));
             }
         }
         reserve.mark_owed(cx);
@@ -110,12 +123,50 @@ impl Reserve {
             let sealed =
                 Bytes::from(binary::seal(&(period, height, certificate)).into_boxed_slice());
             effects.store_sealed(record.clone(), sealed.clone());
-            self.lots
-                .push(Lot::new(cx, record, sealed, height, &certified));
+            self.lots.push(Lot::new(record, sealed, height, &certified));
         }
         self.dropped.handle_document(cx, effects);
         self.mark_owed(cx);
         self.thin_out(effects, height);
+    }
+
+    /// Must precede the holding of what a catch-up has recovered. A liar could otherwise take our word away by
+    /// naming an upload, so what we have already stays as it is.
+    pub fn note_hearsay(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        held: &Holdings,
+        certified: &Certified,
+        recovered: &[&SignedDescriptor],
+    ) {
+        let new = recovered
+            .iter()
+            .filter(|it| !held.has_stamped(certified.dated(it)));
+        let mut new = BTreeSet::from_iter(new.map(|it| it.digest()));
+        let of_date = self.lots.iter().filter(|lot| lot.date == certified.date);
+        for upload in of_date.flat_map(|lot| &lot.uploads) {
+            new.remove(&upload.descriptor);
+        }
+        let certificate = certified.certificate().clone().carrying(new);
+        (self.hearsay).note(cx, effects, &certificate.seated_by(&certified.handovers));
+    }
+
+    pub fn handle_caught_up(&mut self, cx: &Context, effects: &mut Effects) {
+        self.hearsay.settle(cx, effects);
+        self.mark_owed(cx);
+    }
+
+    /// Forgets the hearsay that no record has any more. A lot's record may have more than its `uploads`.
+    pub fn prune_hearsay(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
+        let dates = BTreeSet::from_iter(self.lots.iter().map(|lot| lot.date));
+        (self.hearsay).retain(cx, effects, |_, it| {
+            dates.contains(&it.date) || held.has_stamped(it)
+        });
+    }
+
+    pub(super) fn is_hearsay(&self, upload: Dated) -> bool {
+        self.hearsay.has(upload)
     }
 
     /// The uploads that are owed.
@@ -137,8 +188,9 @@ impl Reserve {
         for lot in &mut self.lots {
             for upload in &mut lot.uploads {
                 let Upload { relay, rank, .. } = *upload;
+                let (descriptor, date) = (upload.descriptor, lot.date);
                 upload.is_owed = !body.shows_rank(relay, rank)
-                    && lot.renewable_until > body.valid_after
+                    && !self.hearsay.is_unproven(cx, Dated { descriptor, date })
                     && !self.dropped.has(cx, relay, rank, lot.date);
                 if upload.is_owed && body.find(relay).is_none() {
                     match upload.standing {
@@ -171,12 +223,23 @@ impl Reserve {
         (self.lots).sort_by_key(|lot| Reverse((lot.dropped_at, lot.date)));
         let mut later = BTreeMap::<Fingerprint, Vec<(u64, Date)>>::new();
         for Lot { date, uploads, .. } in &mut self.lots {
-            uploads.retain(|&Upload { relay, rank, .. }| {
-                let kept = later.entry(relay).or_default();
-                let is_needed = !kept.iter().any(|it| it.0 >= rank && it.1.outlasts(*date));
-                kept.extend(is_needed.then_some((rank, *date)));
-                is_needed
-            });
+            uploads.retain(
+                |&Upload {
+                     descriptor,
+                     relay,
+                     rank,
+                     ..
+                 }| {
+                    let date = *date;
+                    let kept = later.entry(relay).or_default();
+                    let is_needed = !kept.iter().any(|it| it.0 >= rank && it.1.outlasts(date));
+                    // Hearsay may be false, so it stands in for nothing.
+                    if is_needed && !self.hearsay.has(Dated { descriptor, date }) {
+                        kept.push((rank, date));
+                    }
+                    is_needed
+                },
+            );
         }
         let mut overdue_bytes = 0;
         let is_needless = |lot: &mut Lot| {
@@ -194,21 +257,18 @@ impl Reserve {
 }
 
 impl Lot {
-    fn new(
-        cx: &Context,
-        record: Record,
-        sealed: Bytes,
-        dropped_at: Height,
-        certified: &Certified,
-    ) -> Self {
-        let profiles = certified.descriptors.iter().map(|each| each.profile());
+    fn new(record: Record, sealed: Bytes, dropped_at: Height, certified: &Certified) -> Self {
+        let profiles = certified
+            .descriptors
+            .iter()
+            .map(|each| (each.digest(), each.profile()));
         Self {
             record,
             dropped_at,
             date: certified.date,
-            renewable_until: certified.renewable_until(cx.committee.liars()),
             sealed,
-            uploads: Vec::from_iter(profiles.map(|it| Upload {
+            uploads: Vec::from_iter(profiles.map(|(descriptor, it)| Upload {
+                descriptor,
                 relay: it.identity.id(),
                 rank: it.rank(),
                 standing: it.standing,

@@ -6,13 +6,15 @@ use lanternway_format::{
 use lanternway_protocol::{
     Message, Offence,
     StoragePlace::{Disk, Journal},
-    message::Certificate,
+    message::{Certificate, Renewal},
 };
 
 use crate::{
     admission::{NEWCOMER_BYTES, set},
     rig::*,
 };
+
+mod words;
 
 const IDLE: u64 = Entry::IDLE_DOCUMENTS;
 
@@ -35,12 +37,22 @@ fn with_standing(rig: &Rig, relay: u32, standing: Standing) -> Old {
     )
 }
 
-fn ask(rig: &mut Rig, old: &Old) -> Result<bool, Offence> {
-    let batch = rig.batch(std::slice::from_ref(&old.descriptor));
+fn ask_as(rig: &mut Rig, seat: u8, old: &Old) -> Result<bool, Offence> {
+    let mut batch = rig.batch(std::slice::from_ref(&old.descriptor));
+    batch.header.origin = Seat(seat);
     let (header, old) = (batch.header.clone(), old.certificate.clone());
+    let statement = Renewal::statement(&rig.net.network, &header, &old);
+    let word = rig.net.signers[usize::from(seat)].endorse(Seat(seat), &statement);
     rig.forget();
-    rig.hear(1, Message::Renew { header, old })?;
+    rig.hear(
+        seat,
+        Message::Renew(Box::new(Renewal { header, old, word })),
+    )?;
     Ok(rig.accepted(&batch) == 1)
+}
+
+fn ask(rig: &mut Rig, old: &Old) -> Result<bool, Offence> {
+    ask_as(rig, 1, old)
 }
 
 fn renews(rig: &mut Rig, old: &Old) -> bool {
@@ -66,7 +78,7 @@ fn posts(rig: &mut Rig, old: &Old) -> bool {
     rig.pass(1);
     rig.wait(RESEND);
     let digest = old.descriptor.digest();
-    count!(rig.sent(1), Message::Renew { header, .. } if header.descriptors.contains(&digest)) > 0
+    count!(rig.sent(1), Message::Renew(it) if it.header.descriptors.contains(&digest)) > 0
 }
 
 fn stamp(rig: &mut Rig, old: &Old) {
@@ -207,26 +219,6 @@ fn a_renewal_needs_six_acceptances_of_which_three_are_by_keys_that_are_not_revok
     assert!(renews(&mut rig, &first));
     revoke(&mut rig, 4);
     assert!(!renews(&mut rig, &second));
-}
-
-#[test]
-fn two_liars_with_four_expired_keys_renew_nothing_and_make_nobody_ask() {
-    for (expired, is_good) in [(3, true), (4, false)] {
-        let mut rig = Rig::new();
-        let signers = rig.net.signers.clone();
-        for seat in 1..=expired {
-            let until = rig.time() + 3 * PERIOD;
-            rig.net.signers[seat] = testing::expiring_signer(&rig.net.identities[seat], until);
-        }
-        let old = with_standing(&rig, 1, Standing::Retired);
-        rig.net.signers = signers;
-        stamp(&mut rig, &old);
-        rig.pass(13);
-        assert_eq!(
-            [renews(&mut rig, &old), posts(&mut rig, &old)],
-            [is_good; 2]
-        );
-    }
 }
 
 #[test]

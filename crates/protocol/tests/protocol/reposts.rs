@@ -1,8 +1,8 @@
 //! An acknowledged upload that a document lacks is listed late, and one that has been dropped stays so.
 
-use lanternway_format::{Entry, SignedDescriptor, Standing};
+use lanternway_format::{Entry, SignedDescriptor, Standing, testing};
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
-use lanternway_protocol::{Message, StoragePlace};
+use lanternway_protocol::{Input, Message, StoragePlace};
 
 use crate::{
     memory::{back_up, nine, restore},
@@ -25,7 +25,10 @@ fn farewell(nine: &Nine, relay: u32, revision: u32) -> SignedDescriptor {
 /// A farewell, a retirement and a new relay get receipts from seat 0, the holders and the liars. So many periods
 /// later seat 0 goes back to a snapshot, and is with the liars and the other three. The holders are cut off.
 fn forgotten_after(periods: u32) -> (Nine, [SignedDescriptor; 3]) {
-    let mut nine = nine();
+    forgotten_in(nine(), periods)
+}
+
+fn forgotten_in(mut nine: Nine, periods: u32) -> (Nine, [SignedDescriptor; 3]) {
     let (old, backup) = (nine.newest(0), back_up(&nine, 0));
     nine.split(&[&[0, 4, 5, 6, 7, 8]]);
     let uploads = [
@@ -122,6 +125,57 @@ fn holders_wait_through_restarts_for_peers_that_can_renew() {
         nine.pass(1);
         nine.restart(holder);
     }
+    nine.is_lost = |_, _, _| false;
+    assert_listed_once_joined(&mut nine, HONEST, &uploads);
+}
+
+/// Gives every host a key of serial 1, which revokes the serials below `revokes`.
+fn replace_keys(nine: &mut Nine, revokes: u32) {
+    for (host, seat) in (0..9).chain([7, 8]).enumerate() {
+        let signer = testing::signer(&nine.net.identities[seat], 1, revokes);
+        nine.hosts[host].signer = signer.clone();
+        let (identity, certificate) = (signer.identity, signer.certificate);
+        nine.give(
+            0,
+            Input::Revocation {
+                identity,
+                certificate,
+            },
+        );
+        nine.give(host, Input::NewKey(signer));
+    }
+}
+
+#[test]
+fn an_upload_whose_accepting_keys_are_all_revoked_is_listed() {
+    let (mut nine, uploads) = forgotten_after(0);
+    nine.pass(2);
+    replace_keys(&mut nine, 1);
+    nine.pass(EXPIRED);
+    assert_listed_once_joined(&mut nine, HONEST, &uploads);
+}
+
+#[test]
+fn an_upload_whose_accepting_keys_all_expire_is_listed_though_its_holders_restart() {
+    let mut nine = nine();
+    for seat in 0..9 {
+        let signer = testing::expiring_signer(&nine.net.identities[seat], nine.time() + 8 * PERIOD);
+        (nine.net.signers[seat], nine.hosts[seat].signer) = (signer.clone(), signer);
+        nine.restart(seat);
+    }
+    nine.wait_for_document();
+    let (mut nine, uploads) = forgotten_in(nine, 0);
+    nine.pass(2);
+    replace_keys(&mut nine, 0);
+    nine.pass(EXPIRED);
+    // Each is handed the certificate by the other two as it catches up, and must still speak for it.
+    nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+    nine.split(&[HONEST]);
+    for holder in HOLDERS {
+        nine.pass(1);
+        nine.restart(holder);
+    }
+    nine.pass(1);
     nine.is_lost = |_, _, _| false;
     assert_listed_once_joined(&mut nine, HONEST, &uploads);
 }

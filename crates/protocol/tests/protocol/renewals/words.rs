@@ -1,0 +1,199 @@
+//! Holders' words stand in for acceptances whose keys no longer count. Seats 5 and 6 are the liars.
+
+use lanternway_protocol::message::Past;
+
+use super::*;
+
+/// A certificate whose first so many acceptances are by keys that expire in three periods.
+fn expiring(rig: &mut Rig, keys: usize, descriptor: SignedDescriptor) -> Old {
+    let (signers, until) = (rig.net.signers.clone(), rig.time() + 3 * PERIOD);
+    for seat in 1..=keys {
+        rig.net.signers[seat] = testing::expiring_signer(&rig.net.identities[seat], until);
+    }
+    let old = certified(rig, descriptor);
+    rig.net.signers = signers;
+    old
+}
+
+fn expiring_retirement(rig: &mut Rig, keys: usize) -> Old {
+    let retirement = with_standing(rig, 1, Standing::Retired).descriptor;
+    expiring(rig, keys, retirement)
+}
+
+/// Whether it accepts each of these seats' requests.
+fn asked_by<const N: usize>(rig: &mut Rig, seats: [u8; N], old: &Old) -> [bool; N] {
+    seats.map(|seat| ask_as(rig, seat, old).unwrap())
+}
+
+/// Restarts it. A liar gives it this certificate, and its catch-up can't end yet.
+fn feed(rig: &mut Rig, old: &Old) {
+    rig.script(1..9, |it| it.helps_catch_up = false);
+    rig.forget();
+    rig.restart();
+    let missing = rig.certificate(rig.relay(99));
+    for seat in 1..=5 {
+        let nonce = find!(rig.sent(seat), Message::CatchUp { nonce, .. } => nonce).unwrap();
+        let named = if seat == 5 {
+            &old.certificate
+        } else {
+            &missing
+        };
+        let (uploads, newest, past) = (vec![dated(named)], None, Past::default());
+        rig.hear(
+            seat,
+            Message::Holdings {
+                nonce,
+                newest,
+                uploads,
+                past,
+            },
+        )
+        .unwrap();
+    }
+    assert!(rig.serve(&[5], std::slice::from_ref(&old.certificate)) > 0);
+}
+
+fn catch_up(rig: &mut Rig) {
+    rig.script(1..9, |it| it.helps_catch_up = true);
+    rig.restart();
+}
+
+#[test]
+fn two_liars_with_four_expired_keys_renew_nothing_without_a_third_seat() {
+    for (expired, is_good) in [(3, true), (4, false)] {
+        let mut rig = Rig::new();
+        let old = expiring_retirement(&mut rig, expired);
+        rig.pass(13);
+        assert_eq!(asked_by(&mut rig, [5, 6, 5], &old), [is_good; 3]);
+        assert_eq!(asked_by(&mut rig, [7], &old), [true]);
+    }
+}
+
+#[test]
+fn a_word_counts_only_under_its_own_seats_key_and_not_once_that_is_revoked() {
+    let mut rig = Rig::new();
+    let old = expiring_retirement(&mut rig, 4);
+    rig.pass(13);
+    let (identity, certificate) = (rig.identity(7), rig.revoking_key(7, 2).certificate);
+    rig.hear(
+        8,
+        Message::Revocation {
+            identity,
+            certificate,
+        },
+    )
+    .unwrap();
+    assert_eq!(asked_by(&mut rig, [7], &old), [false]);
+    rig.net.signers[7] = rig.net.signers[5].clone();
+    assert!(ask_as(&mut rig, 7, &old).is_err());
+    rig.net.signers[7] = rig.revoking_key(7, 2);
+    assert_eq!(asked_by(&mut rig, [7], &old), [true]);
+}
+
+#[test]
+fn holders_of_different_retirements_of_one_key_speak_for_the_same() {
+    let mut rig = Rig::new();
+    let first = expiring_retirement(&mut rig, 6);
+    rig.pass(1);
+    let second = expiring_retirement(&mut rig, 6);
+    assert_ne!(first.descriptor.digest(), second.descriptor.digest());
+    rig.pass(13);
+    assert_eq!(asked_by(&mut rig, [1, 2], &first), [false; 2]);
+    assert_eq!(asked_by(&mut rig, [3], &second), [true]);
+}
+
+#[test]
+fn a_false_date_beside_a_stale_holders_word_revives_nothing() {
+    let mut rig = Rig::new();
+    let descriptor = rig.revision(1, 1);
+    let stale = expiring(&mut rig, 4, descriptor.clone());
+    drop_relay(&mut rig, 1);
+    let redated = expiring(&mut rig, 4, descriptor);
+    rig.pass(13);
+    assert_eq!(asked_by(&mut rig, [7], &stale), [false]);
+    assert_eq!(asked_by(&mut rig, [5, 6], &redated), [false; 2]);
+}
+
+#[test]
+fn a_false_date_beside_a_true_holders_word_spares_no_probe() {
+    let mut rig = Rig::new();
+    let descriptor = rig.relay(1);
+    let old = expiring(&mut rig, 4, descriptor.clone());
+    rig.pass(IDLE);
+    let redated = expiring(&mut rig, 4, descriptor);
+    rig.pass(13);
+    for reachable in [false, true] {
+        rig.reachable = Some(reachable);
+        assert_eq!(asked_by(&mut rig, [7], &old), [reachable]);
+        assert_eq!(asked_by(&mut rig, [5], &redated), [reachable]);
+    }
+}
+
+#[test]
+fn it_speaks_for_what_it_recovered_only_if_that_was_proven_when_it_had_caught_up() {
+    for (expired, speaks) in [(3, true), (4, false)] {
+        let mut rig = Rig::new();
+        let old = expiring_retirement(&mut rig, expired);
+        rig.pass(13);
+        feed(&mut rig, &old);
+        catch_up(&mut rig);
+        assert_eq!(posts(&mut rig, &old), speaks);
+        rig.restart();
+        assert_eq!(posts(&mut rig, &old), speaks);
+        assert_eq!(rig.records(Disk, "hearsay-"), usize::from(!speaks));
+        rig.pass(170);
+        assert_eq!(rig.records(Disk, "hearsay-"), 0);
+    }
+}
+
+#[test]
+fn what_it_recovered_while_that_was_proven_it_speaks_for_ever_after() {
+    let mut rig = Rig::new();
+    let old = expiring_retirement(&mut rig, 6);
+    feed(&mut rig, &old);
+    catch_up(&mut rig);
+    rig.pass(13);
+    rig.restart();
+    assert!(posts(&mut rig, &old));
+}
+
+#[test]
+fn it_does_not_speak_for_what_it_recovered_before_it_heard_of_the_revocations() {
+    let mut rig = Rig::new();
+    let forged = with_standing(&rig, 1, Standing::Retired);
+    rig.pass(13);
+    feed(&mut rig, &forged);
+    for seat in 1..=4 {
+        rig.net.signers[usize::from(seat)] = rig.revoking_key(seat, 2);
+        rig.publish_revocation(seat);
+    }
+    catch_up(&mut rig);
+    assert!(!posts(&mut rig, &forged));
+}
+
+#[test]
+fn it_speaks_for_what_release_0_4_stored_only_if_that_was_proven_at_the_upgrade() {
+    for (documents, speaks) in [(1, true), (5, false), (13, false)] {
+        let mut rig = Rig::new();
+        let old = expiring_retirement(&mut rig, 4);
+        stamp(&mut rig, &old);
+        rig.pass(documents);
+        rig.stored.remove(&(Disk, "watch".into())).unwrap();
+        rig.restart();
+        rig.pass(13);
+        assert_eq!(posts(&mut rig, &old), speaks);
+    }
+}
+
+#[test]
+fn a_false_retirement_that_it_recovers_does_not_replace_a_true_upload() {
+    let mut rig = Rig::new();
+    let old = certified(&rig, rig.relay(1));
+    let forged = expiring_retirement(&mut rig, 4);
+    stamp(&mut rig, &old);
+    rig.pass(13);
+    feed(&mut rig, &forged);
+    catch_up(&mut rig);
+    rig.pass(1);
+    assert!(posts(&mut rig, &old) && !posts(&mut rig, &forged));
+}
