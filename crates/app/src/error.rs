@@ -8,6 +8,7 @@ pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 /// Why a call failed. Its text is fit for a user.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Error), uniffi(flat_error))]
 pub enum Failure {
     /// An argument is wrong.
     #[error("{0}")]

@@ -8,6 +8,8 @@
 
 mod app;
 mod error;
+#[cfg(feature = "uniffi")]
+mod foreign;
 mod list;
 mod paths;
 mod records;
@@ -21,3 +23,6 @@ pub use records::*;
 pub use requests::*;
 #[cfg(feature = "thread")]
 pub use session::{Session, Task};
+
+#[cfg(feature = "uniffi")]
+uniffi::setup_scaffolding!("lanternway");

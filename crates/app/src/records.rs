@@ -4,6 +4,7 @@ use serde::Serialize;
 
 /// What a client holds, and how it fares.
 #[derive(Clone, Debug, Default, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Status {
     /// The period of the list in use, if there is one.
     pub period: Option<u64>,
@@ -33,6 +34,7 @@ pub struct Status {
 
 /// What a refresh did.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Refresh {
     /// The period of the list now in use.
     pub period: u64,
@@ -48,6 +50,7 @@ pub struct Refresh {
 
 /// Evidence that the client's clock is wrong.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct WrongClock {
     /// What to add to it.
     pub offset_ms: i64,
@@ -57,6 +60,7 @@ pub struct WrongClock {
 
 /// A list that the client held while servers held another of the same period.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Split {
     /// Its period.
     pub period: u64,
@@ -68,6 +72,7 @@ pub struct Split {
 
 /// A relay that paths may use.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Relay {
     /// Where relays prove their keys, this is a stand-in that holds only for this list.
     pub id: String,
@@ -89,6 +94,7 @@ pub struct Relay {
 
 /// Three relays of different families and subnets.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Path {
     /// The first hop.
     pub guard: Hop,
@@ -100,6 +106,7 @@ pub struct Path {
 
 /// A relay as a router needs it.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Hop {
     /// If it needs a proof, this is a stand-in that holds only for this period.
     pub id: String,
@@ -117,6 +124,7 @@ pub struct Hop {
 
 /// What a hop must authenticate with.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Keys {
     /// Its true id.
     pub id: String,
@@ -126,6 +134,7 @@ pub struct Keys {
 
 /// What the annex says of a relay.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Details {
     /// Its id.
     pub id: String,

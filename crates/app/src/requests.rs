@@ -8,24 +8,33 @@ use crate::{Failure, Result};
 /// How to set a client up.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Options {
     /// The text of the network file.
     pub network: String,
     /// A folder for the guards and the newest lists. Without one they are kept in memory.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub state_dir: Option<String>,
     /// `socks5h://USER:PASSWORD@HOST:PORT`. Without one the client connects directly.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub proxy: Option<String>,
     /// The URL of a server to ask, and no other.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub only: Option<String>,
     /// The URL of a cache to ask first, whether or not the list names it.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub first_choice: Option<String>,
     /// What the app can connect to. By default, everything.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub reach: Option<Reach>,
     /// Whether to start dormant, and so fetch nothing unless told to.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub dormant: bool,
     /// Whether to hold whole lists where relays prove their keys, at about seven times the bytes of a first download.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub whole_lists: bool,
     /// Whether to let the authorities settle if the clock is fast, which shows such a client to them.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub checks_clock: bool,
 }
 
@@ -33,6 +42,7 @@ pub struct Options {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[allow(missing_docs, reason = "the names say it all")]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 pub enum Family {
     Ipv4,
     Ipv6,
@@ -41,26 +51,34 @@ pub enum Family {
 /// The addresses that an app can connect to, and so start a path at.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Reach {
     /// Without one, both.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub family: Option<Family>,
     /// Without any, all.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub ports: Vec<u16>,
 }
 
 /// What a path is wanted for.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Route {
     /// The destination's port.
     pub port: u16,
     /// Whether to use only relays that stay up for long, as a long-lived connection should.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub stable: bool,
     /// The destination's kind of address, if it has only one.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub exit_family: Option<Family>,
     /// The ids of guards that the app has failed to reach.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub avoiding: Vec<String>,
     /// The id or first address of a guard that the app keeps by itself, in place of the client's.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub from_guard: Option<String>,
 }
 
@@ -68,6 +86,7 @@ pub struct Route {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[allow(missing_docs, reason = "the names say it all")]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 pub enum Position {
     Guard,
     Middle,
@@ -77,14 +96,17 @@ pub enum Position {
 /// What one hop is wanted for.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Choice {
     /// Its place in the path.
     pub position: Position,
     /// The destination's port, which an exit needs.
     #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub port: u16,
     /// The ids or first addresses of the path's other relays.
     #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub apart_from: Vec<String>,
 }
 

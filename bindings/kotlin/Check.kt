@@ -1,0 +1,34 @@
+// Calls every method, in the folder of a running network.
+
+import kotlinx.coroutines.withTimeoutOrNull
+import lanternway.*
+
+inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
+    val failure = runCatching(call).exceptionOrNull()
+    check(failure is T && words in failure.message!!) { "expected ${T::class}, and got $failure" }
+}
+
+suspend fun main() {
+    fails<Failure.Input>("line 1") { Client(Options("format = ")) }
+    Client(Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)).use { client ->
+        fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
+        check(withTimeoutOrNull(10) { client.listAfter(0u) } == null)
+        check(client.refresh().via == "snapshot")
+        val period = client.listAfter(0u).period!!
+        val path = client.path(Route(443u))
+        check(client.guards().first().addresses == path.guard.addresses)
+        check(client.relay(path.exit.addresses[0])!! in client.relays())
+        check(path.exit.addresses[0] in client.document() && client.splitDocument(period) == null)
+        check(client.choose(Choice(Position.MIDDLE, apartFrom = listOf(path.guard.id))).id != path.guard.id)
+        fails<Failure.NoGuard>("guards") { client.path(Route(443u, fromGuard = "127.0.0.1:1")) }
+        fails<Failure.Proof>("no key proof") { client.keys(path.exit, byteArrayOf()) }
+        check(client.params()["key-proofs"] == 1u && client.intParams().isEmpty())
+        check(client.details().size >= client.relays().size)
+        client.setReach(Reach(ports = listOf(1u)))
+        fails<Failure.NoGuard>("reach") { client.path(Route(443u)) }
+        fails<Failure.Input>("century") { client.setClockOffset(Long.MIN_VALUE) }
+        client.flush()
+        client.setDormant(false)
+        check(client.listAfter(period).period!! > period && !client.status().dormant)
+    }
+}

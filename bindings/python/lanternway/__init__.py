@@ -1,0 +1,35 @@
+"""The client of the Lanternway directory: fetches and verifies the relay list, and chooses paths from it."""
+
+from .client import Client
+from .errors import (
+    Error,
+    InputError,
+    NoAnnexError,
+    NoGuardError,
+    NoListError,
+    NoRelayError,
+    ProofError,
+    StorageError,
+)
+from .records import Details, Hop, Keys, Path, Refresh, Relay, Split, Status, WrongClock
+
+__all__ = [
+    "Client",
+    "Details",
+    "Error",
+    "Hop",
+    "InputError",
+    "Keys",
+    "NoAnnexError",
+    "NoGuardError",
+    "NoListError",
+    "NoRelayError",
+    "Path",
+    "ProofError",
+    "Refresh",
+    "Relay",
+    "Split",
+    "Status",
+    "StorageError",
+    "WrongClock",
+]

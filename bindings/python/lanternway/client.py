@@ -1,0 +1,219 @@
+"""The client."""
+
+from __future__ import annotations
+
+import math
+import os
+import pathlib
+import time
+from collections.abc import Iterable
+from typing import Any, Literal
+
+from ._calls import Handle, answer, encode, library, take, text, whole
+from .errors import Error, InputError, NoListError
+from .records import Details, Hop, Keys, Path, Refresh, Relay, Split, Status, WrongClock
+
+Family = Literal["ipv4", "ipv6"]
+
+# Python handles a signal only between calls, so this is how long Ctrl-C can take.
+_SLICE_MS = 50
+
+
+class Client:
+    """Fetches and verifies the list, and keeps it current on a thread of its own.
+
+    Any thread may use it. After a fork, the child must open another.
+    """
+
+    def __init__(
+        self,
+        network_file: str | os.PathLike[str] | None = None,
+        *,
+        network: str | None = None,
+        state_dir: str | os.PathLike[str] | None = None,
+        proxy: str | None = None,
+        only: str | None = None,
+        first_choice: str | None = None,
+        reach_family: Family | None = None,
+        reach_ports: Iterable[int] = (),
+        dormant: bool = False,
+        whole_lists: bool = False,
+        checks_clock: bool = False,
+    ) -> None:
+        """Takes the network file's path, or its text as `network`. It doesn't wait for a list.
+
+        state_dir: where the guards and lists are kept. Without it, each start draws new guards.
+        proxy: socks5h://USER:PASSWORD@HOST:PORT.
+        only, first_choice: the URL of the one server to ask, or of a cache to ask first.
+        reach_family, reach_ports: see `set_reach`.
+        dormant: see `set_dormant`.
+        whole_lists: hold whole lists even where relays prove their keys.
+        checks_clock: let the authorities settle if the clock is fast, which shows such a client to them.
+        """
+        if (network_file is None) == (network is None):
+            raise InputError("give either the network file's path or its text")
+        if network_file is not None:
+            try:
+                network = pathlib.Path(network_file).read_text(encoding="utf-8")
+            except UnicodeDecodeError as cause:
+                raise InputError(f"{network_file} is not UTF-8 text") from cause
+        self._handle: Handle | None = Handle(
+            network=network,
+            state_dir=None if state_dir is None else os.fspath(state_dir),
+            proxy=proxy,
+            only=only,
+            first_choice=first_choice,
+            reach={"family": reach_family, "ports": list(reach_ports)},
+            dormant=dormant,
+            whole_lists=whole_lists,
+            checks_clock=checks_clock,
+        )
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Stops the client. A call that another thread is waiting in raises `Error`."""
+        handle, self._handle = self._handle, None
+        if handle:
+            # A call under way, or its traceback, may keep the handle for a while.
+            library.lanternway_set_dormant(handle, True)
+
+    def refresh(self, timeout: float | None = None) -> Refresh:
+        """Brings the client up to the current period, even if it is dormant.
+
+        Here and below, `TimeoutError` is raised after `timeout` seconds.
+        """
+        return Refresh(**self._finish(library.lanternway_refresh(self._open), timeout))
+
+    def list_after(self, period: int = 0, timeout: float | None = None) -> Status:
+        """Waits until a list of a later period is in use."""
+        return _status(self._finish(library.lanternway_list_after(self._open, whole(period)), timeout))
+
+    def status(self) -> Status:
+        """What the client holds, and how it fares."""
+        return _status(answer(library.lanternway_wait(self._open, 0, 0)))
+
+    def path(
+        self,
+        port: int,
+        *,
+        stable: bool = False,
+        exit_family: Family | None = None,
+        avoiding: Iterable[str] = (),
+        from_guard: str | None = None,
+    ) -> Path:
+        """A path to this destination port, from the first of the client's guards that fits.
+
+        stable: use only relays that stay up for long.
+        exit_family: the destination's kind of address, if it has only one.
+        avoiding: the ids of guards that the app has failed to reach.
+        from_guard: the id or first address of a guard that the app keeps by itself.
+        """
+        route = encode(
+            port=port,
+            stable=stable,
+            exit_family=exit_family,
+            avoiding=_names(avoiding),
+            from_guard=from_guard,
+        )
+        hops = answer(library.lanternway_path_for(self._open, route))
+        return Path(**{position: Hop(**hop) for position, hop in hops.items()})
+
+    def choose(
+        self, position: Literal["guard", "middle", "exit"], *, port: int = 0, apart_from: Iterable[str] = ()
+    ) -> Hop:
+        """One hop, unrelated to the relays with these ids or first addresses. An exit needs the `port`."""
+        choice = encode(position=position, port=port, apart_from=_names(apart_from))
+        return Hop(**answer(library.lanternway_choose(self._open, choice)))
+
+    def keys(self, hop: Hop, proof: bytes = b"") -> Keys:
+        """What a hop must authenticate with, given the proof that it sent, if it needs one."""
+        return Keys(**answer(library.lanternway_keys(self._open, text(hop.target), proof, len(proof))))
+
+    def guards(self) -> list[Relay]:
+        """The three guards that the client prefers among those that it can use, the best first."""
+        return [Relay(**it) for it in answer(library.lanternway_guards(self._open))]
+
+    def relays(self) -> list[Relay]:
+        """The relays that paths may use."""
+        return [Relay(**it) for it in answer(library.lanternway_relays(self._open))]
+
+    def relay(self, name: str) -> Relay | None:
+        """The one among them that has this id or first address."""
+        found = answer(library.lanternway_relay(self._open, text(name)))
+        return Relay(**found) if found else None
+
+    def details(self, timeout: float | None = None) -> list[Details]:
+        """Fetches the annex. Where relays prove their keys, that needs `whole_lists`."""
+        return [Details(**it) for it in self._finish(library.lanternway_details(self._open), timeout)]
+
+    def params(self) -> dict[str, int]:
+        """The network's parameters. None is zero."""
+        return dict(answer(library.lanternway_params(self._open)))
+
+    def int_params(self) -> dict[str, int]:
+        """The parameters that may be zero or negative."""
+        return dict(answer(library.lanternway_int_params(self._open)))
+
+    def document(self) -> str:
+        """The list's signed text, or the map's if only that is held."""
+        if pointer := library.lanternway_document(self._open):
+            return take(pointer)
+        raise NoListError(self.status().error or "no list may be used now")
+
+    def split_document(self, period: int) -> str | None:
+        """The signed text of the list of this period among the status's splits."""
+        pointer = library.lanternway_split_document(self._open, whole(period))
+        return take(pointer) if pointer else None
+
+    def set_reach(self, family: Family | None = None, ports: Iterable[int] = ()) -> None:
+        """Starts paths only at guards that the app can connect to. With no arguments, it can reach all."""
+        reach = " ".join([family or "", *(str(whole(port)) for port in ports)])
+        if refusal := library.lanternway_set_reach(self._open, text(reach)):
+            raise InputError(take(refusal))
+
+    def set_dormant(self, dormant: bool) -> None:
+        """A dormant client sends nothing by itself. On waking it catches up at once."""
+        library.lanternway_set_dormant(self._open, dormant)
+
+    def set_clock_offset(self, offset_ms: int) -> None:
+        """Has the client add this to the system's time, in place of any earlier offset."""
+        answer(library.lanternway_set_clock_offset(self._open, whole(offset_ms, least=-(2**63))))
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Stores what is held. It is needed only if the status has `unsaved`."""
+        self._finish(library.lanternway_flush(self._open), timeout)
+
+    @property
+    def _open(self) -> Handle:
+        if handle := self._handle:
+            return handle
+        raise Error("the client is closed")
+
+    def _finish(self, task: int, timeout: float | None) -> Any:
+        try:
+            end = time.monotonic() + (math.inf if timeout is None else timeout)
+            while self._open:
+                left_ms = max(0, 1000 * (end - time.monotonic()))
+                if outcome := library.lanternway_task_wait(task, math.ceil(min(left_ms, _SLICE_MS))):
+                    return answer(outcome)
+                if not left_ms:
+                    cause = self.status().error
+                    raise TimeoutError(f"gave up after {timeout} s" + (f": {cause}" if cause else ""))
+        finally:
+            library.lanternway_task_free(task)
+
+
+def _names(names: Iterable[str]) -> list[str]:
+    """A lone string is one name, not a list of its letters."""
+    return [names] if isinstance(names, str) else list(names)
+
+
+def _status(fields: dict[str, Any]) -> Status:
+    fields["clock"] = fields["clock"] and WrongClock(**fields["clock"])
+    fields["splits"] = [Split(**it) for it in fields["splits"]]
+    return Status(**fields)

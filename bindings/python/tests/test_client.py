@@ -1,0 +1,141 @@
+"""Tests the installed package, in the folder of the network that .ci/bindings runs."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import lanternway
+import pytest
+from lanternway import Client, InputError, NoGuardError, NoListError
+
+NETWORK = "network.toml"
+PATIENCE = 60
+
+
+@pytest.fixture(scope="module")
+def client() -> Iterator[Client]:
+    """One whose list has the real relay."""
+    with Client(NETWORK) as client:
+        period = 0
+        for _ in range(30):
+            period = client.list_after(period, PATIENCE).period or 0
+            if client.status().proves_keys and any(it.capabilities for it in client.relays()):
+                break
+        yield client
+
+
+@pytest.fixture
+def silent() -> Iterator[socket.socket]:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(PATIENCE)
+        yield server
+
+
+def proxy_at(server: socket.socket) -> str:
+    return f"socks5h://127.0.0.1:{server.getsockname()[1]}"
+
+
+def test_a_path_is_of_listed_relays(client: Client) -> None:
+    path = client.path(443)
+    addresses = {it.addresses[0] for it in (path.guard, path.middle, path.exit)}
+    assert len(addresses) == 3 and all(it in client.document() for it in addresses)
+    assert client.params()["key-proofs"] == 1 and client.int_params() == {}
+    assert client.status().splits == [] and client.split_document(1) is None
+
+
+def test_a_map_client_requires_a_capability_and_gets_the_second_key(client: Client) -> None:
+    hop = client.path(443, exit_requiring="udp").exit
+    assert hop.capabilities == ["flow.2", "udp"] and hop.onion_key is None
+    proof = Path(f"relay/proofs/{hop.period}").read_bytes()
+    assert client.keys(hop, proof).second_key == Path("second.pub").read_text().strip("=\n")
+    with pytest.raises(lanternway.ProofError):
+        client.keys(hop, proof.replace(b"second-key", b"second-kez"))
+    with pytest.raises(lanternway.NoRelayError):
+        client.path(443, exit_requiring=["udp", "other"])
+    with pytest.raises(NoGuardError):
+        client.path(443, requiring=["other"])
+
+
+def test_guards_and_reach_decide_the_first_hop(client: Client, tmp_path: Path) -> None:
+    with Client(network=Path(NETWORK).read_text(), state_dir=tmp_path, dormant=True) as own:
+        with pytest.raises(NoListError):
+            own.document()
+        assert own.refresh(PATIENCE).via == "snapshot"
+        first, second, third = own.guards()
+        assert own.relay(first.id) == own.relay(first.addresses[0]) == first
+        assert own.path(443).guard.id == first.id
+        assert own.path(443, avoiding=[first.id]).guard.id == second.id
+        assert own.path(443, from_guard=third.id).guard.id == third.id
+        assert own.choose("exit", port=443, apart_from=[first.id]).id != first.id
+        own.set_reach("ipv6", [1])
+        with pytest.raises(NoGuardError):
+            own.path(443)
+        own.flush()
+    with Client(NETWORK, state_dir=tmp_path, dormant=True) as again:
+        assert again.guards()[0] == first
+        again.set_clock_offset(86_400_000)
+        with pytest.raises(NoListError):
+            again.path(443)
+
+
+def test_the_annex_needs_whole_lists(client: Client) -> None:
+    with pytest.raises(lanternway.NoAnnexError, match="whole_lists"):
+        client.details()
+    with Client(NETWORK, whole_lists=True) as whole:
+        whole.refresh(PATIENCE)
+        assert "Capable" in [it.nickname for it in whole.details(PATIENCE)]
+
+
+def test_bad_input_is_named(client: Client) -> None:
+    with pytest.raises(InputError, match="line 1"):
+        Client(network="format = ")
+    with pytest.raises(InputError, match="SOCKS5"):
+        Client(NETWORK, proxy="http://127.0.0.1:1")
+    for port in 0, -1, 65536 + 443:
+        with pytest.raises(InputError):
+            client.path(port)
+    with pytest.raises(InputError, match="zero byte"):
+        client.relay(client.guards()[0].id + "\0")
+    with pytest.raises(InputError, match="out of range"):
+        client.list_after(2**64)
+
+
+def test_ctrl_c_ends_a_long_call(silent: socket.socket) -> None:
+    script = f"""
+import lanternway, signal
+signal.signal(signal.SIGINT, signal.default_int_handler)
+client = lanternway.Client({NETWORK!r}, proxy={proxy_at(silent)!r})
+client.list_after()"""
+    child = subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.PIPE, text=True)
+    try:
+        with silent.accept()[0]:
+            child.send_signal(signal.SIGINT)
+            assert "KeyboardInterrupt" in child.communicate(timeout=PATIENCE)[1]
+    finally:
+        child.kill()
+
+
+def test_a_timeout_or_another_threads_close_ends_a_long_call(silent: socket.socket) -> None:
+    own = Client(NETWORK, proxy=proxy_at(silent), dormant=True)
+    with ThreadPoolExecutor() as pool:
+        refresh = pool.submit(own.refresh, PATIENCE)
+        with silent.accept()[0]:
+            with pytest.raises(TimeoutError):
+                own.list_after(timeout=0.01)
+            own.close()
+            with pytest.raises(lanternway.Error, match="closed"):
+                refresh.result()
+
+
+def test_a_forked_child_is_told_to_open_its_own(client: Client) -> None:
+    if (child := os.fork()) == 0:
+        try:
+            client.refresh()
+        finally:
+            os._exit("before a fork" not in str(sys.exc_info()[1]))
+    assert os.waitpid(child, 0)[1] == 0

@@ -1,0 +1,117 @@
+//! The client for Kotlin and Swift. UniFFI generates their code from this file and the records.
+
+use std::collections::HashMap;
+
+use crate::{
+    Choice, Details, Failure, Hop, Keys, Options, Path, Reach, Refresh, Relay, Route, Session,
+    Status,
+};
+
+/// Fetches and verifies the list, and keeps it current on a thread of its own. Any thread may use it.
+#[derive(uniffi::Object)]
+struct Client(Session);
+
+#[uniffi::export]
+impl Client {
+    /// Reads the state folder, and doesn't wait for a list.
+    #[uniffi::constructor]
+    fn new(options: Options) -> Result<Self, Failure> {
+        Session::open(options).map(Self)
+    }
+
+    /// Brings the client up to the current period, even if it is dormant.
+    async fn refresh(&self) -> Result<Refresh, Failure> {
+        self.0.start(|app| async move { app.refresh().await }).await
+    }
+
+    /// Waits until a list of a later period is in use. With 0, any list will do.
+    async fn list_after(&self, period: u64) -> Result<Status, Failure> {
+        (self
+            .0
+            .start(|app| async move { Ok(app.list_after(period).await) }))
+        .await
+    }
+
+    /// What the client holds, and how it fares.
+    fn status(&self) -> Result<Status, Failure> {
+        Ok(self.0.app()?.status())
+    }
+
+    /// A path from the first of the client's guards that fits the route.
+    fn path(&self, route: &Route) -> Result<Path, Failure> {
+        self.0.app()?.path(route)
+    }
+
+    /// One hop.
+    fn choose(&self, choice: &Choice) -> Result<Hop, Failure> {
+        self.0.app()?.choose(choice)
+    }
+
+    /// What a hop must authenticate with, given the proof that it sent, if it needs one.
+    fn keys(&self, hop: &Hop, proof: Vec<u8>) -> Result<Keys, Failure> {
+        self.0.app()?.keys(&hop.target, &proof)
+    }
+
+    /// The three guards that the client prefers among those that it can use, the best first.
+    fn guards(&self) -> Result<Vec<Relay>, Failure> {
+        self.0.app()?.guards()
+    }
+
+    /// The relays that paths may use.
+    fn relays(&self) -> Result<Vec<Relay>, Failure> {
+        self.0.app()?.relays()
+    }
+
+    /// The one among them that has this id or first address.
+    fn relay(&self, name: &str) -> Result<Option<Relay>, Failure> {
+        self.0.app()?.relay(name)
+    }
+
+    /// Fetches the annex. Where relays prove their keys, that needs whole lists.
+    async fn details(&self) -> Result<Vec<Details>, Failure> {
+        self.0.start(|app| async move { app.details().await }).await
+    }
+
+    /// The network's parameters. None is zero.
+    fn params(&self) -> Result<HashMap<String, u32>, Failure> {
+        self.0.app()?.params()
+    }
+
+    /// The parameters that may be zero or negative.
+    fn int_params(&self) -> Result<HashMap<String, i32>, Failure> {
+        self.0.app()?.int_params()
+    }
+
+    /// The list's signed text, or the map's if only that is held.
+    fn document(&self) -> Result<String, Failure> {
+        self.0.app()?.document()
+    }
+
+    /// The signed text of the list of this period among the status's splits.
+    fn split_document(&self, period: u64) -> Result<Option<String>, Failure> {
+        Ok(self.0.app()?.split_document(period))
+    }
+
+    /// Starts paths only at guards that the app can connect to.
+    async fn set_reach(&self, reach: Reach) -> Result<(), Failure> {
+        (self
+            .0
+            .start(|app| async move { app.set_reach(reach).await }))
+        .await
+    }
+
+    /// A dormant client sends nothing by itself. On waking it catches up at once.
+    fn set_dormant(&self, dormant: bool) -> Result<(), Failure> {
+        self.0.app().map(|app| app.set_dormant(dormant))
+    }
+
+    /// Has the client add this to the system's time, in place of any earlier offset.
+    fn set_clock_offset(&self, offset_ms: i64) -> Result<(), Failure> {
+        self.0.app()?.set_clock_offset(offset_ms)
+    }
+
+    /// Stores what is held. It is needed only if the status has `unsaved`.
+    async fn flush(&self) -> Result<(), Failure> {
+        self.0.start(|app| async move { app.flush().await }).await
+    }
+}
