@@ -31,8 +31,8 @@ class Map:
         line = parts_line([sha256(self.header.encode()).digest(), sha256(the_map).digest(), self.root])
         return finish(self.midstate, f"\n{line}\n".encode())
 
-    def check_proof(self, position: int, proof: bytes) -> tuple[str, str]:
-        """The id and the onion key, if they are those of the entry at this position."""
+    def check_proof(self, position: int, proof: bytes) -> tuple[str, ...]:
+        """The id, the onion key and any second key, if they are those of the entry at this position."""
         end = 50 + int.from_bytes(proof[48:50])
         if len(proof) < end or (len(proof) - end) % 32 or not 0 <= position < len(self.entries):
             raise ValueError("false key proof")
@@ -42,7 +42,8 @@ class Map:
             != self.root
         ):
             raise ValueError("false key proof")
-        return spell(proof[:16]), spell(proof[16:48])
+        second = re.findall(r"\A\nsecond-key (\S{43})(?:\n|\Z)", proof[50:end].decode())
+        return spell(proof[:16]), spell(proof[16:48]), *second
 
 
 def climb(leaf: bytes, position: int, count: int, path: list[bytes]) -> bytes:

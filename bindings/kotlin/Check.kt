@@ -21,6 +21,9 @@ suspend fun main() {
         check(path.exit.addresses[0] in client.document() && client.splitDocument(period) == null)
         check(client.choose(Choice(Position.MIDDLE, apartFrom = listOf(path.guard.id))).id != path.guard.id)
         fails<Failure.NoGuard>("guards") { client.path(Route(443u, fromGuard = "127.0.0.1:1")) }
+        val capable = client.path(Route(443u, exitRequiring = listOf("udp"))).exit
+        val keys = client.keys(capable, java.io.File("relay/proofs/${capable.period}").readBytes())
+        check(java.io.File("second.pub").readText().startsWith(keys.secondKey!!))
         fails<Failure.Proof>("no key proof") { client.keys(path.exit, byteArrayOf()) }
         check(client.params()["key-proofs"] == 1u && client.intParams().isEmpty())
         check(client.details().size >= client.relays().size)

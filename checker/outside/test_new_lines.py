@@ -53,6 +53,9 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
     assert len(lines(file, "votes")[0]) == 1 + 9, "release 0.4 reads the votes of the five"
     assert lines(file, "merge") == [["4"]]
     assert not any(lines(file, keyword) for keyword in ("log", "parts", "int-param"))
+    (net.folder / "second.pub").write_text("07" * 32)
+    extras = "--capabilities", "udp", "--second-key", net.folder / "second.pub"
+    net.upload("capable", early[0], *extras, expect=1)
 
     for node in late:
         node.kill()
@@ -64,6 +67,7 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
     assert shown["int_params"] == {"bias": -5, "floor": 0}
 
     configure(early, 'int_params = { bias = "unset" }')
+    net.upload("capable", early[0], *extras)
     before, count = last_entry(file), 0
     while last_entry(file) == before:
         for number in range(count, count := 2 * count + 8):
@@ -71,6 +75,7 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
         file = fetch_by_each_release_from_each(net, "delta")
     file = fetch_by_each_release_from_each(net, "delta")
     assert lines(file, "int-param") == [["floor", "0"]]
+    assert b" can=udp\nsecond-key BwcH" in file
     verify_in_python(net, period_of(file))
     succeed("audit", "chain", "--network", net.network_file)
     assert not list(net.folder.rglob("*.damaged"))

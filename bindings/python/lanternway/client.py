@@ -1,13 +1,11 @@
 """The client."""
 
-from __future__ import annotations
-
 import math
 import os
 import pathlib
 import time
 from collections.abc import Iterable
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 from ._calls import Handle, answer, encode, library, take, text, whole
 from .errors import Error, InputError, NoListError
@@ -69,7 +67,7 @@ class Client:
             checks_clock=checks_clock,
         )
 
-    def __enter__(self) -> Client:
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -103,6 +101,8 @@ class Client:
         *,
         stable: bool = False,
         exit_family: Family | None = None,
+        requiring: Iterable[str] = (),
+        exit_requiring: Iterable[str] = (),
         avoiding: Iterable[str] = (),
         from_guard: str | None = None,
     ) -> Path:
@@ -110,6 +110,7 @@ class Client:
 
         stable: use only relays that stay up for long.
         exit_family: the destination's kind of address, if it has only one.
+        requiring, exit_requiring: the capabilities that every hop, or the exit, must announce.
         avoiding: the ids of guards that the app has failed to reach.
         from_guard: the id or first address of a guard that the app keeps by itself.
         """
@@ -117,6 +118,8 @@ class Client:
             port=port,
             stable=stable,
             exit_family=exit_family,
+            requiring=_names(requiring),
+            exit_requiring=_names(exit_requiring),
             avoiding=_names(avoiding),
             from_guard=from_guard,
         )

@@ -62,6 +62,8 @@ class Relay:
     version: str
     policy: str
     family: str | None
+    capabilities: list[str]
+    second_key: str | None
 
 
 @dataclass(slots=True)
@@ -71,6 +73,7 @@ class Hop:
     id: str
     onion_key: str | None
     addresses: list[str]
+    capabilities: list[str]
     period: int
     needs_proof: bool
     target: str = field(repr=False)
@@ -91,6 +94,7 @@ class Keys:
 
     id: str
     onion_key: str
+    second_key: str | None
 
 
 @dataclass(slots=True)

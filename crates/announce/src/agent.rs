@@ -67,6 +67,8 @@ pub struct Agent {
     promised: Option<Descriptor>,
     /// The document on which an onion key was last uploaded alone in vain.
     key_alone_failed: Option<Period>,
+    /// While the network takes no capabilities or second key, the relay is listed without them.
+    omits_extras: bool,
 }
 
 impl Agent {
@@ -101,6 +103,7 @@ impl Agent {
             note_failure: Box::new(|_, _| {}),
             promised: None,
             key_alone_failed: None,
+            omits_extras: false,
         }
     }
 
@@ -221,6 +224,9 @@ impl Agent {
         loop {
             if let Some(document) = newest() {
                 self.go_by(&document);
+                if self.has_wrong_extras() {
+                    self.revise_above(self.revision());
+                }
                 let own = self.signed.profile();
                 if own.standing != Standing::Retired
                     && listing::is_retired(&document, &own.identity)
@@ -477,6 +483,9 @@ impl Agent {
     fn sign_above(&mut self, mut descriptor: Descriptor, revision: u32) {
         descriptor.profile.revision = revision.saturating_add(1);
         descriptor.published = system_time();
+        if self.omits_extras {
+            descriptor.profile.extras = Default::default();
+        }
         let sign = |statement: &_| self.key.sign(statement);
         self.signed = descriptor.sign_with(self.trust.network(), sign);
     }

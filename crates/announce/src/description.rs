@@ -67,6 +67,7 @@ pub fn describe(
         probe_port: None,
         contact: None,
         standing: Standing::Active,
+        extras: Default::default(),
     };
     set_addresses(&mut profile, addresses);
     Descriptor {

@@ -27,6 +27,7 @@ pub(crate) fn replaced_alone(
         version: last.version.clone(),
         policy: last.policy.clone(),
         contact: last.contact.clone(),
+        extras: last.extras.clone(),
         // A first family takes room in any case.
         family: last.family.and(family_of.profile.family),
         ..own.profile.clone()

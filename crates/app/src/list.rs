@@ -77,6 +77,8 @@ fn describe(relay: &LeanEntry) -> Relay {
         onion_key: (!relay.lacks_keys()).then(|| relay.onion_key.to_string()),
         addresses: relay.addresses().map(|it| it.to_string()).collect(),
         flags: relay.flags.names().map(Into::into).collect(),
+        second_key: relay.second_key().map(|it| it.to_string()),
+        capabilities: relay.capabilities().map(Into::into).collect(),
         weight: relay.weight,
         version: relay.version.as_str().into(),
         policy: relay.policy.as_str().into(),

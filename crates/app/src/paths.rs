@@ -12,7 +12,12 @@ impl App {
     pub fn path(&self, route: &Route) -> Result<Path> {
         let ids = route.avoiding.iter().map(|id| id.parse::<Fingerprint>());
         let unreachable: Vec<_> = ids.collect::<Result<_, _>>().map_err(Failure::input)?;
-        let mut wanted = client::Route::to(checked_port(route.port)?).avoiding(&unreachable);
+        let set_of = |names: &[String]| names.join(",").parse().map_err(Failure::input);
+        let (of_all, of_exit) = (set_of(&route.requiring)?, set_of(&route.exit_requiring)?);
+        let mut wanted = client::Route::to(checked_port(route.port)?)
+            .avoiding(&unreachable)
+            .requiring(&of_all)
+            .exit_requiring(&of_exit);
         let directory = self.client.directory()?;
         if route.stable {
             wanted = wanted.stable();
@@ -60,6 +65,7 @@ impl App {
         Ok(Keys {
             id: keys.id.to_string(),
             onion_key: keys.onion_key.to_string(),
+            second_key: keys.second_key().map(|it| it.to_string()),
         })
     }
 }
@@ -69,6 +75,7 @@ fn describe(relay: &LeanEntry, target: &Target) -> Hop {
         id: relay.id.to_string(),
         onion_key: (!target.needs_proof()).then(|| relay.onion_key.to_string()),
         addresses: target.addresses().iter().map(ToString::to_string).collect(),
+        capabilities: relay.capabilities().map(Into::into).collect(),
         period: target.period().0,
         needs_proof: target.needs_proof(),
         target: hex::encode(binary::encode(target)),

@@ -90,6 +90,10 @@ pub struct Relay {
     pub policy: String,
     /// What the relays of one operator have in common, within this list.
     pub family: Option<String>,
+    /// What it says that it can do.
+    pub capabilities: Vec<String>,
+    /// Where relays prove their keys, only its proof has this.
+    pub second_key: Option<String>,
 }
 
 /// Three relays of different families and subnets.
@@ -114,6 +118,8 @@ pub struct Hop {
     pub onion_key: Option<String>,
     /// Where it listens, IPv4 first.
     pub addresses: Vec<String>,
+    /// What it says that it can do.
+    pub capabilities: Vec<String>,
     /// The period of the list that it was chosen from, and whose proof it must give.
     pub period: u64,
     /// Whether to ask it for a proof of its keys.
@@ -130,6 +136,8 @@ pub struct Keys {
     pub id: String,
     /// Its X25519 key.
     pub onion_key: String,
+    /// Its second key, if it announces one.
+    pub second_key: Option<String>,
 }
 
 /// What the annex says of a relay.

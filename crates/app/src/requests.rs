@@ -74,6 +74,12 @@ pub struct Route {
     /// The destination's kind of address, if it has only one.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub exit_family: Option<Family>,
+    /// The capabilities that every hop must announce.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub requiring: Vec<String>,
+    /// Those that the exit must.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub exit_requiring: Vec<String>,
     /// The ids of guards that the app has failed to reach.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub avoiding: Vec<String>,

@@ -52,7 +52,9 @@ pub use error::{NoList, RefreshError, Unusable};
 pub use import::{ImportError, Imported};
 pub use lanternway_files::config::FileError;
 pub use lanternway_format::parts::EntryKeys;
-pub use lanternway_format::{self as format, Fingerprint, LeanEntry, MirrorUrl as Mirror, Period};
+pub use lanternway_format::{
+    self as format, Capabilities, Fingerprint, LeanEntry, MirrorUrl as Mirror, Period,
+};
 #[cfg(not(target_family = "wasm"))]
 pub use lanternway_net::{Binding, ProxyError, Socks5, Tcp};
 pub use lanternway_net::{Connecting, Endpoint, EndpointError, Host, Roots, Stream, Transport};

@@ -3,7 +3,9 @@
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
-use lanternway_format::{AgeError, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role};
+use lanternway_format::{
+    AgeError, Capabilities, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role,
+};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
@@ -61,6 +63,8 @@ pub struct Route<'a> {
     family: Option<Family>,
     unreachable: &'a [Fingerprint],
     guard: Option<&'a LeanEntry>,
+    of_all: Option<&'a Capabilities>,
+    of_exit: Option<&'a Capabilities>,
 }
 
 impl<'a> Route<'a> {
@@ -72,6 +76,8 @@ impl<'a> Route<'a> {
             family: None,
             unreachable: &[],
             guard: None,
+            of_all: None,
+            of_exit: None,
         }
     }
 
@@ -87,6 +93,19 @@ impl<'a> Route<'a> {
         Self { family, ..self }
     }
 
+    /// Only over relays that announce all of these. No new guard is drawn for that, since any relay can announce
+    /// anything.
+    pub fn requiring(self, capabilities: &'a Capabilities) -> Self {
+        let of_all = Some(capabilities);
+        Self { of_all, ..self }
+    }
+
+    /// The same for the exit alone.
+    pub fn exit_requiring(self, capabilities: &'a Capabilities) -> Self {
+        let of_exit = Some(capabilities);
+        Self { of_exit, ..self }
+    }
+
     /// From a guard that the program keeps by itself, as in [`Directory::path_from`].
     pub fn starting_at(self, guard: &'a LeanEntry) -> Self {
         let guard = Some(guard);
@@ -99,6 +118,11 @@ impl<'a> Route<'a> {
             unreachable,
             ..self
         }
+    }
+
+    /// Whether a relay has what every hop needs.
+    fn accepts(&self, relay: &LeanEntry) -> bool {
+        relay.flags.contains(self.needed) && self.of_all.is_none_or(|it| relay.has_capabilities(it))
     }
 }
 
@@ -114,7 +138,7 @@ pub enum ChoiceError {
     /// None of the client's 16 guards may be used. Others are not tried, or whoever can cut a client
     /// off from its guards could lead it to their own.
     #[error(
-        "none of this client's guards is running and within its reach, or all were passed over"
+        "none of this client's guards is running, within its reach and fit for this path, or all were passed over"
     )]
     NoGuard,
 }
@@ -143,9 +167,8 @@ impl Directory {
     /// A path from the first of the client's guards that fits `route`.
     pub fn path_for(&self, route: Route<'_>) -> Result<Path<'_>, ChoiceError> {
         self.document()?;
-        let fits = |guard: &&LeanEntry| {
-            guard.flags.contains(route.needed) && !route.unreachable.contains(&guard.id)
-        };
+        let fits =
+            |guard: &&LeanEntry| route.accepts(guard) && !route.unreachable.contains(&guard.id);
         if let Some(own) = route.guard {
             // The entry may be from an earlier list, and only this one says what the relay is now.
             let guard = self.listed(own).filter(|it| self.admits(Hop::Guard, it));
@@ -190,11 +213,12 @@ impl Directory {
         route: Route<'_>,
     ) -> Result<Path<'a>, ChoiceError> {
         let (last, rng) = (Hop::Exit { port: route.port }, &mut crate::random::rng());
-        let suits = |hop, relay: &LeanEntry| {
-            relay.flags.contains(route.needed) && self.can_be(hop, relay, &[guard])
-        };
+        let suits =
+            |hop, relay: &LeanEntry| route.accepts(relay) && self.can_be(hop, relay, &[guard]);
         let is_exit = |relay: &LeanEntry| {
-            suits(last, relay) && route.family.is_none_or(|family| family.is_of(relay))
+            suits(last, relay)
+                && route.family.is_none_or(|family| family.is_of(relay))
+                && route.of_exit.is_none_or(|it| relay.has_capabilities(it))
         };
         let leads_to = |exit: &LeanEntry, relay: &LeanEntry| {
             suits(Hop::Middle, relay) && self.fits(Hop::Middle, relay, exit)

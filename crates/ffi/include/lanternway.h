@@ -61,8 +61,8 @@ char *lanternway_wait(const lanternway_client *client, uint64_t after_period, ui
 /* Chooses a path to a destination port, from the first of the client's guards. unreachable is NULL,
  * or the ids of guards to pass over, with spaces between them.
  * Gives JSON: either error, or guard, middle and exit, each with id, onion_key, addresses, period,
- * needs_proof and target. If needs_proof is true, onion_key is null, and id is a stand-in that is good
- * only for unreachable, in that period. lanternway_keys then gives both. */
+ * capabilities, needs_proof and target. If needs_proof is true, onion_key is null, and id is a stand-in
+ * that is good only for unreachable, in that period. lanternway_keys then gives both. */
 char *lanternway_path(const lanternway_client *client, const char *unreachable, uint16_t port);
 
 /* The same. needs is NULL, or some of these words with spaces between them:
@@ -71,11 +71,13 @@ char *lanternway_path(const lanternway_client *client, const char *unreachable, 
 char *lanternway_path_with(const lanternway_client *client, const char *unreachable, uint16_t port, const char *needs);
 
 /* An ANSWER with such a path. route is JSON, and needs only port:
- *   port         the destination's
- *   stable       true or false, as above
- *   exit_family  "ipv4" or "ipv6", as above
- *   avoiding     a list of the ids of guards to pass over
- *   from_guard   the id or first address of a guard that the program keeps by itself */
+ *   port            the destination's
+ *   stable          true or false, as above
+ *   exit_family     "ipv4" or "ipv6", as above
+ *   requiring       a list of the capabilities that every hop must announce
+ *   exit_requiring  the same for the exit alone
+ *   avoiding        a list of the ids of guards to pass over
+ *   from_guard      the id or first address of a guard that the program keeps by itself */
 char *lanternway_path_for(const lanternway_client *client, const char *route);
 
 /* An ANSWER with one hop. choice is JSON: position ("guard", "middle" or "exit"), port for an exit, and
@@ -83,8 +85,9 @@ char *lanternway_path_for(const lanternway_client *client, const char *route);
 char *lanternway_choose(const lanternway_client *client, const char *choice);
 
 /* ANSWERs with the relays that paths may use: all, the three guards that the client prefers, and the one
- * with this id or first address, or null. Each has id, onion_key, addresses, flags, weight, version, policy
- * and family. Where relays prove their keys, onion_key is null, and id holds only for this list. */
+ * with this id or first address, or null. Each has id, onion_key, addresses, flags, weight, version, policy,
+ * family, capabilities and second_key. Where relays prove their keys, both keys are null, and id holds
+ * only for this list. */
 char *lanternway_relays(const lanternway_client *client);
 char *lanternway_guards(const lanternway_client *client);
 char *lanternway_relay(const lanternway_client *client, const char *name);
@@ -96,7 +99,7 @@ char *lanternway_int_params(const lanternway_client *client);
 /* Checks the key proof that a hop sent for its period. target is that string of the hop; keep it on this
  * machine. If the hop needs no proof, none is read, and proof may be NULL.
  * Gives JSON: either error, which is a failed connection, or the id and the onion_key that the hop must
- * authenticate with. Ask for the proof in every handshake. */
+ * authenticate with, and its second_key or null. Ask for the proof in every handshake. */
 char *lanternway_keys(const lanternway_client *client, const char *target, const uint8_t *proof, size_t proof_length);
 
 /* Says what this program can connect to, so that paths start at such a guard: address families and

@@ -3,7 +3,8 @@
 use std::net::SocketAddrV6;
 
 use crate::{
-    Allowance, Contact, Entry, Extension, Height, LeanEntry, Nickname, Profile, PublicKey, Standing,
+    Allowance, Contact, Entry, Extension, Extras, Height, LeanEntry, Nickname, Profile, PublicKey,
+    Standing,
 };
 
 /// One entry's line of the annex. [`Entry`] and [`Profile`] describe the fields.
@@ -66,6 +67,7 @@ impl AnnexEntry {
 
     /// The whole entry, given its line of the document.
     pub fn join(self, line: &LeanEntry) -> Entry {
+        let (extras, extension) = Extras::split(&line.extension);
         Entry {
             profile: Profile {
                 role: line.role,
@@ -81,6 +83,7 @@ impl AnnexEntry {
                 probe_port: self.probe_port,
                 contact: self.contact,
                 standing: self.standing,
+                extras,
             },
             flags: line.flags,
             weight: line.weight,
@@ -89,7 +92,7 @@ impl AnnexEntry {
             bandwidth: self.bandwidth,
             allowance: self.allowance,
             second_confirmed: self.second_confirmed,
-            extension: line.extension.clone(),
+            extension,
             annex_extension: self.extension,
         }
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Digest, Entry, Height, MAX_DESCRIPTOR_BYTES, Network, Period, Profile, PublicKey, Purpose,
-    SecretKey, Signature, Statement, Timestamp,
+    Capabilities, Digest, Entry, Extras, Height, MAX_DESCRIPTOR_BYTES, Network, Period, Profile,
+    PublicKey, Purpose, SecretKey, Signature, Statement, Timestamp,
     binary::{self, BinaryError},
     descriptor_v1::DescriptorV1,
     keys::verify_all_by_zip_215,
@@ -15,6 +15,8 @@ use crate::{
 
 /// A signed descriptor's first byte.
 const VERSION: u8 = 2;
+/// That of one which ends with [`Extras`]. One without any keeps the version that release 0.4 reads.
+const EXTRAS_VERSION: u8 = 3;
 
 /// A relay's or cache's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,16 @@ impl Descriptor {
         network: &Network,
         sign: impl FnOnce(&Statement) -> Signature,
     ) -> SignedDescriptor {
-        let content = binary::encode(&(VERSION, &self));
+        let extras = &self.profile.extras;
+        let content = match extras.is_empty() {
+            true => binary::encode(&(VERSION, &self)),
+            false => binary::encode(&(
+                EXTRAS_VERSION,
+                &self,
+                extras.capabilities(),
+                extras.second_key(),
+            )),
+        };
         let digest = Digest::of(&content);
         let signature = sign(&network.statement(Purpose::Descriptor, Period(0), digest));
         SignedDescriptor {
@@ -203,6 +214,15 @@ fn decode(content: &[u8], spelling: Spelling, bytes: usize) -> Result<Descriptor
     match content {
         [] => Err(DescriptorError::TooShort(bytes)),
         [VERSION, rest @ ..] => decode_exactly(rest, spelling),
+        [EXTRAS_VERSION, rest @ ..] => {
+            let (mut descriptor, capabilities, key): (Descriptor, Capabilities, _) =
+                decode_exactly(rest, spelling)?;
+            descriptor.profile.extras = Extras::new(&capabilities, key);
+            match descriptor.profile.extras.is_empty() {
+                true => Err(DescriptorError::Spelling),
+                false => Ok(descriptor),
+            }
+        }
         [1, rest @ ..] => decode_exactly::<DescriptorV1>(rest, spelling).map(Into::into),
         [version, ..] => Err(DescriptorError::Version(*version)),
     }
@@ -227,12 +247,14 @@ pub enum DescriptorError {
     TooLarge(usize),
     #[error("the descriptor has {0} bytes, too few to hold a signature")]
     TooShort(usize),
-    #[error("the descriptor has format version {0}, and this release reads 1 and {VERSION}")]
+    #[error("the descriptor has format version {0}, and this release reads 1 to {EXTRAS_VERSION}")]
     Version(u8),
     #[error(
         "the descriptor has format version 1, which is no longer taken; upgrade the agent from release 0.1"
     )]
     Outdated,
+    #[error("this network uses merge version {0}, which lists no capabilities or second key")]
+    NoExtras(u32),
     #[error("the descriptor can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error("the descriptor is not in its one allowed encoding")]

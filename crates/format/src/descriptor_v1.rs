@@ -43,6 +43,7 @@ impl From<DescriptorV1> for Descriptor {
                 probe_port: None,
                 contact: None,
                 standing: Standing::Active,
+                extras: Default::default(),
             },
             published: old.published,
             bandwidth: old.bandwidth,

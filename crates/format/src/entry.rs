@@ -10,7 +10,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, ExitPolicy, Extension, FieldError, Fingerprint, Height, Nickname, PublicKey, Word,
+    Contact, ExitPolicy, Extension, Extras, FieldError, Fingerprint, Height, Nickname, PublicKey,
+    Word,
 };
 
 /// The word that follows an entry's contact in the annex, if scanners gave it its weight.
@@ -145,6 +146,9 @@ pub struct Profile {
     pub contact: Option<Contact>,
     /// Whether it stays.
     pub standing: Standing,
+    /// Its capabilities and second key. A descriptor that has any carries them last, in its version 3.
+    #[serde(skip)]
+    pub extras: Extras,
 }
 
 impl Profile {

@@ -239,7 +239,7 @@ impl Entry {
             version: profile.version.clone(),
             policy: profile.policy.clone(),
             family,
-            extension: self.extension.clone(),
+            extension: profile.extras.beside(&self.extension),
         }
     }
 
@@ -261,7 +261,8 @@ impl Entry {
         let own = &self.profile;
         (*role, *id, onion_key) == (own.role, self.id(), &own.onion_key)
             && (*ipv4, *ipv6, *family) == (own.ipv4, self.listed_ipv6(), own_family)
-            && (*flags, *weight, extension) == (self.flags, self.weight, &self.extension)
+            && (*flags, *weight) == (self.flags, self.weight)
+            && *extension == own.extras.beside(&self.extension)
             && (version, policy) == (&own.version, &own.policy)
     }
 
@@ -283,7 +284,7 @@ pub trait Listed {
     fn id(&self) -> Fingerprint;
     /// Relay or cache.
     fn role(&self) -> Role;
-    /// What follows its known fields in the document.
+    /// What follows its known fields in the document. A whole entry keeps its [`Extras`](crate::Extras) apart.
     fn extension(&self) -> &Extension;
 }
 

@@ -66,7 +66,8 @@ pub fn entry_bytes(profile: &Profile) -> (usize, usize) {
         + number
         + (1 + profile.version.as_str().len())
         + (1 + profile.policy.as_str().len())
-        + optional(profile.family.is_some(), base64(16));
+        + optional(profile.family.is_some(), base64(16))
+        + profile.extras.text_bytes();
     let contact = profile
         .contact
         .as_ref()

@@ -59,6 +59,7 @@ pub fn descriptor(number: u32, published: Timestamp) -> Descriptor {
         probe_port: None,
         contact: None,
         standing: Standing::Active,
+        extras: Default::default(),
     };
     Descriptor {
         profile,

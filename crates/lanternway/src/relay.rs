@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use clap::{ArgGroup, Args};
-use lanternway_format::{Contact, ExitPolicy, Fingerprint, Nickname, Standing, Word};
+use lanternway_format::{Capabilities, Contact, ExitPolicy, Fingerprint, Nickname, Standing, Word};
 use lanternway_net::Endpoint;
 use lanternway_relay::{Outcome, Relay, Settings};
 use serde_json::json;
@@ -41,6 +41,12 @@ pub struct Options {
     /// The public half of the relay's X25519 key, which is read again when it changes
     #[arg(long, value_name = "FILE")]
     onion_key: Option<PathBuf>,
+    /// Another public key of 32 bytes, in base64 or hexadecimal, which is read again when it changes
+    #[arg(long, value_name = "FILE")]
+    second_key: Option<PathBuf>,
+    /// What the relay's software can do, such as flow.2,udp. A client's path can require these
+    #[arg(long, value_name = "NAMES")]
+    capabilities: Option<Capabilities>,
     /// The version of the relay's own software, if not this program's
     #[arg(long, value_name = "VERSION")]
     relay_version: Option<Word>,
@@ -95,7 +101,11 @@ impl Options {
             self.standing(),
         );
         let key = self.identity_key.as_deref();
-        let mut relay = Relay::open(network, &self.dir, key, standing == Standing::Active)?;
+        let mut relay = Relay::open(network, &self.dir, key, standing == Standing::Active)?
+            .capabilities(self.capabilities.clone().unwrap_or_default());
+        if let Some(file) = &self.second_key {
+            relay = relay.second_key(file);
+        }
         if let Some(name) = &self.authority {
             relay.prefer(name.clone()).await?;
         }

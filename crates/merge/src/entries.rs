@@ -1,9 +1,9 @@
 //! Merges the list. Listing is not an opinion: it is the parent's entries plus every upload.
 
-use std::{cell::LazyCell, collections::BTreeMap, ops::Deref};
+use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, ops::Deref};
 
 use lanternway_format::{
-    Body, Descriptor, Entry, ExitPolicy, Fingerprint, Flags, Hit, Network, Profile, Role,
+    Body, Descriptor, Entry, ExitPolicy, Extras, Fingerprint, Flags, Hit, Network, Profile, Role,
     SignedDescriptor, Standing,
     admission::{Crowding, params::Rules},
 };
@@ -82,9 +82,13 @@ pub(crate) fn merge<'a>(
             }
             fits
         });
-        let mut entry = match (before, upload) {
-            (_, Some(upload)) => apply(version, &rules, &vocabulary, before, upload),
-            (Some(before), None) => before.clone(),
+        let seen = before.map(|it| seen_by(version, it, |it| &mut it.profile));
+        let mut entry = match (seen, upload) {
+            (seen, Some(upload)) => {
+                let upload = seen_by(version, upload, |it| &mut it.profile);
+                apply(version, &rules, &vocabulary, seen.as_deref(), &upload)
+            }
+            (Some(before), None) => before.into_owned(),
             (None, None) => continue,
         };
         // Drop any fields that a later merge version added, since these rules can't keep them up to date.
@@ -118,6 +122,20 @@ pub(crate) fn merge<'a>(
     if version >= Version::V5 {
         body.add_sanctioned(&hits::of_unlisted(old, body, &dropped));
     }
+}
+
+/// An entry or an upload as a merge sees it. After an order back to version 4, either may have extras, which that
+/// version neither lists nor charges for.
+fn seen_by<T: Clone>(
+    version: Version,
+    whole: &T,
+    profile: impl Fn(&mut T) -> &mut Profile,
+) -> Cow<'_, T> {
+    let mut seen = Cow::Borrowed(whole);
+    if (version as u32) < Extras::MERGE_VERSION {
+        profile(seen.to_mut()).extras = Extras::default();
+    }
+    seen
 }
 
 /// Each relay's upload of the highest rank, if above the parent's; on a tie the smaller digest.

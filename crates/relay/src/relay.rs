@@ -14,8 +14,8 @@ use lanternway_announce::{
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Descriptor, Document, Fingerprint, Network, Period, PublicKey, Role, Standing, Timestamp,
-    Trust, Word,
+    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey, Role,
+    Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use tokio::net::TcpListener;
@@ -25,7 +25,7 @@ use tracing::{info, warn};
 use crate::documents::Documents;
 use crate::farewell::Known;
 use crate::folder::Folder;
-use crate::key_watch::{await_other_identity, follow_onion_key};
+use crate::key_watch::{await_other_identity, follow_keys};
 use crate::proofs::Prover;
 use crate::{KeyProofs, RelayError, Settings, keys, read_evidence};
 
@@ -39,6 +39,8 @@ pub struct Relay {
     documents: OnceLock<Documents>,
     authority: Option<Word>,
     proofs: KeyProofs,
+    capabilities: Capabilities,
+    second_key: Option<PathBuf>,
 }
 
 /// An upload that has its receipt.
@@ -91,7 +93,25 @@ impl Relay {
             folder,
             authority: None,
             proofs: KeyProofs::default(),
+            capabilities: Capabilities::default(),
+            second_key: None,
         })
+    }
+
+    /// Announces what the relay's software can do, so that a path can require it.
+    #[must_use]
+    pub fn capabilities(self, capabilities: Capabilities) -> Self {
+        Self {
+            capabilities,
+            ..self
+        }
+    }
+
+    /// Announces the 32 bytes of public key in this file, which is read and watched as [the onion key's](Settings) is.
+    #[must_use]
+    pub fn second_key(self, file: impl Into<PathBuf>) -> Self {
+        let second_key = Some(file.into());
+        Self { second_key, ..self }
     }
 
     /// Its name in the document.
@@ -257,7 +277,7 @@ impl Relay {
             Description::from(self.descriptor(settings, addresses.current(), listening)?);
         let agent = self.agent(description.clone())?;
         let probes = agent.responder().serve(listener);
-        let (onion_key, log) = (|| self.onion_key(settings), agent.probe_log());
+        let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
         let period = self.network.schedule().length;
         let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
         tokio::select! {
@@ -265,7 +285,7 @@ impl Relay {
             never = self.documents()?.keep_proved(prover) => match never {},
             never = self.documents()?.follow() => match never {},
             never = addresses.follow(&description) => match never {},
-            never = follow_onion_key(onion_key, &description, &log, period) => match never {},
+            never = follow_keys(keys, &description, &log, period) => match never {},
             error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
             result = work(agent) => result,
         }
@@ -289,7 +309,7 @@ impl Relay {
         if settings.onion_key.is_none() {
             config::read_or_create_key(&self.folder.onion_file())?;
         }
-        profile.onion_key = self.onion_key(settings)?;
+        (profile.onion_key, profile.extras) = self.read_keys(settings)?;
         profile.policy = settings.exit_policy.clone();
         profile.contact = settings.contact.clone();
         profile.version = settings
@@ -323,11 +343,14 @@ impl Relay {
         Ok(descriptor)
     }
 
-    fn onion_key(&self, settings: &Settings) -> Result<PublicKey, FileError> {
-        match &settings.onion_key {
-            Some(path) => keys::read_onion_key(path),
-            None => self.folder.onion_key(),
-        }
+    fn read_keys(&self, settings: &Settings) -> Result<(PublicKey, Extras), FileError> {
+        let onion_key = match &settings.onion_key {
+            Some(path) => keys::read_onion_key(path)?,
+            None => self.folder.onion_key()?,
+        };
+        let second = self.second_key.as_deref().map(keys::read_onion_key);
+        let extras = Extras::new(&self.capabilities, second.transpose()?);
+        Ok((onion_key, extras))
     }
 
     /// Notes the retirement in the folder, so that a supervisor's restarts bother no authority.

@@ -149,6 +149,7 @@ impl Importer {
             probe_port: None,
             contact: None,
             standing: Standing::Active,
+            extras: Default::default(),
         };
         let uploads = match (&before, self.last) {
             (None, None) => rng.random_range(1..=MOST_EARLIER_UPLOADS),

@@ -6,7 +6,9 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use lanternway_format::{Advice, Document, Flags, Period, Role, STALE_PERIODS, Trust};
+use lanternway_format::{
+    Advice, DescriptorError, Document, Flags, Period, Role, STALE_PERIODS, Trust,
+};
 use lanternway_net::system_time;
 use tokio::time::Instant;
 
@@ -49,6 +51,17 @@ impl Agent {
             self.trust = Trust::new(self.trust.network().clone());
             self.trust.learn(document);
         }
+        let omitted = std::mem::replace(&mut self.omits_extras, !document.body().takes_extras());
+        if self.omits_extras && !omitted && self.has_wrong_extras() {
+            let cause = DescriptorError::NoExtras(document.body().merge_version);
+            tracing::warn!("{cause}; they will be announced once it moves on");
+        }
+    }
+
+    /// Whether it has signed others than those that should be listed now.
+    pub(super) fn has_wrong_extras(&self) -> bool {
+        let wanted = (!self.omits_extras).then(|| self.description.get().profile.extras);
+        self.signed.profile().extras != wanted.unwrap_or_default()
     }
 
     /// Watches the documents that follow a receipt, until another upload is needed.
@@ -74,6 +87,9 @@ impl Agent {
                 match self.stand_down(Event::Withdrawn, newest, report).await? {}
             }
             self.go_by(&document);
+            if self.has_wrong_extras() {
+                return ControlFlow::Continue(());
+            }
             let (period, own) = (document.period(), self.signed.profile());
             let body = document.body();
             let for_relay = (own.role == Role::Relay).then(|| body.relay_advice(&own.version));

@@ -187,3 +187,32 @@ async fn the_firewall_is_blamed_only_once_probes_have_had_time_and_do_not_come()
     let _ = tokio::time::timeout(Duration::from_secs(400), agent.run(newest, report)).await;
     assert_eq!(blames_firewall, [(5, false), (7, true), (9, false)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn capabilities_are_announced_just_while_the_merge_lists_them() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let (network, newest) = (&authorities.network, Mutex::new(None));
+    let publish = |period, merge_version, entries| {
+        let mut body = network.body(period, None, entries);
+        body.merge_version = merge_version;
+        *newest.lock().unwrap() = Some(network.sign(body));
+    };
+    publish(LISTED_FROM.previous(), 4, Vec::new());
+    let mut descriptor = testing::descriptor(0, system_time());
+    descriptor.profile.extras = lanternway_format::Extras::new(&"udp".parse().unwrap(), None);
+    let (mut later, mut announced) = ([(5, 5), (6, 4)].into_iter(), Vec::new());
+    let report = |event: Event<'_>| {
+        let Event::Acknowledged(signed, _) = event else {
+            panic!("{event:?}")
+        };
+        announced.push(signed.profile().extras.capabilities().to_string());
+        let Some((period, version)) = later.next() else {
+            return ControlFlow::Break(());
+        };
+        publish(Period(period), version, vec![testing::entry(0)]);
+        ControlFlow::Continue(())
+    };
+    let agent = authorities.agent_for(descriptor.into());
+    agent.run(|| newest.lock().unwrap().clone(), report).await;
+    assert_eq!(announced, ["", "udp", ""]);
+}

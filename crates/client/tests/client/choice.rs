@@ -368,3 +368,33 @@ fn fast_relays_follow_their_weights_whether_most_fit_or_almost_none() {
         }
     }
 }
+
+#[test]
+fn a_path_has_the_capabilities_that_it_requires_and_no_new_guard() {
+    let mut entries = many_guards();
+    for (entry, names) in entries
+        .iter_mut()
+        .zip(["flow", "flow,udp", "flow.2,udp", "flow"].iter().cycle())
+    {
+        entry.profile.extras = lanternway_format::Extras::new(&names.parse().unwrap(), None);
+    }
+    let directory = directory(entries);
+    let [flow, udp, other] = ["flow", "udp", "flo"].map(|it| it.parse().unwrap());
+    let (route, guards) = (Route::to(443), guards_tried(&directory));
+    for _ in 0..100 {
+        let path = directory
+            .path_for(route.requiring(&flow).exit_requiring(&udp))
+            .unwrap();
+        assert!(path.exit.capabilities().eq(["flow", "udp"]));
+        for hop in [path.guard, path.middle] {
+            assert_eq!(hop.capabilities().next(), Some("flow"));
+        }
+        assert!(guards.contains(&path.guard.id));
+    }
+    let refusal = |route| directory.path_for(route).unwrap_err();
+    assert_eq!(refusal(route.requiring(&other)), ChoiceError::NoGuard);
+    assert_eq!(
+        refusal(route.exit_requiring(&other)),
+        ChoiceError::NoRelay(WEB)
+    );
+}

@@ -176,6 +176,7 @@ impl Model {
             probe_port: None,
             contact: None,
             standing: Standing::Active,
+            extras: Default::default(),
         };
         Ok(Entry {
             flags,

@@ -79,6 +79,7 @@ fn blend(old: &Entry, new: &Entry, changed: u16) -> Entry {
         probe_port: from(12).profile.probe_port,
         contact: from(13).profile.contact.clone(),
         standing: from(12).profile.standing,
+        extras: Default::default(),
     };
     Entry {
         flags: from(9).flags,
@@ -321,6 +322,7 @@ fn plain_entry() -> impl Strategy<Value = Entry> {
                 probe_port: None,
                 contact: None,
                 standing: Standing::Active,
+                extras: Default::default(),
             };
             Entry {
                 flags: Flags::from_bits_truncate(flags),

@@ -80,6 +80,7 @@ fn read_entry(role: Role, fields: &mut Fields<'_>) -> Result<Entry, FieldError> 
         probe_port: None,
         contact: None,
         standing: Standing::Active,
+        extras: Default::default(),
     };
     Ok(Entry {
         flags,

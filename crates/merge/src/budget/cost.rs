@@ -10,7 +10,7 @@ use std::{
 };
 
 use lanternway_format::{
-    Allowance, Entry, ExitPolicy, Fingerprint, Profile, Word,
+    Allowance, Entry, ExitPolicy, Extras, Fingerprint, Profile, Word,
     admission::{
         Prefix,
         params::{ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, Rules},
@@ -35,14 +35,16 @@ enum Shared {
     Policy(ExitPolicy),
     Version(Word),
     Family(Option<Fingerprint>),
+    Extras(Extras),
 }
 
 impl Shared {
-    fn of(profile: &Profile) -> [Self; 3] {
+    fn of(profile: &Profile) -> [Self; 4] {
         [
             Self::Policy(profile.policy.clone()),
             Self::Version(profile.version.clone()),
             Self::Family(profile.family.map(|family| family.id())),
+            Self::Extras(profile.extras.clone()),
         ]
     }
 
@@ -51,6 +53,9 @@ impl Shared {
             Self::Policy(policy) => policy.as_str().len() as u32 / 2,
             Self::Version(version) => version.as_str().len() as u32 + 1,
             Self::Family(family) => family.map_or(0, |id| id.0.len() as u32),
+            Self::Extras(extras) if extras.is_empty() => 0,
+            // The codec of release 0.4 spells them as plain text, after its length.
+            Self::Extras(extras) => extras.text_bytes() as u32 + 2,
         }
     }
 }

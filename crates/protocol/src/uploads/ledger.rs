@@ -163,6 +163,12 @@ impl Ledger {
         if descriptor.is_version_1() {
             return Err(DescriptorError::Outdated.into());
         }
+        if !profile.extras.is_empty() {
+            let newest = cx.newest_body().ok_or(UploadError::NotReady)?;
+            if !newest.takes_extras() {
+                return Err(DescriptorError::NoExtras(newest.merge_version).into());
+            }
+        }
         let posted = match source.is_renewal() {
             // Its date was judged when it was first accepted.
             true => descriptor.descriptor().published,

@@ -146,6 +146,17 @@ fn a_descriptor_of_version_1_is_taken_neither_from_a_relay_nor_from_a_peer() {
 }
 
 #[test]
+fn capabilities_are_taken_only_once_every_authority_that_counts_can_read_them() {
+    for (version, expected) in [(4, Some(DescriptorError::NoExtras(4).into())), (5, None)] {
+        let new = || Rig::with(|body| body.merge_version = version);
+        let extras = lanternway_format::Extras::new(&"udp".parse().unwrap(), None);
+        let descriptor = new().profile(1, |it| it.extras = extras);
+        assert_eq!(new().accepts(&descriptor), expected.is_none());
+        assert_eq!(refusal(&mut new(), descriptor), expected);
+    }
+}
+
+#[test]
 fn a_listed_revision_can_be_repeated_but_not_changed_or_gone_back_on() {
     let mut rig = Rig::with(|body| {
         list(body, [1]);

@@ -161,6 +161,7 @@ impl Operator {
             probe_port: None,
             contact: None,
             standing: Standing::Active,
+            extras: Default::default(),
         }
     }
 }

@@ -142,8 +142,14 @@ fn honours(document: &Document, descriptor: &SignedDescriptor) -> bool {
 /// Whether it lists another descriptor of the same revision.
 fn has_twin(document: &Document, descriptor: &SignedDescriptor) -> bool {
     let (body, profile) = (document.body(), descriptor.profile());
-    let is_twin =
-        |entry: &Entry| entry.profile.rank() == profile.rank() && !descriptor.is_shown_by(entry);
+    let is_twin = |entry: &Entry| {
+        let mut entry = entry.clone();
+        // The receipt may be from just before an order back to a merge that lists none.
+        if !body.takes_extras() {
+            entry.profile.extras = profile.extras.clone();
+        }
+        entry.profile.rank() == profile.rank() && !descriptor.is_shown_by(&entry)
+    };
     !body.retired.contains_key(&profile.identity.id())
         && body.entry(&profile.identity).is_some_and(is_twin)
 }
