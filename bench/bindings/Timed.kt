@@ -1,0 +1,23 @@
+// Does what each line of its input says, and then echoes it.
+
+import lanternway.*
+
+suspend fun main() {
+    val options = Options(java.io.File("network.toml").readText(), dormant = true)
+    var client = Client(options)
+    for (line in generateSequence(::readLine)) {
+        when (line) {
+            "cold" -> {
+                client.close()
+                client = Client(options)
+                client.refresh()
+                client.path(Route(443u))
+            }
+            "refresh" -> check(client.refresh().via == "delta")
+            "relays" -> check(client.relays().isNotEmpty())
+            "path" -> repeat(1000) { client.path(Route(443u)) }
+            else -> repeat(1000) { client.relay(line)!! }
+        }
+        println(line)
+    }
+}
