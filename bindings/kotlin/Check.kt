@@ -30,6 +30,8 @@ suspend fun main() {
         client.setReach(Reach(ports = listOf(1u)))
         fails<Failure.NoGuard>("reach") { client.path(Route(443u)) }
         fails<Failure.Input>("century") { client.setClockOffset(Long.MIN_VALUE) }
+        check(!client.importList(client.document().toByteArray()))
+        fails<Failure.Input>("ftp") { client.setMirrors(listOf("ftp://127.0.0.1/")) }
         client.flush()
         client.setDormant(false)
         check(client.listAfter(period).period!! > period && !client.status().dormant)

@@ -18,8 +18,9 @@ library = ctypes.CDLL(_spec.origin)
 # What each function takes after its first pointer.
 _ARGUMENTS: dict[str, list[Any]] = {
     "close free task_free document guards relays params int_params refresh details flush": [],
-    "path_for choose relay set_reach": [c_char_p],
+    "path_for choose relay set_reach set_mirrors": [c_char_p],
     "list_after split_document": [c_uint64],
+    "import_list": [c_char_p, c_size_t],
     "open_with": [c_void_p],
     "wait": [c_uint64, c_uint32],
     "task_wait": [c_uint32],

@@ -1,5 +1,6 @@
 """The client."""
 
+import json
 import math
 import os
 import pathlib
@@ -30,7 +31,9 @@ class Client:
         network: str | None = None,
         state_dir: str | os.PathLike[str] | None = None,
         proxy: str | None = None,
-        only: str | None = None,
+        only_from: Iterable[str] = (),
+        mirrors: Iterable[str] = (),
+        tls_roots: str | None = None,
         first_choice: str | None = None,
         reach_family: Family | None = None,
         reach_ports: Iterable[int] = (),
@@ -42,7 +45,9 @@ class Client:
 
         state_dir: where the guards and lists are kept. Without it, each start draws new guards.
         proxy: socks5h://USER:PASSWORD@HOST:PORT.
-        only, first_choice: the URL of the one server to ask, or of a cache to ask first.
+        only_from: the URLs of servers and mirrors to ask, and no others.
+        mirrors, first_choice: the URLs of mirrors, or that of a cache, to ask first.
+        tls_roots: the certificates, in PEM, to recognise mirrors by instead of the system's.
         reach_family, reach_ports: see `set_reach`.
         dormant: see `set_dormant`.
         whole_lists: hold whole lists even where relays prove their keys.
@@ -59,7 +64,9 @@ class Client:
             network=network,
             state_dir=None if state_dir is None else os.fspath(state_dir),
             proxy=proxy,
-            only=only,
+            only_from=_names(only_from),
+            mirrors=_names(mirrors),
+            tls_roots=tls_roots,
             first_choice=first_choice,
             reach={"family": reach_family, "ports": list(reach_ports)},
             dormant=dormant,
@@ -178,6 +185,14 @@ class Client:
         reach = " ".join([family or "", *(str(whole(port)) for port in ports)])
         if refusal := library.lanternway_set_reach(self._open, text(reach)):
             raise InputError(take(refusal))
+
+    def set_mirrors(self, urls: Iterable[str]) -> None:
+        """Replaces the mirrors that the client was opened with."""
+        answer(library.lanternway_set_mirrors(self._open, json.dumps(_names(urls)).encode()))
+
+    def import_list(self, content: bytes, timeout: float | None = None) -> bool:
+        """Verifies and holds a list that was shipped or carried in. Says if it is newer than the one held."""
+        return bool(self._finish(library.lanternway_import_list(self._open, content, len(content)), timeout))
 
     def set_dormant(self, dormant: bool) -> None:
         """A dormant client sends nothing by itself. On waking it catches up at once."""

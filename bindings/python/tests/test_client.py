@@ -3,11 +3,14 @@
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 
 import lanternway
 import pytest
@@ -89,6 +92,35 @@ def test_the_annex_needs_whole_lists(client: Client) -> None:
     with Client(NETWORK, whole_lists=True) as whole:
         whole.refresh(PATIENCE)
         assert "Capable" in [it.nickname for it in whole.details(PATIENCE)]
+
+
+def test_a_list_is_imported_only_as_it_was_signed(client: Client) -> None:
+    text = client.document().encode()
+    with Client(NETWORK, dormant=True) as own:
+        with pytest.raises(InputError, match="the list is refused"):
+            own.import_list(text.replace(b"flow.2", b"flow.3"))
+        assert [own.import_list(text), own.import_list(text)] == [True, False]
+        assert own.document().encode() == text
+
+
+def test_a_mirror_is_reached_by_https_under_the_apps_own_root(client: Client) -> None:
+    subprocess.run(
+        [os.environ["LANTERNWAY"], "mirror", "--network", NETWORK, "--out", "site", "--once"], check=True
+    )
+    certify = """openssl req -x509 -newkey ed25519 -nodes -keyout site.key -out site.pem -subj /CN=site
+        -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"""
+    subprocess.run(certify.split(), check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain("site.pem", "site.key")
+    server = ThreadingHTTPServer(("127.0.0.1", 0), SimpleHTTPRequestHandler)
+    server.socket = tls.wrap_socket(server.socket, server_side=True)
+    Thread(target=server.serve_forever, daemon=True).start()
+    origin = f"https://127.0.0.1:{server.server_port}"
+    with Client(
+        NETWORK, only_from=f"{origin}/wrong/", tls_roots=Path("site.pem").read_text(), dormant=True
+    ) as own:
+        own.set_mirrors([f"{origin}/site/"])
+        assert own.refresh(PATIENCE).via == "snapshot"
 
 
 def test_bad_input_is_named(client: Client) -> None:

@@ -10,6 +10,7 @@ use lanternway_client::{
     self as client, Builder, Client, Network, Period, Progress, RefreshError, Socks5, Via,
 };
 
+use crate::requests::parse_each;
 use crate::{Failure, Options, Reach, Refresh, Result, Split, Status, WrongClock};
 
 /// A client. Clones share one state.
@@ -49,6 +50,15 @@ impl App {
         }
         if let Some(server) = options.only {
             builder = builder.only(server.parse().map_err(Failure::input)?);
+        }
+        if !options.only_from.is_empty() {
+            builder = builder.only_from(parse_each(&options.only_from)?);
+        }
+        builder = builder.mirrors(parse_each(&options.mirrors)?);
+        if let Some(pem) = options.tls_roots {
+            let roots = client::Roots::from_pem(pem.as_bytes());
+            let refusal = |cause| Failure::Input(format!("the TLS roots can't be read: {cause}"));
+            builder = builder.tls_roots(roots.map_err(refusal)?);
         }
         if let Some(cache) = options.first_choice {
             builder = builder.first_choice(cache.parse().map_err(Failure::input)?);
@@ -143,6 +153,21 @@ impl App {
             self.news().unsaved = Some(unsaved.to_string());
         }
         Ok(())
+    }
+
+    /// Replaces the mirrors that the options named.
+    pub fn set_mirrors(&self, urls: &[String]) -> Result<()> {
+        self.client.set_mirrors(parse_each(urls)?);
+        Ok(())
+    }
+
+    /// Verifies and holds a list that was shipped or carried in. Returns whether it is newer than the one held.
+    pub async fn import_list(&self, text: &[u8]) -> Result<bool> {
+        match self.client.import(text).await {
+            Ok(imported) => Ok(imported.is_new),
+            Err(cause @ client::ImportError::Unsaved(_)) => Err(Failure::storage(cause)),
+            Err(cause) => Err(Failure::Input(format!("the list is refused: {cause}"))),
+        }
     }
 
     /// Has the client add this to the system's time, in place of any earlier offset. It is at most a century.

@@ -105,6 +105,18 @@ impl Client {
         self.0.app().map(|app| app.set_dormant(dormant))
     }
 
+    /// Replaces the mirrors that the options named.
+    fn set_mirrors(&self, urls: Vec<String>) -> Result<(), Failure> {
+        self.0.app()?.set_mirrors(&urls)
+    }
+
+    /// Verifies and holds a list that was shipped or carried in. Returns whether it is newer than the one held.
+    async fn import_list(&self, text: Vec<u8>) -> Result<bool, Failure> {
+        self.0
+            .start(|app| async move { app.import_list(&text).await })
+            .await
+    }
+
     /// Has the client add this to the system's time, in place of any earlier offset.
     fn set_clock_offset(&self, offset_ms: i64) -> Result<(), Failure> {
         self.0.app()?.set_clock_offset(offset_ms)

@@ -1,17 +1,16 @@
 //! Choosing relays, and checking their keys.
 
 use lanternway_client::format::binary;
-use lanternway_client::{self as client, ChoiceError, Fingerprint, LeanEntry, Target};
+use lanternway_client::{self as client, ChoiceError, LeanEntry, Target};
 
 use crate::list::find;
-use crate::requests::checked_port;
+use crate::requests::{checked_port, parse_each};
 use crate::{App, Choice, Failure, Hop, Keys, Path, Position, Result, Route};
 
 impl App {
     /// A path from the first of the client's guards that fits `route`.
     pub fn path(&self, route: &Route) -> Result<Path> {
-        let ids = route.avoiding.iter().map(|id| id.parse::<Fingerprint>());
-        let unreachable: Vec<_> = ids.collect::<Result<_, _>>().map_err(Failure::input)?;
+        let unreachable = parse_each(&route.avoiding)?;
         let set_of = |names: &[String]| names.join(",").parse().map_err(Failure::input);
         let (of_all, of_exit) = (set_of(&route.requiring)?, set_of(&route.exit_requiring)?);
         let mut wanted = client::Route::to(checked_port(route.port)?)

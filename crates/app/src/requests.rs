@@ -1,5 +1,7 @@
 //! The records that an app passes in. An unknown field is refused, since a misspelt `proxy` would expose its user.
 
+use std::str::FromStr;
+
 use lanternway_client as client;
 use serde::Deserialize;
 
@@ -21,6 +23,15 @@ pub struct Options {
     /// The URL of a server to ask, and no other.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub only: Option<String>,
+    /// The URLs of servers and mirrors to ask, and none that the network file or a list names.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub only_from: Vec<String>,
+    /// The URLs of mirrors to ask first.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub mirrors: Vec<String>,
+    /// The certificates, in PEM, by which to recognise mirrors instead of the system's.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub tls_roots: Option<String>,
     /// The URL of a cache to ask first, whether or not the list names it.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub first_choice: Option<String>,
@@ -144,4 +155,11 @@ pub(crate) fn checked_port(port: u16) -> Result<u16> {
         0 => Err(Failure::input("a port from 1 to 65535 is needed")),
         port => Ok(port),
     }
+}
+
+pub(crate) fn parse_each<T: FromStr<Err: ToString>>(texts: &[String]) -> Result<Vec<T>> {
+    texts
+        .iter()
+        .map(|text| text.parse().map_err(Failure::input))
+        .collect()
 }

@@ -36,6 +36,9 @@ lanternway_client *lanternway_open(const char *network, const char *state_dir, c
 /* The same. It gives an ANSWER, and stores the client, or NULL. options is JSON, and needs only network:
  *   network, state_dir, proxy  as above
  *   only                       the URL of a server to ask, and no other
+ *   only_from                  a list of the URLs of servers and mirrors to ask, and no others
+ *   mirrors                    a list of the URLs of mirrors to ask first
+ *   tls_roots                  the certificates, in PEM, to recognise mirrors by instead of the system's
  *   first_choice               the URL of a cache to ask first
  *   reach                      such as {"family": "ipv6", "ports": [443]}; see lanternway_set_reach
  *   dormant                    true to fetch nothing until told to
@@ -117,6 +120,9 @@ char *lanternway_split_document(const lanternway_client *client, uint64_t period
 /* A dormant client sends nothing. On waking it catches up at once. */
 void lanternway_set_dormant(const lanternway_client *client, bool dormant);
 
+/* Replaces the mirrors that the options named. urls is a list in JSON. Gives an ANSWER. */
+char *lanternway_set_mirrors(const lanternway_client *client, const char *urls);
+
 /* Has the client add this to the system's time, in place of any earlier offset. Gives an ANSWER, which is
  * an error beyond a century. */
 char *lanternway_set_clock_offset(const lanternway_client *client, int64_t offset_ms);
@@ -126,10 +132,12 @@ char *lanternway_set_clock_offset(const lanternway_client *client, int64_t offse
  *   list_after  the status, once a list of a later period is in use
  *   details     each relay's id, nickname, identity_key, contact and bandwidth, from the annex, which it
  *               fetches. Where relays prove their keys, it needs whole_lists
+ *   import_list whether the list, which was shipped or carried in, is newer than the one held. It is copied
  *   flush       null, once all is stored. It is needed only if the status has unsaved */
 lanternway_task *lanternway_refresh(const lanternway_client *client);
 lanternway_task *lanternway_list_after(const lanternway_client *client, uint64_t period);
 lanternway_task *lanternway_details(const lanternway_client *client);
+lanternway_task *lanternway_import_list(const lanternway_client *client, const uint8_t *text, size_t length);
 lanternway_task *lanternway_flush(const lanternway_client *client);
 
 /* Waits up to timeout_ms. Gives the task's ANSWER once, or NULL while it goes on. Only one thread at a

@@ -151,6 +151,15 @@ pub extern "C" fn lanternway_set_reach(client: &Session, reach: Text) -> *mut c_
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn lanternway_set_mirrors(client: &Session, urls: Text) -> *mut c_char {
+    answer(|| {
+        client
+            .app()?
+            .set_mirrors(&urls.json::<Vec<_>>("the list of mirrors")?)
+    })
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn lanternway_set_clock_offset(client: &Session, offset_ms: i64) -> *mut c_char {
     answer(|| client.app()?.set_clock_offset(offset_ms))
 }

@@ -8,7 +8,7 @@ use lanternway_app::{App, Result, Session};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::convert::{answer, contained};
+use crate::convert::{answer, bytes, contained};
 
 /// What C knows as `lanternway_task`.
 pub(crate) type Task = lanternway_app::Task<Box<RawValue>>;
@@ -34,6 +34,17 @@ pub extern "C" fn lanternway_details(client: &Session) -> Box<Task> {
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_flush(client: &Session) -> Box<Task> {
     start(client, |app| async move { app.flush().await })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_import_list(
+    client: &Session,
+    text: *const u8,
+    length: usize,
+) -> Box<Task> {
+    // SAFETY: the header asks for that.
+    let text = unsafe { bytes(text, length) }.to_vec();
+    start(client, |app| async move { app.import_list(&text).await })
 }
 
 #[unsafe(no_mangle)]
