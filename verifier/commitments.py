@@ -108,3 +108,25 @@ def check_log(document: str, leaf: bytes, parent: str, parent_annex: str) -> Non
     size, nodes = frontier(parent, parent_annex)
     if values("log", document) not in ([], [f"{size + 1} {spell(fold([*nodes, tree_root([leaf])]))}"]):
         raise ValueError("false log line")
+
+
+def final_leaves(document: str, log: str) -> dict[int, str]:
+    """The digest of each final ancestor, by period, given leaves that begin with the document's log."""
+    if not values("log", document):
+        raise ValueError("no log line")
+    size, root = values("log", document)[0].split(" ")
+    leaves = [line.split() for line in log.splitlines()][: int(size)]
+    if spell(tree_root([f"{period} {digest}\n".encode() for period, digest in leaves])) != root:
+        raise ValueError("false leaves")
+    period, height = (int(values(keyword, document)[0]) for keyword in ("period", "height"))
+    if leaves and int(leaves[-1][0]) != period - 1:
+        final_height = int((values("final-height", document) or ["0"])[0])
+        leaves = leaves[: max(0, final_height + 1 - (height - len(leaves)))]
+    return {int(period): digest for period, digest in leaves}
+
+
+def log_verdict(leaves: dict[int, str], period: int, digest: str) -> str:
+    """As docs/log.md names them."""
+    if period in leaves:
+        return "logged" if leaves[period] == digest else "contradicted"
+    return "later" if period > max(leaves, default=0) else "earlier" if period < min(leaves) else "gap"

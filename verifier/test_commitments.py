@@ -4,7 +4,7 @@ import tomllib
 
 import pytest
 
-from commitments import check_frontier, parts, spell
+from commitments import check_frontier, final_leaves, log_verdict, parts, spell, tree_root
 from test_verify import VECTORS, judge
 from verify import verify_annex, verify_parent
 
@@ -45,3 +45,15 @@ def test_the_frontier_must_lead_to_the_root() -> None:
     for nodes in [right, left], [left], []:
         with pytest.raises(ValueError, match="false frontier"):
             check_frontier(DOCUMENT.decode(), "".join([first, *nodes, *rest]))
+
+
+def test_only_final_leaves_that_lead_to_the_root_give_a_verdict() -> None:
+    log = "3 a\n4 b\n7 c\n"
+    header = f"height 14\nlog 3 {spell(tree_root(log.encode().splitlines(keepends=True)))}\n"
+    leaves = final_leaves(f"period 8\n{header}", log + "8 unvouched\n")
+    held = [(2, "a"), (3, "a"), (4, "a"), (5, "a"), (8, "unvouched")]
+    verdicts = [log_verdict(leaves, *each) for each in held]
+    assert verdicts == ["earlier", "logged", "contradicted", "gap", "later"]
+    assert final_leaves(f"period 9\n{header}final-height 11\n", log) == {3: "a"}
+    with pytest.raises(ValueError, match="false leaves"):
+        final_leaves(f"period 8\n{header}", log.replace("b", "a"))

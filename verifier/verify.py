@@ -15,7 +15,7 @@ from Crypto.Signature import eddsa
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from commitments import check_frontier, check_log, check_parts
+from commitments import check_frontier, check_log, check_parts, final_leaves, log_verdict
 from maps import FIRST_WORD, check_spelling, read_map
 
 UNITS = {
@@ -108,8 +108,11 @@ def check_network(network: dict[str, Any]) -> None:
         require(len({member[column] for member in members}) == len(members), "two seats")
 
 
-def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, str]:
-    """Returns the document's period and digest, or raises ValueError or LookupError."""
+def verify(network: dict[str, Any], document: bytes, now: float | None) -> tuple[int, str]:
+    """Returns the document's period and digest, or raises ValueError or LookupError.
+
+    Without `now`, it may have any age.
+    """
     check_network(network)
     seats = [(table["name"], table["identity"]) for table in network["authority"]]
     genesis, length, quorum = (
@@ -177,8 +180,8 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
         check_spelling(held.entries)
     else:
         check_parts(body)
-    require(now >= start, "not valid yet")
-    require(now <= end + 3 * length, "expired")
+    require(now is None or now >= start, "not valid yet")
+    require(now is None or now <= end + 3 * length, "expired")
     return period, digest.hex()
 
 
@@ -205,8 +208,12 @@ if __name__ == "__main__":
     parser.add_argument("--annex", type=Path)
     parser.add_argument("--parent", type=Path, help="check the log against this file and PARENT.annex")
     parser.add_argument("--proof", nargs=2, metavar=("POSITION", "FILE"), help="check it against a map")
+    parser.add_argument("--log", type=Path, help="check these leaves, which `audit log --save` wrote")
+    parser.add_argument("--held", type=Path, help="say what those leaves make of this earlier list")
     parser.add_argument("document", type=Path)
     options = parser.parse_args()
+    if options.held and not options.log:
+        parser.error("--held needs --log")
     try:
         trusted = tomllib.loads(options.network.read_text("utf-8-sig"))
         document = options.document.read_bytes()
@@ -216,11 +223,17 @@ if __name__ == "__main__":
         if options.parent:
             parent_annex = Path(f"{options.parent}.annex").read_bytes()
             verify_parent(document, options.parent.read_bytes(), parent_annex)
+        if options.log:
+            leaves = final_leaves(document.decode(), options.log.read_text("utf-8-sig"))
         proved: tuple[str, ...] = ()
         if options.proof:
             require(document.startswith(FIRST_WORD.encode()), "a proof is checked against a map")
             held = read_map(re.split(r"(?m)^signature ", document.decode())[0])
             proved = held.check_proof(int(options.proof[0]), Path(options.proof[1]).read_bytes())
         print("valid: period", *verdict, *proved)
+        if options.held:
+            found = log_verdict(leaves, *verify(trusted, options.held.read_bytes(), None))
+            print("held:", found)
+            require(found != "contradicted", "two lists for one period")
     except (ValueError, LookupError, OverflowError, OSError) as error:
         sys.exit(f"refused: {error}")

@@ -10,11 +10,12 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use lanternway_net::wire;
 use lanternway_server::text_reply;
 
-use crate::{monitoring::Monitor, testimony::Testimonies, uploads::Uploads};
+use crate::{monitoring::Monitor, testimony::Testimonies, transparency::Logs, uploads::Uploads};
 
 pub struct Routes {
     pub uploads: Arc<Uploads>,
     pub testimonies: Testimonies,
+    pub logs: Arc<Logs>,
     pub monitor: Arc<Monitor>,
 }
 
@@ -39,6 +40,11 @@ impl Routes {
                 if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) =>
             {
                 self.testimonies.reply(question, peer.ip()).await
+            }
+            (&Method::GET | &Method::HEAD, path)
+                if let Some(rest) = path.strip_prefix(wire::LOG_PREFIX) =>
+            {
+                self.logs.reply(rest, peer.ip())
             }
             (&Method::GET | &Method::HEAD, _) => self
                 .monitor

@@ -29,7 +29,7 @@ const MAX_RETIRED_SEALING_KEYS: usize = 3;
 const REVOCATION: &str = "revocation";
 const RETIRED_SEALING_PREFIX: &str = "sealing-retired-";
 
-/// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml`, `sealing.key`
+/// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml`, `checkpoint.key`, `sealing.key`
 /// and `sealing-retired-N.key` files. Others are ignored, unless they are [named like these](Self::check_names).
 #[derive(Clone, Debug)]
 pub struct Keyring {
@@ -82,6 +82,13 @@ impl Keyring {
     pub fn sealing_secret(&self) -> Result<[u8; 32], FileError> {
         create_private_dir(&self.dir)?;
         Ok(config::read_or_create_key(&self.dir.join(SEALING_KEY_FILE))?.expose_seed())
+    }
+
+    /// The key that signs the log's checkpoints. It outlasts signing keys, as witnesses are given it by hand. It is made
+    /// if there is none.
+    pub fn checkpoint_key(&self) -> Result<SecretKey, FileError> {
+        create_private_dir(&self.dir)?;
+        config::read_or_create_key(&self.dir.join("checkpoint.key"))
     }
 
     /// Each secret that was replaced, or why it can't be read, newest first.

@@ -1,10 +1,10 @@
-//! What the annex says of an entry: all that no path needs.
+//! What the annex says of an entry or a seat: all that no path needs.
 
-use std::net::SocketAddrV6;
+use std::{collections::BTreeMap, fmt::Display, net::SocketAddrV6, str::FromStr};
 
 use crate::{
-    Allowance, Contact, Entry, Extension, Extras, Height, LeanEntry, Nickname, Profile, PublicKey,
-    Standing,
+    Allowance, Body, Contact, Entry, Extension, Extras, Height, LeanEntry, Nickname, Profile,
+    PublicKey, Seat, Standing,
 };
 
 /// One entry's line of the annex. [`Entry`] and [`Profile`] describe the fields.
@@ -95,5 +95,29 @@ impl AnnexEntry {
             extension,
             annex_extension: self.extension,
         }
+    }
+}
+
+impl Body {
+    /// The values on the annex's lines `KEYWORD SEAT VALUE`. One that can't be read is passed over, since nothing may
+    /// stop a merge.
+    pub fn seat_lines<T: FromStr>(&self, keyword: &str) -> BTreeMap<Seat, T> {
+        let read = |line: &String| {
+            let (seat, value) = line
+                .strip_prefix(keyword)?
+                .strip_prefix(' ')?
+                .split_once(' ')?;
+            Some((Seat(seat.parse().ok()?), value.parse().ok()?))
+        };
+        self.unknown_annex_lines.iter().filter_map(read).collect()
+    }
+
+    /// Adds such lines. Keywords stay in byte order, since `sanctioned` lines are found by bisection.
+    pub fn add_seat_lines<T: Display>(&mut self, keyword: &str, values: &BTreeMap<Seat, T>) {
+        let at = (self.unknown_annex_lines).partition_point(|line| line.as_str() < keyword);
+        let lines = values
+            .iter()
+            .map(|(seat, value)| format!("{keyword} {seat} {value}"));
+        self.unknown_annex_lines.splice(at..at, lines);
     }
 }

@@ -3,15 +3,19 @@
 //! The annex holds the tree's frontier. So the next log follows from the parent alone, and an authority that
 //! has lost its disk merges as the others do.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
 use crate::{
-    Body, DocumentId, Hash256, UnverifiedDocument,
+    Body, DocumentId, Hash256, Height, PublicKey, Seat, UnverifiedDocument,
     merkle::{self, Frontier},
 };
 
 /// Starts each line of the frontier. With a line for each node, an annex's delta carries only the new one.
 const NODE: &str = "log-node ";
+
+const CHECKPOINT_KEY: &str = "checkpoint-key";
 
 /// The head of an RFC 6962 tree over a document's latest ancestors, the oldest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -51,7 +55,29 @@ pub enum LogError {
     Parent,
 }
 
+impl<E> Body<E> {
+    /// The height of its log's first leaf, which is the same in all documents of one log.
+    pub fn log_start(&self) -> Option<Height> {
+        Some(self.height.before(self.log?.size))
+    }
+
+    /// How many of its log's leaves it shows to be final. Any others may yet be passed over.
+    pub fn final_leaves(&self) -> u64 {
+        (self.log_start()).map_or(0, |first| self.final_height().next().since(first))
+    }
+}
+
 impl Body {
+    /// The key that each seat's authority signs checkpoints with, by the annex.
+    pub fn checkpoint_keys(&self) -> BTreeMap<Seat, PublicKey> {
+        self.seat_lines(CHECKPOINT_KEY)
+    }
+
+    /// Records those keys in an annex that has none.
+    pub fn add_checkpoint_keys(&mut self, keys: &BTreeMap<Seat, PublicKey>) {
+        self.add_seat_lines(CHECKPOINT_KEY, keys);
+    }
+
     /// Gives a body that has no log its parent's, with the parent added. The annex's other lines must be there already.
     pub fn continue_log(&mut self, parent: Option<&UnverifiedDocument>) {
         let frontier = frontier_after(parent);

@@ -36,6 +36,7 @@ pub(crate) struct Head {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tail {
     pub int_params: Names<(Word, Option<i32>)>,
+    pub checkpoint_key: Option<PublicKey>,
 }
 
 pub(crate) fn write(head: &Head, void: &BTreeSet<VoidPeriods>, tail: &Tail) -> Vec<u8> {

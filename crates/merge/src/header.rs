@@ -17,9 +17,7 @@ pub(crate) fn merge(
     ballots: &[Ballot<'_>],
 ) -> Body {
     let height = old.height.next();
-    let handover = ballots
-        .iter()
-        .find_map(|ballot| ballot.vote.handover.as_ref());
+    let handover = handover(ballots);
     let named = old.next_handover.as_ref().filter(|_| handover.is_none());
     let Keys {
         keys,
@@ -53,10 +51,17 @@ pub(crate) fn merge(
         keys,
         earlier_revocations,
         former_keys,
-        sealing_keys: crate::keys::sealing_keys(network, old, handover, ballots),
+        sealing_keys: crate::keys::stated(network, old, ballots, old.sealing_keys.clone(), |it| {
+            it.sealing_key
+        }),
         next_handover: next_handover(period, named, ballots),
         ..Body::default()
     }
+}
+
+/// The hand-over that takes effect with the merged document.
+pub(crate) fn handover<'a>(ballots: &[Ballot<'a>]) -> Option<&'a Handover> {
+    (ballots.iter()).find_map(|ballot| ballot.vote.handover.as_ref())
 }
 
 fn params(

@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, PublicKey, Revocation, Seat,
 };
 
-use crate::{Ballot, Version, is_expired};
+use crate::{Ballot, Settings, Version, is_expired};
 
 /// As in a [`Body`].
 pub(crate) struct Keys {
@@ -84,18 +84,20 @@ pub(crate) fn merge(
     }
 }
 
-/// The `sealing-key` lines. A seat keeps its key while its authority is away, but not for a newcomer.
-pub(crate) fn sealing_keys(
+/// Keys of a kind that each voter states for itself, given the parent's. A seat keeps its key while its authority is
+/// away, but not for a newcomer.
+pub(crate) fn stated(
     network: &Network,
     old: &Body,
-    handover: Option<&Handover>,
     ballots: &[Ballot<'_>],
+    mut keys: BTreeMap<Seat, PublicKey>,
+    key_in: fn(&Settings) -> Option<PublicKey>,
 ) -> BTreeMap<Seat, PublicKey> {
-    let mut keys = old.sealing_keys.clone();
+    let handover = crate::header::handover(ballots);
     if let Some(vacated) = handover.filter(|handover| changes_identity(network, old, handover)) {
         keys.remove(&vacated.seat);
     }
-    let stated = |ballot: &Ballot<'_>| Some((ballot.seat, ballot.vote.settings.sealing_key?));
+    let stated = |ballot: &Ballot<'_>| Some((ballot.seat, key_in(&ballot.vote.settings)?));
     keys.extend(ballots.iter().filter_map(stated));
     keys
 }

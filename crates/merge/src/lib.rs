@@ -137,6 +137,10 @@ fn draft<'a>(
     }
     if version >= Version::V5 {
         body.continue_log(parent);
+        let known = old.checkpoint_keys();
+        body.add_checkpoint_keys(&keys::stated(network, &old, &ballots, known, |it| {
+            it.checkpoint_key
+        }));
     }
     body.position_weights = position_weights(&body.entries);
     body

@@ -182,6 +182,8 @@ pub struct Settings {
     pub merge: MergeOffer,
     /// The key that clients seal their requests to the voter with. Its word alone decides.
     pub sealing_key: Option<PublicKey>,
+    /// The key that the voter signs the log's checkpoints with. Its word alone decides.
+    pub checkpoint_key: Option<PublicKey>,
     /// What [`void_to_name`](crate::void_to_name) gives.
     pub void: BTreeSet<VoidPeriods>,
 }
@@ -213,6 +215,7 @@ impl Settings {
         }
         if parent.map(Version::of) < Some(Version::V5) {
             self.int_params.clear();
+            self.checkpoint_key = None;
         }
         self
     }
@@ -346,6 +349,7 @@ impl Vote {
         };
         let tail = Tail {
             int_params: Names(Vec::from_iter(self.settings.int_params.clone())),
+            checkpoint_key: self.settings.checkpoint_key,
         };
         binary::seal(&VoteParts {
             uploads: self.uploads.clone(),
@@ -373,6 +377,7 @@ impl Vote {
         let settings = Settings {
             params: wire.params.collect()?,
             int_params: tail.int_params.collect()?,
+            checkpoint_key: tail.checkpoint_key,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
             recommended_relay_versions: wire
                 .recommended_relay_versions

@@ -16,6 +16,7 @@ fn vote(params: usize, versions: usize) -> Vote {
         settings: Settings {
             void: Default::default(),
             sealing_key: None,
+            checkpoint_key: None,
             merge: Default::default(),
             required_version: None,
             params: words(params).zip(1..).collect(),

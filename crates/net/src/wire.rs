@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderName};
-use lanternway_format::{Digest, Form, PublicKey};
+use lanternway_format::{Digest, Form, Height, PublicKey};
 
 /// The document in use as text; with `/N`, that of period N.
 pub const DOCUMENT_PATH: &str = "/v1/document";
@@ -53,6 +53,12 @@ pub const METRICS_PATH: &str = "/metrics";
 pub const STATUS_PATH: &str = "/v1/status";
 /// Followed by a period: an authority's evidence for that period's document.
 pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
+/// Followed by [`CHECKPOINT`] or a tile's path: the present log, as <https://c2sp.org/tlog-tiles> has it.
+pub const LOG_PREFIX: &str = "/v1/log/";
+/// The name of a log's signed head.
+pub const CHECKPOINT: &str = "checkpoint";
+/// Followed by a size: the checkpoint, after the proof that a witness needs if it knows the log at that size.
+pub const SINCE_PREFIX: &str = "since/";
 /// Followed by a proof's id: the proof that an authority signed two things where it may sign one.
 pub const PROOF_PREFIX: &str = "/v1/proof/";
 /// Followed by a relay's identity: an authority's assessment of it, as JSON.
@@ -136,6 +142,11 @@ pub fn annex_path(period: u64) -> String {
 /// The path of a period's annex as a delta from that of period `held`, or from nothing if it is 0.
 pub fn annex_update_path(period: u64, held: u64) -> String {
     format!("{ANNEX_UPDATE_PREFIX}{period}/{held}")
+}
+
+/// The path of a tile or the checkpoint of the log that begins at height `first`, be that the present one or not.
+pub fn log_path(first: Height, file: &str) -> String {
+    format!("{LOG_PREFIX}{first}/{file}")
 }
 
 /// The path that asks an authority for its testimony, or for that of another `member`.

@@ -29,6 +29,8 @@ pub(crate) struct Knowledge {
     pub held_back: watch::Sender<HashMap<PublicKey, &'static str>>,
     /// What this authority's port opens questions with.
     pub sealing_key: watch::Sender<Option<PublicKey>>,
+    /// What it signs the log's checkpoints with.
+    pub checkpoint_key: watch::Sender<Option<PublicKey>>,
     history: Mutex<History>,
 }
 
@@ -48,6 +50,7 @@ impl Knowledge {
             thresholds: watch::Sender::default(),
             held_back: watch::Sender::default(),
             sealing_key: watch::Sender::default(),
+            checkpoint_key: watch::Sender::default(),
             history: Mutex::default(),
         })
     }

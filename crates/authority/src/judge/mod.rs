@@ -273,6 +273,7 @@ impl lanternway_protocol::Judge for Judge {
     fn settings(&mut self) -> Settings {
         Settings {
             sealing_key: *self.knowledge.sealing_key.borrow(),
+            checkpoint_key: *self.knowledge.checkpoint_key.borrow(),
             ..self.knowledge.policy.borrow().config.settings()
         }
     }

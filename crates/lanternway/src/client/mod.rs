@@ -63,7 +63,7 @@ fn annex_beside(document: &Path) -> PathBuf {
     document.with_added_extension("annex")
 }
 
-fn read_document(path: &Path) -> anyhow::Result<UnverifiedLean> {
+pub fn read_document(path: &Path) -> anyhow::Result<UnverifiedLean> {
     let text = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)?;
     UnverifiedLean::parse_held(&text).with_context(|| path.display().to_string())
 }

@@ -1,5 +1,6 @@
 //! `audit`. Each check exits with 1 if what it was given doesn't hold.
 
+mod log;
 mod receipt;
 
 use std::path::PathBuf;
@@ -39,6 +40,17 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         to: Option<u64>,
     },
+    /// Check the log of all lists and each authority's checkpoint, and say whether a list is logged
+    ///
+    /// Fails only on a contradiction. A list in a gap was passed over, which an outage can cause.
+    #[command(after_help = "Example:\n  lanternway audit log --network network.toml list.txt")]
+    Log {
+        #[command(flatten)]
+        source: source::Options,
+        /// Lists or maps of any age, as `fetch --out` writes them
+        #[arg(value_name = "FILE")]
+        lists: Vec<PathBuf>,
+    },
     /// Verify a proof that an authority signed two conflicting messages
     #[command(after_help = "Example:\n  lanternway audit proof --network network.toml proof")]
     Proof(proofs::Options),
@@ -57,6 +69,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Merge { source, period } => merge(&source, period, output).await,
         Command::Chain { source, to } => chain(&source, to.map(Period), output).await,
+        Command::Log { source, lists } => log::run(&source, &lists, output).await,
         Command::Proof(options) => proofs::run(&options, output).await,
         Command::Receipt { source, relay } => receipt::run(&source, &relay, output).await,
     }

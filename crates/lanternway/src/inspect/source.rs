@@ -117,7 +117,11 @@ pub async fn small(server: &Endpoint, path: &str) -> anyhow::Result<Bytes> {
 }
 
 /// `None` if the server doesn't have it. A busy one is asked again.
-async fn get(server: &Endpoint, path: &str, limit_bytes: usize) -> anyhow::Result<Option<Bytes>> {
+pub async fn get(
+    server: &Endpoint,
+    path: &str,
+    limit_bytes: usize,
+) -> anyhow::Result<Option<Bytes>> {
     let head = async {
         loop {
             match http::send(&Tcp, server, http::get(path)).await {
@@ -200,6 +204,11 @@ impl<'a> Source<'a> {
     /// The sources that gave something bad, and were passed over.
     pub fn faults(&self) -> Vec<String> {
         self.faults.borrow().clone()
+    }
+
+    /// The servers that answered, the furthest first.
+    pub fn answered(&self) -> impl Iterator<Item = &Endpoint> {
+        self.servers.iter().map(|(server, _)| server)
     }
 
     pub fn has_answered(&self, server: &Endpoint) -> bool {

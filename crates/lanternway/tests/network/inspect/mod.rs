@@ -3,6 +3,7 @@
 mod audit;
 mod browser;
 mod explain;
+mod log;
 mod status;
 
 use lanternway_files::config;

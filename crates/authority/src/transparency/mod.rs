@@ -1,0 +1,163 @@
+//! `GET /v1/log/`: checkpoints and tiles of all final documents. No round and no client waits for any of it.
+
+mod folder;
+mod keeper;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http::{HeaderValue, Response, StatusCode, header};
+use lanternway_files::keyring::Keyring;
+use lanternway_format::{DocumentId, Height, SecretKey};
+use lanternway_log::{Bundle, Leaves, Origin};
+use lanternway_net::{Backoff, Endpoint, Tcp, http::exchange, wire};
+use lanternway_server::{Archive, text_reply};
+use rand::seq::SliceRandom as _;
+use tokio::{sync::watch, time::timeout};
+
+use crate::{Config, allowance::Allowance, public::binary_reply, state::State};
+use keeper::{Keeper, Sources};
+
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// A full bundle takes 2 s at 100 kbit/s.
+const BUNDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The logs that an authority serves.
+pub struct Logs {
+    state: Arc<State>,
+    /// `None` if it can't be read. A key that lasted for one run would be of no use to a witness.
+    key: Option<SecretKey>,
+    /// By the height at which each begins. There is one, unless the network was ordered back to merge version 4.
+    published: watch::Sender<BTreeMap<Height, Arc<Leaves>>>,
+    allowance: Allowance,
+}
+
+impl Logs {
+    /// Also returns the task that keeps them current, which blocks its thread for the disk.
+    pub fn open(
+        state: Arc<State>,
+        archive: Archive,
+    ) -> (Arc<Self>, impl Future<Output = ()> + Send) {
+        let policy = state.policy.borrow().clone();
+        let Config { keys, data_dir, .. } = &policy.config;
+        let key = Keyring::new(keys).checkpoint_key().map_err(|error| {
+            format!("{error}; no checkpoint is signed. Restore the file, or delete it to have a new one made, and restart")
+        });
+        let key = state.record().note("checkpoint key", key);
+        (state.knowledge.checkpoint_key).send_replace(key.as_ref().map(SecretKey::public));
+        let logs = Arc::new(Self {
+            state,
+            key,
+            published: watch::Sender::default(),
+            allowance: Allowance::default(),
+        });
+        let data_dir = data_dir.clone();
+        (logs.clone(), async move {
+            let keeper = Keeper::open(&data_dir, &logs.state.network);
+            logs.keep(keeper, archive).await;
+        })
+    }
+
+    /// `path` is what follows the prefix. It may start with the height at which the log begins.
+    pub fn reply(&self, path: &str, asker: IpAddr) -> Response<Bytes> {
+        if !self.allowance.admit(asker) {
+            return text_reply(StatusCode::SERVICE_UNAVAILABLE, wire::BUSY);
+        }
+        let published = self.published.borrow().clone();
+        let named =
+            (path.split_once('/')).and_then(|(first, rest)| Some((first.parse().ok()?, rest)));
+        let (log, path) = match named {
+            Some((first, rest)) => (published.get(&Height(first)), rest),
+            None => (published.values().next_back(), path),
+        };
+        let mut reply = match log {
+            Some(log) if let Some(text) = self.signed(log, path) => {
+                text_reply(StatusCode::OK, "").map(|_| text.into())
+            }
+            Some(log) if let Some(tile) = log.tile(path) => binary_reply(tile),
+            _ => text_reply(
+                StatusCode::NOT_FOUND,
+                "this authority has no such checkpoint or tile",
+            ),
+        };
+        // A voiding can change even a full tile.
+        (reply.headers_mut()).insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        reply
+    }
+
+    fn signed(&self, log: &Leaves, path: &str) -> Option<Vec<u8>> {
+        let proof = match path {
+            wire::CHECKPOINT => String::new(),
+            _ => log.proof_since(path.strip_prefix(wire::SINCE_PREFIX)?.parse().ok()?)?,
+        };
+        let identity = self.state.signer.borrow().identity;
+        let origin = Origin::new(&self.state.network, &identity, log.first());
+        Some([proof.into(), origin.sign(log.head(), self.key.as_ref()?)].concat())
+    }
+
+    async fn keep(&self, mut keeper: Keeper, archive: Archive) {
+        let period = archive.schedule().length;
+        let (mut newest, mut retry) = (archive.subscribe(), Backoff::new(FIRST_RETRY, period));
+        let surroundings = Surroundings {
+            state: self.state.clone(),
+            archive: archive.clone(),
+        };
+        loop {
+            let mut outcome = Ok(());
+            if let Some(document) = archive.newest() {
+                let header = document.body().with_entries(Vec::new());
+                drop(document);
+                outcome = keeper.follow(&header, &surroundings).await;
+                self.published.send_replace(keeper.published(&header));
+                outcome = outcome.and(keeper.save().map_err(|error| error.to_string()));
+            }
+            if self.state.record().note("log", outcome).is_some() {
+                retry.reset();
+                let _outlives_us = newest.changed().await;
+            } else {
+                let _either = timeout(retry.pause(rand::random()), newest.changed()).await;
+            }
+        }
+    }
+}
+
+struct Surroundings {
+    state: Arc<State>,
+    archive: Archive,
+}
+
+impl Sources for Surroundings {
+    fn parent_of(&self, child: DocumentId) -> Option<DocumentId> {
+        let held = self.archive.load(child.period).ok()??;
+        held.body().parent.filter(|_| held.id() == child)
+    }
+
+    /// In random order, so that a slow liar isn't always first.
+    fn peers(&self) -> Vec<Endpoint> {
+        let record = self.state.record();
+        let members = record.trust.committee().members().iter();
+        let others = members.filter(|member| member.identity != record.identity);
+        let mut peers = Vec::from_iter(others.filter_map(|member| member.url.parse().ok()));
+        peers.shuffle(&mut rand::rng());
+        peers
+    }
+
+    async fn get(&self, peer: &Endpoint, path: &str) -> Option<Bytes> {
+        let patiently = async {
+            loop {
+                let request = lanternway_net::http::get(path);
+                let reply = exchange(&Tcp, peer, request, Bundle::MAX_BYTES, BUNDLE_TIMEOUT)
+                    .await
+                    .ok()?;
+                match reply.status() {
+                    StatusCode::OK => return Some(reply.into_body()),
+                    StatusCode::SERVICE_UNAVAILABLE => tokio::time::sleep(FIRST_RETRY).await,
+                    _ => return None,
+                }
+            }
+        };
+        timeout(BUNDLE_TIMEOUT, patiently).await.ok()?
+    }
+}

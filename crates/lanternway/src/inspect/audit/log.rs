@@ -1,0 +1,252 @@
+//! `audit log`: checks the log and the authorities' checkpoints, and says what the log makes of some lists.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use lanternway_files::config;
+use lanternway_format::{Body, Document, DocumentId, Height, Member, Seat, Trust};
+use lanternway_log::{Bundle, FalseLeaves, Leaves, Origin, Verdict};
+use lanternway_net::{Endpoint, wire};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    client::read_document,
+    inspect::{
+        source::{self, Source},
+        table::printable,
+    },
+    output::Output,
+};
+
+/// In a saved folder.
+const LEAVES_FILE: &str = "log";
+/// Twenty-five years of one-minute periods.
+const MAX_LEAVES_BYTES: u64 = 1 << 30;
+
+#[derive(Serialize)]
+struct Held<'a> {
+    file: &'a Path,
+    #[serde(flatten)]
+    id: DocumentId,
+    #[serde(flatten)]
+    verdict: Verdict,
+}
+
+#[derive(Serialize)]
+struct Checkpoint {
+    authority: String,
+    /// What a witness is given.
+    key: Option<String>,
+    #[serde(flatten)]
+    finding: Finding,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "finding", rename_all = "lowercase")]
+enum Finding {
+    Agrees {
+        size: u64,
+    },
+    Ahead {
+        size: u64,
+    },
+    /// With the signed note, which is the proof.
+    Contradicts {
+        note: String,
+    },
+    Missing {
+        cause: String,
+    },
+}
+
+pub async fn run(
+    options: &source::Options,
+    files: &[PathBuf],
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (source, newest) = options.open().await?;
+    let mut faults = source.faults();
+    let mut leaves = find_leaves(&source, newest.body(), &mut faults).await?;
+    if let Some(folder) = source.save {
+        config::write_atomically(&folder.join(LEAVES_FILE), leaves.text().as_bytes())?;
+    }
+    leaves.truncate(newest.body().final_leaves());
+    let lists = files.iter().map(|file| judge(&source, &leaves, file));
+    let lists = lists.collect::<anyhow::Result<Vec<_>>>()?;
+    let checkpoints = checkpoints(&source, &newest, &leaves).await;
+
+    let (head, period) = (leaves.head(), newest.period());
+    let mut text = format!("Period {period} commits to {} final lists", head.size);
+    let [from, to] = [leaves.ids().first(), leaves.ids().last()].map(|id| id.map(|id| id.period));
+    if let Some((from, to)) = from.zip(to) {
+        text += &format!(", from period {from} to {to}");
+    }
+    text.extend(checkpoints.iter().map(|each| format!("\n{each}")));
+    text.extend(lists.iter().map(|each| format!("\n{each}")));
+    let object = json!({
+        "period": period, "first_height": leaves.first(), "size": head.size, "root": head.root,
+        "from": from, "to": to, "checkpoints": checkpoints, "lists": lists, "faults": faults,
+    });
+    output.report(&object, text)?;
+    ensure!(
+        !(lists.iter()).any(|it| matches!(it.verdict, Verdict::Contradicted { .. })),
+        "a quorum signed two lists for one period; keep the file, which is the proof"
+    );
+    ensure!(
+        !(checkpoints.iter()).any(|it| matches!(it.finding, Finding::Contradicts { .. })),
+        "an authority signed another history; --json gives its checkpoint, which is the proof"
+    );
+    Ok(())
+}
+
+/// Anyone can make up a list that the log lacks, so only a signed one gets a verdict.
+fn judge<'a>(source: &Source<'_>, leaves: &Leaves, file: &'a Path) -> anyhow::Result<Held<'a>> {
+    let list = Trust::new(source.network.clone()).verify(read_document(file)?);
+    let id = list.with_context(|| file.display().to_string())?.id();
+    let verdict = leaves.verdict(id);
+    Ok(Held { file, id, verdict })
+}
+
+/// The newest document's log, from the first source whose leaves lead to it.
+async fn find_leaves(
+    source: &Source<'_>,
+    newest: &Body,
+    faults: &mut Vec<String>,
+) -> anyhow::Result<Leaves> {
+    let (first, head) =
+        (newest.log_start().zip(newest.log)).ok_or(FalseLeaves::NoLog(newest.period))?;
+    let checked = |leaves: Leaves| leaves.check(newest).map(|()| leaves);
+    if let Some(file) = source.saved.map(|folder| folder.join(LEAVES_FILE)) {
+        let leaves = Leaves::parse(first, &config::read_text(&file, MAX_LEAVES_BYTES)?);
+        return (leaves.and_then(checked)).with_context(|| file.display().to_string());
+    }
+    // A server has only final leaves, and may be a moment behind with the last.
+    let settled = newest.final_leaves().min(head.size.saturating_sub(1));
+    for server in source.answered() {
+        let fetched = async {
+            let Some(mut leaves) = fetch(server, first, settled).await? else {
+                return Ok(None);
+            };
+            let latest = latest_ancestors(source, newest, head.size - leaves.size()).await?;
+            leaves.extend(latest.into_iter().rev());
+            anyhow::Ok(Some(checked(leaves)?))
+        };
+        match fetched.await {
+            Ok(Some(leaves)) => return Ok(leaves),
+            Ok(None) => {}
+            Err(error) => {
+                let fault = printable(format_args!("{server}{}: {error:#}", wire::LOG_PREFIX));
+                tracing::warn!("passed over {fault}");
+                faults.push(fault);
+            }
+        }
+    }
+    anyhow::bail!("no server gave the log's leaves; authorities keep them, and caches don't")
+}
+
+async fn fetch(server: &Endpoint, first: Height, size: u64) -> anyhow::Result<Option<Leaves>> {
+    let mut leaves = Leaves::new(first, []);
+    for bundle in Bundle::all(size) {
+        let path = wire::log_path(first, &bundle.path());
+        let Some(bytes) = source::get(server, &path, Bundle::MAX_BYTES).await? else {
+            return Ok(None);
+        };
+        leaves.extend(bundle.read(&bytes)?);
+    }
+    Ok(Some(leaves))
+}
+
+/// The latest first.
+async fn latest_ancestors(
+    source: &Source<'_>,
+    newest: &Body,
+    count: u64,
+) -> anyhow::Result<Vec<DocumentId>> {
+    let (mut found, mut next) = (Vec::new(), newest.parent);
+    while let Some(id) = next.take().filter(|_| count > 0) {
+        found.push(id);
+        if (found.len() as u64) < count {
+            next = source.document(id.period).await?.body().parent;
+        }
+    }
+    Ok(found)
+}
+
+/// Of the members that have answered, so none is asked offline, nor against `--from`.
+async fn checkpoints(source: &Source<'_>, newest: &Document, leaves: &Leaves) -> Vec<Checkpoint> {
+    let (trust, keys) = (source.trust_at(newest), &newest.body().checkpoint_keys());
+    let ask = |(seat, member): (Seat, &Member)| {
+        let server = member
+            .url
+            .parse()
+            .ok()
+            .filter(|it| source.has_answered(it))?;
+        let origin = Origin::new(&source.network, &member.identity, leaves.first());
+        let (authority, key) = (member.name.to_string(), keys.get(&seat));
+        Some(async move {
+            let found = async {
+                let key = key.context("the annex lists no key of its yet")?;
+                let note =
+                    source::small(&server, &wire::log_path(leaves.first(), wire::CHECKPOINT))
+                        .await?;
+                let head = origin.open(&note, key)?;
+                anyhow::Ok(match head.size {
+                    size if size > leaves.size() => Finding::Ahead { size },
+                    size if leaves.extends(head) => Finding::Agrees { size },
+                    _ => Finding::Contradicts {
+                        note: String::from_utf8_lossy(&note).into(),
+                    },
+                })
+            };
+            let missing = |error| Finding::Missing {
+                cause: printable(format_args!("{error:#}")),
+            };
+            Checkpoint {
+                finding: found.await.unwrap_or_else(missing),
+                key: key.map(|key| origin.verifier_key(key)),
+                authority,
+            }
+        })
+    };
+    let committee = trust.committee();
+    join_all(committee.seats().zip(committee.members()).filter_map(ask)).await
+}
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: ", self.authority)?;
+        match &self.finding {
+            Finding::Agrees { size } => write!(f, "its checkpoint of {size} lists agrees"),
+            Finding::Ahead { size } => {
+                write!(f, "its checkpoint of {size} lists is too new to check")
+            }
+            Finding::Contradicts { .. } => write!(f, "its checkpoint CONTRADICTS the log"),
+            Finding::Missing { cause } => write!(f, "no checkpoint: {cause}"),
+        }
+    }
+}
+
+impl fmt::Display for Held<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, of period {}, ", self.file.display(), self.id.period)?;
+        match self.verdict {
+            Verdict::Logged { index } => write!(f, "is logged, as leaf {index}"),
+            Verdict::Gap => write!(
+                f,
+                "is in a gap: it was passed over, and the log has no other for its period"
+            ),
+            Verdict::Contradicted { logged } => write!(
+                f,
+                "is CONTRADICTED: the log has {} for its period",
+                logged.digest
+            ),
+            Verdict::Earlier => write!(f, "is from before the log began"),
+            Verdict::Later => write!(f, "isn't final yet; ask again once the next list is out"),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+use std::fs;
+
+use lanternway_format::{Body, Digest, Period};
+
+use super::{NETWORK, get, items};
+use crate::net::{Net, await_some};
+use crate::support::{fail, succeed};
+
+#[test]
+fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    let held = net.await_document(&all[0], "a list", |_| true);
+    net.await_document(&all[0], "a later one", |_| true);
+    net.cluster.kill(&all);
+    let skipped = net.next_round();
+    await_some("a period without a list", || {
+        (net.next_round() > skipped.next()).then_some(())
+    });
+    net.cluster.start(&all).unwrap();
+    let report = await_some("nine checkpoints from after the gap", || {
+        net.await_document(&all[0], "a final list", |it| it.body().follows_at_once());
+        let report = succeed(net.dir(), &format!("audit log {NETWORK} --save saved"));
+        let agree = items(&report["checkpoints"]).filter(|it| it["finding"] == "agrees");
+        (agree.count() == 9).then_some(report)
+    });
+    let (status, note) = get(&all[0], "/v1/log/checkpoint");
+    let key = report["checkpoints"][0]["key"].as_str().unwrap();
+    assert_eq!((status, note.lines().next()), (200, key.split('+').next()));
+
+    let mut test =
+        lanternway_format::testing::TestNetwork::new(net.schedule().genesis, net.schedule().length);
+    test.network = net.testnet.network().clone().into();
+    test.signers = all
+        .iter()
+        .map(|it| it.keyring().signer().unwrap())
+        .collect();
+    let write = |name: &str, period: Period, signers: u8| {
+        let body = Body {
+            period,
+            valid_after: net.schedule().valid_after(period),
+            valid_until: net.schedule().valid_until(period),
+            votes: Digest::of(b"others"),
+            ..Body::clone(held.body())
+        };
+        fs::write(net.dir().join(name), test.sign_by(body, 0..signers).text()).unwrap();
+    };
+    fs::write(net.dir().join("held"), held.text()).unwrap();
+    write("hidden", skipped, 6);
+    write("future", Period(skipped.0 + 1000), 6);
+    write("twin", held.period(), 6);
+    write("forged", held.period(), 5);
+    for source in ["", "--saved saved"] {
+        let audit = format!("audit log {NETWORK} {source}");
+        let report = succeed(net.dir(), &format!("{audit} held hidden future"));
+        let verdicts = Vec::from_iter(items(&report["lists"]).map(|it| &it["verdict"]));
+        assert_eq!(verdicts, ["logged", "gap", "later"]);
+        fail(
+            net.dir(),
+            &format!("{audit} twin"),
+            1,
+            "two lists for one period",
+        );
+        fail(net.dir(), &format!("{audit} forged"), 1, "forged: ");
+    }
+    let leaves = net.dir().join("saved/log");
+    let bent = (fs::read_to_string(&leaves).unwrap())
+        .replace(&held.digest().to_string(), &Digest::default().to_string());
+    fs::write(leaves, bent).unwrap();
+    fail(
+        net.dir(),
+        &format!("audit log {NETWORK} --saved saved held"),
+        1,
+        "the leaves don't lead to",
+    );
+}
