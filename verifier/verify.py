@@ -201,12 +201,22 @@ def verify_parent(document: bytes, parent: bytes, annex: bytes) -> None:
     check_log(document.decode("ascii"), leaf, body.decode("ascii"), annex.decode("ascii"))
 
 
+def annex_beside(document: Path) -> Path:
+    """`fetch --annex` adds to a file's name, and `audit --save` changes its ending."""
+    added = Path(f"{document}.annex")
+    return added if added.exists() else document.with_suffix(".annex")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", type=Path, required=True)
     parser.add_argument("--at", type=datetime.fromisoformat, default=datetime.now(UTC))
     parser.add_argument("--annex", type=Path)
-    parser.add_argument("--parent", type=Path, help="check the log against this file and PARENT.annex")
+    parser.add_argument(
+        "--parent",
+        type=Path,
+        help="check the log against this file and its annex, and with --annex the random value",
+    )
     parser.add_argument("--proof", nargs=2, metavar=("POSITION", "FILE"), help="check it against a map")
     parser.add_argument("--log", type=Path, help="check these leaves, which `audit log --save` wrote")
     parser.add_argument("--held", type=Path, help="say what those leaves make of this earlier list")
@@ -221,8 +231,22 @@ if __name__ == "__main__":
         if options.annex:
             verify_annex(document, options.annex.read_bytes())
         if options.parent:
-            parent_annex = Path(f"{options.parent}.annex").read_bytes()
-            verify_parent(document, options.parent.read_bytes(), parent_annex)
+            parent, parent_annex = (
+                options.parent.read_bytes(),
+                annex_beside(options.parent).read_bytes(),
+            )
+            verify_parent(document, parent, parent_annex)
+        if options.parent and options.annex:
+            # Nothing else needs libsodium.
+            from randomness import check_random
+
+            is_drawn = check_random(
+                document.decode(),
+                options.annex.read_text(),
+                parent.decode(),
+                parent_annex.decode(),
+                trusted["liars"],
+            )
         if options.log:
             leaves = final_leaves(document.decode(), options.log.read_text("utf-8-sig"))
         proved: tuple[str, ...] = ()
@@ -231,6 +255,8 @@ if __name__ == "__main__":
             held = read_map(re.split(r"(?m)^signature ", document.decode())[0])
             proved = held.check_proof(int(options.proof[0]), Path(options.proof[1]).read_bytes())
         print("valid: period", *verdict, *proved)
+        if options.parent and options.annex:
+            print("random value:", "drawn" if is_drawn else "not drawn")
         if options.held:
             found = log_verdict(leaves, *verify(trusted, options.held.read_bytes(), None))
             print("held:", found)

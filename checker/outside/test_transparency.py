@@ -1,4 +1,4 @@
-"""Follows docs/log.md on a running network, with the outside tools that `.ci/transparency` installs."""
+"""Follows docs/log.md and random.md on a running network, with the outside tools that `.ci/transparency` installs."""
 
 import json
 import re
@@ -84,3 +84,9 @@ def test_outside_tools_follow_the_log_through_a_lost_disk(bare: Testnet) -> None
     at = lines(newest.read_bytes(), "valid-after")[0][0]
     verify = [sys.executable, VERIFIER, "--network", net.network_file, "--at", at, newest]
     assert tool(*verify, "--log", saved / "log", "--held", net.folder / "client.txt").endswith("held: logged\n")
+
+    net.run("audit merge", "--period", report["period"], "--save", saved)
+    parent = saved / f"{lines(newest.read_bytes(), 'parent')[0][0]}.txt"
+    assert tool(*verify, "--annex", newest.with_suffix(".annex"), "--parent", parent).endswith(
+        "random value: drawn\n"
+    )

@@ -81,7 +81,9 @@ impl From<ChoiceError> for Failure {
     fn from(cause: ChoiceError) -> Self {
         match cause {
             ChoiceError::Age(age) => age.into(),
-            ChoiceError::NoRelay(_) => Self::NoRelay(cause.to_string()),
+            ChoiceError::NoRelay(_) | ChoiceError::NoRandomValue => {
+                Self::NoRelay(cause.to_string())
+            }
             ChoiceError::NoGuard => Self::NoGuard(cause.to_string()),
         }
     }

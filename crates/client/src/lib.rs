@@ -32,6 +32,7 @@ mod path_guards;
 mod pins;
 mod reach;
 mod refresh;
+mod responsible;
 mod runtime;
 mod saving;
 mod settlement;

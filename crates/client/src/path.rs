@@ -141,6 +141,9 @@ pub enum ChoiceError {
         "none of this client's guards is running, within its reach and fit for this path, or all were passed over"
     )]
     NoGuard,
+    /// The network hasn't moved to merge version 5 yet.
+    #[error("the list has no random value, since the network hasn't moved to merge version 5")]
+    NoRandomValue,
 }
 
 impl Directory {

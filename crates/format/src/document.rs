@@ -48,6 +48,8 @@ pub struct Body<E = Entry> {
     pub parent: Option<DocumentId>,
     /// Its ancestors, from merge version 5 on.
     pub log: Option<crate::Log>,
+    /// The shared random value, from merge version 5 on.
+    pub random: Option<crate::Random>,
     /// What [`final_height`](Self::final_height) gives, in a document that follows a gap.
     pub final_before_gap: Option<Height>,
     /// The height from which the founding's last documents count. Merge version 3 doesn't record it.
@@ -111,6 +113,7 @@ impl Default for Body {
             height: Default::default(),
             parent: Default::default(),
             log: Default::default(),
+            random: None,
             final_before_gap: Default::default(),
             founding_height: Default::default(),
             founding_waits_since: Default::default(),
@@ -186,6 +189,7 @@ impl<E> Body<E> {
             height: self.height,
             parent: self.parent,
             log: self.log,
+            random: self.random,
             final_before_gap: self.final_before_gap,
             founding_height: self.founding_height,
             founding_waits_since: self.founding_waits_since,

@@ -282,3 +282,13 @@ pub fn prove_keys(body: &mut Body) {
     }
     body.commit_to_parts();
 }
+
+/// Gives a made-up body the header lines that merge version 5 changes in each document, so that its deltas have their
+/// true size.
+pub fn add_changing_lines(body: &mut Body, parent: Option<&UnverifiedDocument>) {
+    body.continue_log(parent);
+    body.random = body.parent.map(|parent| crate::Random {
+        period: parent.period,
+        value: crate::Hash256::of_pieces([&parent.digest.0[..]]),
+    });
+}

@@ -46,6 +46,8 @@ pub(crate) fn merge<'a>(
     // Built lazily, as it is needed only to price an upload that has both a new key or address and a new
     // policy, version or family.
     let vocabulary = LazyCell::new(|| Vocabulary::of(&old.entries));
+    // A network's first relays would otherwise leave clients with no stable path.
+    let withholds_stable = version >= Version::V5 && old.relays().next().is_some();
     let mut size = Size::of(&old.entries);
     let most = old.entries.len()
         + uploads
@@ -99,6 +101,14 @@ pub(crate) fn merge<'a>(
         if version >= Version::V5 && !tally::sanctions(entry.flags).is_empty() {
             let of_listed = |(index, before)| merger.hits(index, before, &mut size);
             entry.add_hits(&parent.map_or(last_hits, of_listed));
+        }
+        // Only `Stable` relays are responsible for keys, by their addresses. Liars learn the random value at the cut,
+        // and could still list a relay at an address that suits it.
+        if withholds_stable
+            && upload.is_some()
+            && before.is_none_or(|it| !continues(&it.profile, &entry.profile))
+        {
+            entry.flags -= Flags::STABLE;
         }
         if version >= Version::V4 && upload.is_some() {
             // The opinions may be on another revision's policy.

@@ -14,7 +14,7 @@ use serde::{
     de::{SeqAccess, Visitor},
 };
 
-use crate::{MergeOffer, Settings, VoteError};
+use crate::{Contribution, MergeOffer, Settings, VoteError};
 
 /// The part that every vote has. The void periods follow it, and then the [`Tail`].
 #[derive(Serialize, Deserialize)]
@@ -37,6 +37,7 @@ pub(crate) struct Head {
 pub(crate) struct Tail {
     pub int_params: Names<(Word, Option<i32>)>,
     pub checkpoint_key: Option<PublicKey>,
+    pub random: Contribution,
 }
 
 pub(crate) fn write(head: &Head, void: &BTreeSet<VoidPeriods>, tail: &Tail) -> Vec<u8> {

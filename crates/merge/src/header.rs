@@ -52,7 +52,7 @@ pub(crate) fn merge(
         earlier_revocations,
         former_keys,
         sealing_keys: crate::keys::stated(network, old, ballots, old.sealing_keys.clone(), |it| {
-            it.sealing_key
+            it.vote.settings.sealing_key
         }),
         next_handover: next_handover(period, named, ballots),
         ..Body::default()

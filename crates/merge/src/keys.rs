@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, PublicKey, Revocation, Seat,
 };
 
-use crate::{Ballot, Settings, Version, is_expired};
+use crate::{Ballot, Version, is_expired};
 
 /// As in a [`Body`].
 pub(crate) struct Keys {
@@ -91,13 +91,13 @@ pub(crate) fn stated(
     old: &Body,
     ballots: &[Ballot<'_>],
     mut keys: BTreeMap<Seat, PublicKey>,
-    key_in: fn(&Settings) -> Option<PublicKey>,
+    key_in: impl Fn(&Ballot<'_>) -> Option<PublicKey>,
 ) -> BTreeMap<Seat, PublicKey> {
     let handover = crate::header::handover(ballots);
     if let Some(vacated) = handover.filter(|handover| changes_identity(network, old, handover)) {
         keys.remove(&vacated.seat);
     }
-    let stated = |ballot: &Ballot<'_>| Some((ballot.seat, key_in(&ballot.vote.settings)?));
+    let stated = |ballot: &Ballot<'_>| Some((ballot.seat, key_in(ballot)?));
     keys.extend(ballots.iter().filter_map(stated));
     keys
 }

@@ -16,6 +16,7 @@ mod hits;
 mod keys;
 mod position;
 mod quiet;
+mod random;
 mod retired;
 mod tally;
 mod versions;
@@ -33,6 +34,7 @@ use lanternway_format::{
 pub use entries::{carried_flags, is_exit};
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
+pub use random::{Contribution, Draw, Elements};
 pub use tally::sanctions;
 pub use versions::{
     MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, Version, plan_after,
@@ -137,9 +139,10 @@ fn draft<'a>(
     }
     if version >= Version::V5 {
         body.continue_log(parent);
+        random::merge(network, parent, &old, &mut body, &ballots);
         let known = old.checkpoint_keys();
         body.add_checkpoint_keys(&keys::stated(network, &old, &ballots, known, |it| {
-            it.checkpoint_key
+            it.vote.settings.checkpoint_key
         }));
     }
     body.position_weights = position_weights(&body.entries);

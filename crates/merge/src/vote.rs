@@ -14,7 +14,7 @@ use lanternway_format::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    MergeOffer, Version,
+    Contribution, MergeOffer, Version,
     head::{self, Head, Names, Tail},
     tally, weight,
 };
@@ -184,6 +184,8 @@ pub struct Settings {
     pub sealing_key: Option<PublicKey>,
     /// The key that the voter signs the log's checkpoints with. Its word alone decides.
     pub checkpoint_key: Option<PublicKey>,
+    /// What [`Draw::contribute`](crate::Draw::contribute) gives.
+    pub random: Contribution,
     /// What [`void_to_name`](crate::void_to_name) gives.
     pub void: BTreeSet<VoidPeriods>,
 }
@@ -216,6 +218,7 @@ impl Settings {
         if parent.map(Version::of) < Some(Version::V5) {
             self.int_params.clear();
             self.checkpoint_key = None;
+            self.random = Contribution::default();
         }
         self
     }
@@ -350,6 +353,7 @@ impl Vote {
         let tail = Tail {
             int_params: Names(Vec::from_iter(self.settings.int_params.clone())),
             checkpoint_key: self.settings.checkpoint_key,
+            random: self.settings.random.clone(),
         };
         binary::seal(&VoteParts {
             uploads: self.uploads.clone(),
@@ -378,6 +382,7 @@ impl Vote {
             params: wire.params.collect()?,
             int_params: tail.int_params.collect()?,
             checkpoint_key: tail.checkpoint_key,
+            random: tail.random,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
             recommended_relay_versions: wire
                 .recommended_relay_versions
@@ -393,7 +398,7 @@ impl Vote {
             merge: wire.merge,
             void,
         };
-        if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS {
+        if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS || !settings.random.fits() {
             return Err(VoteError::TooMany);
         }
         if uploads.len() > MAX_ENTRIES {
@@ -508,7 +513,7 @@ pub enum VoteError {
     #[error("the vote can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error(
-        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters or versions, or {} runs of void periods",
+        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters or versions, or {} runs of void periods, or too many shares",
         Settings::MAX_NAMES,
         Voidings::MAX_RUNS
     )]

@@ -17,6 +17,7 @@ fn vote(params: usize, versions: usize) -> Vote {
             void: Default::default(),
             sealing_key: None,
             checkpoint_key: None,
+            random: Default::default(),
             merge: Default::default(),
             required_version: None,
             params: words(params).zip(1..).collect(),

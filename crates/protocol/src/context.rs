@@ -10,6 +10,7 @@ use lanternway_format::{
     Body, Committee, Digest, Document, Epoch, Height, Network, Period, PublicKey, Revoked, Seat,
     Signer, Trust,
 };
+use lanternway_merge::{Contribution, Draw};
 
 use crate::{
     Now, Timing, answers::Answers, founding::Founding, merge_versions::MergeVersions,
@@ -131,6 +132,13 @@ impl Context {
     /// This authority's seat, and its newest key that is good for the period.
     pub fn signer(&self, period: Period) -> Option<(&Signer, Seat)> {
         self.key_for(period).zip(self.seat())
+    }
+
+    /// Its part in the period's random value, on its newest document.
+    pub fn contribution(&self, period: Period) -> Option<Contribution> {
+        let (signer, seat) = self.signer(period)?;
+        let draw = Draw::new(self.network(), period, self.newest().map(|it| &**it));
+        Some(draw.contribute(seat, &signer.key, self.signers.iter().map(|it| &it.key)))
     }
 
     /// Its key with the highest serial among those that are good for the period.

@@ -65,7 +65,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             .as_ref()
             .map_or(Period(1), |parent| parent.period().next());
         let mut body = test.body(period, parent.as_ref(), population.entries());
-        body.continue_log(parent.as_deref());
+        lanternway_format::testing::add_changing_lines(&mut body, parent.as_deref());
         body.commit_to_parts();
         if request.uri().query() == Some("key-proofs") {
             prove_keys(&mut body);

@@ -111,7 +111,7 @@ pub fn sign(
         body.params.clone_from(&stage.scenario.run.params);
         body.position_weights = position_weights(&body.entries);
         body.merge_version = MERGE_VERSION;
-        body.continue_log(parent.as_deref());
+        lanternway_format::testing::add_changing_lines(&mut body, parent.as_deref());
         match stage.scenario.proves_keys() {
             true => testing::prove_keys(&mut body),
             false => body.commit_to_parts(),

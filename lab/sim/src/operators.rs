@@ -47,6 +47,7 @@ impl World<'_> {
                 host,
                 relay_stops: plan.relay_stops,
                 is_strict: plan.is_strict(),
+                draws: plan.draws,
             }),
             stored: image.records,
             document: image.document,

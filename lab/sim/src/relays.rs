@@ -131,6 +131,7 @@ pub(crate) struct NoisyJudge {
     pub relay_stops: Option<Duration>,
     /// Whether it votes for the production rules.
     pub is_strict: bool,
+    pub draws: bool,
 }
 
 impl Judge for NoisyJudge {
@@ -174,6 +175,10 @@ impl Judge for NoisyJudge {
 
     fn settings(&mut self) -> Settings {
         honest_settings(self.is_strict)
+    }
+
+    fn draws(&self) -> bool {
+        self.draws
     }
 
     fn rejects(&mut self, _: &Profile) -> bool {

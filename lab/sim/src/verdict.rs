@@ -31,6 +31,8 @@ pub enum Check {
     ClientAccepts,
     /// Liars can't add, drop, revive, re-flag or re-weight a relay, or set a parameter.
     HonestList,
+    /// Three honest openings among the merged votes draw a value, and it is the one that honest votes alone give.
+    RandomValue,
     /// An honest origin's receipt verifies, and names no period after the next that it votes in.
     TrueReceipt,
     /// A receipt's upload is in every document from the period that it names.

@@ -50,6 +50,17 @@ fn no_lie_delays_a_period_even_with_one_authority_down() {
 }
 
 #[test]
+fn liars_neither_steer_the_random_value_nor_stop_it() {
+    let counts = run(Family::Random, [5]);
+    assert_every_period_on_time(&counts);
+    // The first three documents bring merge version 5, the keys and a pot.
+    assert_eq!(
+        counts.get(Counter::RandomValuesDrawn),
+        counts.get(Counter::Documents) - 3
+    );
+}
+
+#[test]
 fn a_two_faced_vote_leaves_a_proof() {
     let counts = run(Family::OneLie, [Lie::TwoFacedVote as u64]);
     assert!(counts.get(Counter::ProofsOfEquivocation) > 0);

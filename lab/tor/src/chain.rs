@@ -78,7 +78,10 @@ impl Chain {
             ..self.network.body(period, None, entries)
         };
         // The log lacks the documents that are not at hand, but costs a delta what a whole one would.
-        body.continue_log(self.newest.as_ref().map(|(newest, _)| &**newest));
+        lanternway_format::testing::add_changing_lines(
+            &mut body,
+            self.newest.as_ref().map(|(newest, _)| &**newest),
+        );
         body.commit_to_parts();
         let document = self.network.sign(body);
         self.newest = Some((document.clone(), consensus.valid_after));

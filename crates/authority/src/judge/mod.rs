@@ -278,6 +278,10 @@ impl lanternway_protocol::Judge for Judge {
         }
     }
 
+    fn draws(&self) -> bool {
+        true
+    }
+
     fn rejects(&mut self, profile: &Profile) -> bool {
         matches!(
             self.knowledge.naming(Flags::VALID, profile),

@@ -141,7 +141,7 @@ fn nothing() -> Map {
     Map::of(&Body::default().lean())
 }
 
-/// As a list's header, but the `log` line has a model.
+/// As a list's header, but the `log` and `random` lines have models.
 fn code_header(
     coder: &mut impl Coder,
     old: &LeanBody,
@@ -153,10 +153,11 @@ fn code_header(
         size: 0,
         root: Hash256([0; 32]),
     };
-    let [(old, old_log), (new, new_log)] = [old, new].map(|body| {
+    let [(old, old_log, _), (new, new_log, new_random)] = [old, new].map(|body| {
         let mut header = body.with_entries(Vec::new());
         let log = (header.log.as_mut()).map_or(BLANK, |log| std::mem::replace(log, BLANK));
-        (header, log)
+        let random = header.random.as_mut().map(std::mem::take);
+        (header, log, random.unwrap_or_default())
     });
     let wanted = (&new, Digest::default());
     let (mut header, _) = header::code(coder, Form::Map, (&old, old_digest), period, wanted)?;
@@ -164,6 +165,11 @@ fn code_header(
         let expected = (old_log.size).wrapping_add(header.height.0.wrapping_sub(old.height.0));
         log.size = Number::NEW.clone().code_near(coder, expected, new_log.size);
         log.root = Hash256(coder.raw(&new_log.root.0));
+    }
+    if let Some(random) = &mut header.random {
+        let expected = header.parent.map_or(0, |parent| parent.period.0);
+        random.period.0 = (Number::NEW.clone()).code_near(coder, expected, new_random.period.0);
+        random.value = Hash256(coder.raw(&new_random.value.0));
     }
     Ok(header)
 }

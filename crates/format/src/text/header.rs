@@ -6,8 +6,8 @@ use std::io::Write as _;
 use super::{FIRST_WORD, Fields};
 use crate::{
     Body, Committee, Digest, DocumentId, Endorsement, FieldError, Handover, KeyCertificate,
-    KeyRecord, Log, NextHandover, Period, PositionWeights, RequiredVersion, Revocation, Seat,
-    UnknownLine, VoidPeriods,
+    KeyRecord, Log, NextHandover, Period, PositionWeights, Random, RequiredVersion, Revocation,
+    Seat, UnknownLine, VoidPeriods,
 };
 
 /// The keyword of the line that names the annex.
@@ -33,6 +33,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     }
     if let Some(Log { size, root }) = body.log {
         line!(out, "log {size} {root}");
+    }
+    if let Some(Random { period, value }) = body.random {
+        line!(out, "random {period} {value}");
     }
     if let Some(height) = body.final_before_gap {
         line!(out, "final-height {height}");
@@ -162,6 +165,12 @@ pub(super) fn read_header_line<E>(
             body.log = Some(Log {
                 size: fields.next("a size")?,
                 root: fields.next("a hash")?,
+            });
+        }
+        "random" => {
+            body.random = Some(Random {
+                period: Period(fields.next("a period")?),
+                value: fields.next("a hash")?,
             });
         }
         "final-height" => body.final_before_gap = Some(fields.next("a height")?),

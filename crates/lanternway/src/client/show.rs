@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
+use lanternway_client::ChoiceError;
 use lanternway_files::config;
 use lanternway_format::limits::MAX_ANNEX_BYTES;
 use lanternway_format::{Fingerprint, Nickname, Trust, UnverifiedDocument, UnverifiedLean};
@@ -16,6 +17,9 @@ use super::view::{Header, Row};
 use super::{annex_beside, read_document};
 use crate::output::Output;
 
+/// As many as hold an onion service's descriptor in Tor.
+const RESPONSIBLE_RELAYS: usize = 8;
+
 #[derive(Args)]
 pub struct Options {
     /// Check the signatures against this network file first; age doesn't matter
@@ -24,6 +28,9 @@ pub struct Options {
     /// Leave out the lines of relays and caches
     #[arg(long)]
     brief: bool,
+    /// List only the eight relays that its random value makes responsible for this key, the first choice first
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["brief", "later"])]
+    responsible_for: Option<String>,
     /// A document. Nicknames are shown if its annex is beside it, as FILE.annex
     file: PathBuf,
     /// A later document, to show how it differs from the first
@@ -100,6 +107,16 @@ impl Shown {
         })
     }
 
+    fn responsible_rows(&self, key: &str) -> Result<Vec<Row<'_>>, ChoiceError> {
+        let body = self.lean.unverified_body();
+        let random = body.random.ok_or(ChoiceError::NoRandomValue)?;
+        let whole = |id| self.whole.as_ref()?.unverified_body().find(id);
+        let relays = random
+            .responsible(body.relays(), key.as_bytes())
+            .take(RESPONSIBLE_RELAYS);
+        Ok(relays.map(|line| Row::new(line, whole(line.id))).collect())
+    }
+
     fn rows(&self, with_annex: bool) -> impl Iterator<Item = Row<'_>> {
         let whole = self.whole.iter().filter(move |_| with_annex);
         let mut whole = whole.flat_map(|whole| &whole.unverified_body().entries);
@@ -129,7 +146,10 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         let listing = Listing {
             verified,
             header: Header::new(&document.lean),
-            entries: (!options.brief).then(|| document.rows(true).collect()),
+            entries: match &options.responsible_for {
+                Some(key) => Some(document.responsible_rows(key)?),
+                None => (!options.brief).then(|| document.rows(true).collect()),
+            },
         };
         return output.report(&listing, &listing);
     };

@@ -37,6 +37,7 @@ pub struct Header<'a> {
     voters: &'a [Seat],
     signers: Vec<Seat>,
     log: Option<lanternway_format::Log>,
+    random: Option<lanternway_format::Random>,
     params: &'a BTreeMap<Word, u32>,
     int_params: &'a BTreeMap<Word, i32>,
     recommended_versions: Vec<&'a Word>,
@@ -120,6 +121,7 @@ impl<'a> Header<'a> {
                 .map(|signature| signature.seat)
                 .collect(),
             log: body.log,
+            random: body.random,
             params: &body.params,
             int_params: &body.int_params,
             recommended_versions: body.recommended_versions.iter().collect(),

@@ -153,7 +153,7 @@ impl World {
 /// Without what version 5 does otherwise, but with a `parts` line.
 fn as_version_4(mut body: Body, fourth: &Body) -> Body {
     (body.merge_version, body.founding_height) = (4, fourth.founding_height);
-    body.founding_waits_since = None;
+    (body.founding_waits_since, body.random) = (None, None);
     let nodes = body.log.take().unwrap().size.count_ones();
     body.unknown_annex_lines.drain(..nodes as usize);
     body.commit_to_parts();

@@ -119,6 +119,10 @@ impl Round {
             Vec::from_iter(judged.map(|(upload, opinion)| Newcomer { upload, opinion }));
         newcomers.sort_unstable_by_key(|newcomer| newcomer.upload);
         let parent_epoch = body.map_or(0, |body| body.handovers.len());
+        let random = effects
+            .judge
+            .draws()
+            .then(|| cx.contribution(self.period()));
         let vote = Vote {
             certificate,
             handover: cx
@@ -140,12 +144,13 @@ impl Round {
                     body,
                 ),
                 void: lanternway_merge::void_to_name(cx.network(), body),
+                random: random.flatten().unwrap_or_default(),
                 // Peers would refuse the whole vote for settings that are too large.
                 ..Some(effects.judge.settings())
                     .filter(Settings::fit)
                     .unwrap_or_default()
-                    .allowed_on(body)
-            },
+            }
+            .allowed_on(body),
         };
         let (content, parent) = (
             vote.encode(entries),

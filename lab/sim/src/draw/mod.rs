@@ -70,6 +70,8 @@ pub enum Family {
     Upgrades,
     /// A crowd in one /24 meets the production budgets, while liars split, hoard and stall uploads.
     Budgets,
+    /// The random value is drawn, and two liars try to steer it. Three seeds in four add another family's faults.
+    Random,
     /// All of it at once.
     Everything,
 }
@@ -77,6 +79,9 @@ pub enum Family {
 impl Family {
     /// The plan for a seed.
     pub fn plan(self, seed: u64) -> Plan {
+        if self == Self::Random {
+            return Self::with_random_value(seed);
+        }
         let rng = ChaCha8Rng::from_seed(Digest::of_value(&(self.to_string(), seed)).0);
         let periods = match self {
             Self::Expiry => 32,
@@ -125,6 +130,21 @@ impl Family {
         }
         draw.hang_ups();
         draw.plan
+    }
+
+    fn with_random_value(seed: u64) -> Plan {
+        let bases = [
+            Self::Keys,
+            Self::TwoLiarsOneDown,
+            Self::Handovers,
+            Self::Everything,
+        ];
+        let mut plan = bases[seed as usize % bases.len()].plan(seed);
+        (plan.lies.iter_mut()).for_each(|lies| lies.push(Lie::SteeredRandom));
+        Plan {
+            draws: true,
+            ..plan
+        }
     }
 }
 

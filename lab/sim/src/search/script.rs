@@ -51,6 +51,8 @@ pub struct Script {
     pub is_quiet: bool,
     /// Whether a receipt [may be listed late](Plan::may_list_late).
     pub may_list_late: bool,
+    /// Whether the random value [is drawn](Plan::draws).
+    pub draws: bool,
     /// Limits on the run's readings, by name, for a fault that no check is strict enough to show.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub at_most: BTreeMap<String, u64>,
@@ -121,6 +123,7 @@ impl Default for Script {
             slow_clocks: Vec::new(),
             is_quiet: false,
             may_list_late: false,
+            draws: false,
             at_most: BTreeMap::new(),
             moves: Vec::new(),
         }
@@ -145,6 +148,7 @@ impl Script {
                 false => SLOW_CLOCK_MS * i64::from(self.slow_clocks.contains(&host)),
             }),
             may_list_late: self.may_list_late,
+            draws: self.draws,
             has_caches: true,
             script: Some(self.clone()),
             ..Plan::default()

@@ -2,9 +2,9 @@ use std::fs;
 
 use lanternway_format::{Body, Digest, Period};
 
-use super::{NETWORK, get, items};
+use super::{NETWORK, assert_has, get, items};
 use crate::net::{Net, await_some};
-use crate::support::{fail, succeed};
+use crate::support::{fail, run, succeed};
 
 #[test]
 fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
@@ -30,7 +30,7 @@ fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
 
     let mut test =
         lanternway_format::testing::TestNetwork::new(net.schedule().genesis, net.schedule().length);
-    test.network = net.testnet.network().clone().into();
+    test.network = net.testnet.network().clone();
     test.signers = all
         .iter()
         .map(|it| it.keyring().signer().unwrap())
@@ -55,12 +55,9 @@ fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
         let report = succeed(net.dir(), &format!("{audit} held hidden future"));
         let verdicts = Vec::from_iter(items(&report["lists"]).map(|it| &it["verdict"]));
         assert_eq!(verdicts, ["logged", "gap", "later"]);
-        fail(
-            net.dir(),
-            &format!("{audit} twin"),
-            1,
-            "two lists for one period",
-        );
+        let twin = run(net.dir(), &format!("{audit} twin --json"));
+        assert_eq!(twin.code, Some(1));
+        assert_has(&twin.stdout, r#""verdict":"contradicted""#);
         fail(net.dir(), &format!("{audit} forged"), 1, "forged: ");
     }
     let leaves = net.dir().join("saved/log");
