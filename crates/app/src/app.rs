@@ -4,10 +4,9 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use lanternway_client::download::Policy;
 use lanternway_client::format::Timestamp;
 use lanternway_client::{
-    self as client, Builder, Client, Network, Period, Progress, RefreshError, Socks5, Via,
+    self as client, Builder, Client, Network, Period, Progress, RefreshError, Via,
 };
 
 use crate::requests::parse_each;
@@ -45,8 +44,7 @@ impl App {
             builder = builder.state_dir(folder);
         }
         if let Some(proxy) = options.proxy {
-            let proxy: Socks5 = proxy.parse().map_err(Failure::input)?;
-            builder = builder.transport(proxy).policy(Policy::TUNNELLED);
+            builder = through(&proxy, builder)?;
         }
         if let Some(server) = options.only {
             builder = builder.only(server.parse().map_err(Failure::input)?);
@@ -211,6 +209,21 @@ impl App {
     pub(crate) fn news(&self) -> MutexGuard<'_, News> {
         lock(&self.news)
     }
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn through(proxy: &str, builder: Builder) -> Result<Builder> {
+    let proxy: client::Socks5 = proxy.parse().map_err(Failure::input)?;
+    Ok(builder
+        .transport(proxy)
+        .policy(client::download::Policy::TUNNELLED))
+}
+
+#[cfg(target_family = "wasm")]
+fn through(_proxy: &str, _builder: Builder) -> Result<Builder> {
+    Err(Failure::input(
+        "`proxy` can't be used from JavaScript, whose `fetch` makes the connections",
+    ))
 }
 
 fn lock(news: &Mutex<News>) -> MutexGuard<'_, News> {

@@ -1,10 +1,13 @@
 //! The records that an app gets. Ids and keys are spelled as in the document, in base64 without padding.
 
 use serde::Serialize;
+#[cfg(target_family = "wasm")]
+use tsify::Tsify;
 
 /// What a client holds, and how it fares.
 #[derive(Clone, Debug, Default, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Status {
     /// The period of the list in use, if there is one.
     pub period: Option<u64>,
@@ -35,6 +38,7 @@ pub struct Status {
 /// What a refresh did.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Refresh {
     /// The period of the list now in use.
     pub period: u64,
@@ -51,6 +55,7 @@ pub struct Refresh {
 /// Evidence that the client's clock is wrong.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct WrongClock {
     /// What to add to it.
     pub offset_ms: i64,
@@ -61,6 +66,7 @@ pub struct WrongClock {
 /// A list that the client held while servers held another of the same period.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Split {
     /// Its period.
     pub period: u64,
@@ -73,6 +79,7 @@ pub struct Split {
 /// A relay that paths may use.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Relay {
     /// Where relays prove their keys, this is a stand-in that holds only for this list.
     pub id: String,
@@ -99,6 +106,7 @@ pub struct Relay {
 /// Three relays of different families and subnets.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Path {
     /// The first hop.
     pub guard: Hop,
@@ -111,6 +119,7 @@ pub struct Path {
 /// A relay as a router needs it.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Hop {
     /// If it needs a proof, this is a stand-in that holds only for this period.
     pub id: String,
@@ -131,6 +140,7 @@ pub struct Hop {
 /// What a hop must authenticate with.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Keys {
     /// Its true id.
     pub id: String,
@@ -143,6 +153,7 @@ pub struct Keys {
 /// What the annex says of a relay.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Details {
     /// Its id.
     pub id: String,

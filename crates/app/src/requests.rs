@@ -4,6 +4,8 @@ use std::str::FromStr;
 
 use lanternway_client as client;
 use serde::Deserialize;
+#[cfg(target_family = "wasm")]
+use tsify::Tsify;
 
 use crate::{Failure, Result};
 
@@ -11,6 +13,7 @@ use crate::{Failure, Result};
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Options {
     /// The text of the network file.
     pub network: String,
@@ -54,6 +57,7 @@ pub struct Options {
 #[serde(rename_all = "lowercase")]
 #[allow(missing_docs, reason = "the names say it all")]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[cfg_attr(target_family = "wasm", derive(Tsify))]
 pub enum Family {
     Ipv4,
     Ipv6,
@@ -63,6 +67,7 @@ pub enum Family {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Reach {
     /// Without one, both.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
@@ -76,6 +81,7 @@ pub struct Reach {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Route {
     /// The destination's port.
     pub port: u16,
@@ -104,6 +110,7 @@ pub struct Route {
 #[serde(rename_all = "lowercase")]
 #[allow(missing_docs, reason = "the names say it all")]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[cfg_attr(target_family = "wasm", derive(Tsify))]
 pub enum Position {
     Guard,
     Middle,
@@ -114,6 +121,7 @@ pub enum Position {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
 pub struct Choice {
     /// Its place in the path.
     pub position: Position,

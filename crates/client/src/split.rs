@@ -107,7 +107,7 @@ impl Client {
     pub fn split_file(&self, split: &Split) -> Option<std::path::PathBuf> {
         let store = self.0.settings.store.as_ref()?;
         Some(store.split_path(split.document.period(), split.is_confirmed))
-            .filter(|it| it.is_file())
+            .filter(|it| lanternway_files::fs::is_file(it))
     }
 
     /// One download, and a second for a snapshot if the servers hold another base.

@@ -12,6 +12,7 @@ pub mod fs;
 pub mod go_on;
 #[cfg(feature = "operator")]
 pub mod keyring;
+#[cfg_attr(target_family = "wasm", expect(clippy::disallowed_methods))]
 mod lock;
 #[cfg(feature = "operator")]
 pub mod merge_order;
@@ -19,6 +20,7 @@ pub mod merge_order;
 pub mod pledges;
 #[cfg(feature = "operator")]
 mod secrets;
+#[cfg_attr(target_family = "wasm", expect(clippy::disallowed_methods))]
 mod takeover;
 
 pub use config::read_network;

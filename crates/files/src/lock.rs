@@ -16,8 +16,11 @@ pub struct Lock {
 }
 
 impl Lock {
-    /// Blocks for the turn. `None` where no lock is to be had, as in a read-only folder.
+    /// Blocks for the turn. `None` where no lock is to be had, as in a read-only folder or in WebAssembly.
     pub fn take(path: &Path) -> Option<Self> {
+        if cfg!(target_family = "wasm") {
+            return None;
+        }
         let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
         let wait = || take_over(|| Self::try_take(path), is_taken);
         match wait() {

@@ -73,7 +73,7 @@ pub async fn exchange(
         let (head, body) = send(transport, server, request).await?.into_parts();
         Ok(Response::from_parts(head, body.collect(limit_bytes).await?))
     };
-    tokio::time::timeout(timeout, whole)
+    crate::time::timeout(timeout, whole)
         .await
         .map_err(|_| HttpError::Timeout(timeout))?
 }

@@ -17,6 +17,11 @@ impl Roots {
 }
 
 fn unsupported() -> std::io::Error {
+    if cfg!(target_family = "wasm") {
+        return std::io::Error::other(
+            "JavaScript has only its host's; in Node, NODE_EXTRA_CA_CERTS adds to them",
+        );
+    }
     let cause = "this program was built without the feature `tls`";
     std::io::Error::new(std::io::ErrorKind::Unsupported, cause)
 }

@@ -84,9 +84,6 @@ impl Store {
     /// `None` where no lock is to be had. The list must not wait for that, and each file is still
     /// written whole.
     pub fn lock(&self) -> Option<Lock> {
-        if cfg!(target_family = "wasm") {
-            return None;
-        }
         self.make_folder().ok()?;
         Lock::take(&self.folder.join(LOCK_FILE))
     }

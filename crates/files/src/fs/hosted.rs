@@ -66,8 +66,16 @@ fn ask<T>(
     call(&host()?, &path.as_ref().to_string_lossy()).map_err(failure)
 }
 
+/// It tells apart the failures with which a client still starts.
 fn failure(error: js_sys::Error) -> io::Error {
-    io::Error::other(String::from(error.message()))
+    let code = js_sys::Reflect::get(&error, &"code".into()).ok();
+    let kind = match code.and_then(|it| it.as_string()).as_deref() {
+        Some("EACCES" | "EPERM") => io::ErrorKind::PermissionDenied,
+        Some("EROFS") => io::ErrorKind::ReadOnlyFilesystem,
+        Some("ENOSPC" | "EDQUOT") => io::ErrorKind::StorageFull,
+        _ => io::ErrorKind::Other,
+    };
+    io::Error::new(kind, String::from(error.message()))
 }
 
 /// As [`std::fs::File`]. One that is opened to be read is read whole at once.

@@ -20,6 +20,9 @@ use crate::{Connecting, Endpoint, Stream, Transport, wire};
 #[wasm_bindgen]
 extern "C" {
     fn fetch(url: &str, options: &RequestInit) -> Promise;
+    /// The page's. Node has none.
+    #[wasm_bindgen(thread_local_v2, js_name = origin)]
+    static ORIGIN: Option<String>;
 }
 
 /// The transport of WebAssembly. The host connects when it is given a request, so the streams are only stand-ins.
@@ -46,7 +49,21 @@ pub async fn send_to(origin: &str, request: Request<Bytes>) -> Result<Response<B
     let url = format!("{origin}{}", request.uri());
     // There is only one thread.
     let reply = SendWrapper::new(ask(&url, &request)).await;
-    reply.map_err(|error| HttpError::Connect(io::Error::other(cause_of(&error))))
+    reply.map_err(|error| HttpError::Connect(unanswered(&url, &error)))
+}
+
+/// A browser keeps the cause from the page, so the likely ones are named.
+fn unanswered(url: &str, error: &JsValue) -> io::Error {
+    match ORIGIN.with(Clone::clone) {
+        None => io::Error::other(cause_of(error)),
+        Some(page) if page.starts_with("https:") && url.starts_with("http:") => io::Error::new(
+            io::ErrorKind::NotConnected,
+            "a page on https can reach only mirrors on https",
+        ),
+        Some(_) => io::Error::other(
+            "it is down or blocked, has a false certificate, or doesn't allow this page (CORS); the browser's console says which",
+        ),
+    }
 }
 
 async fn ask(url: &str, request: &Request<Bytes>) -> Result<Response<Body>, JsValue> {
@@ -80,6 +97,8 @@ fn options_for(request: &Request<Bytes>) -> Result<RequestInit, JsValue> {
     for (name, value) in request.headers() {
         headers.append(name.as_str(), value.to_str().map_err(JsError::from)?)?;
     }
+    // In place of the user's own.
+    headers.set("accept-language", "*")?;
     options.set_headers(&headers);
     options.set_method(request.method().as_str());
     if !request.body().is_empty() {
@@ -142,7 +161,7 @@ impl Drop for HangUp {
     }
 }
 
-/// Node wraps the cause in a general error, and a browser keeps it from the page.
+/// Node wraps the cause in a general error.
 fn cause_of(error: &JsValue) -> String {
     match error.dyn_ref::<js_sys::Error>() {
         Some(error) if error.cause().is_undefined() => error.message().into(),

@@ -1,0 +1,18 @@
+import { serve } from "../serve.js";
+import { networkId } from "../wasm/lanternway.js";
+import { Database } from "./database.js";
+
+let database: Database | undefined;
+
+const answer = serve({
+  wasm: () => fetch(new URL("../wasm/lanternway_bg.wasm", import.meta.url)),
+  post: (answer) => postMessage(answer),
+  files(options, saveAgain) {
+    const usual = `lanternway-${networkId(options)}`;
+    if (options.stateDir === undefined) options.stateDir = usual;
+    database = new Database(options.stateDir, saveAgain);
+    return database;
+  },
+  stored: async () => database?.stored,
+});
+addEventListener("message", (event) => answer(event.data));

@@ -1,0 +1,35 @@
+import * as fs from "node:fs";
+import { dirname } from "node:path";
+import type { Files } from "../files.js";
+
+/** A real folder, which has the same files as any other client's. */
+export const disk: Files = {
+  turn: (work) => work(),
+  read: (path) => fs.readFileSync(path),
+  create(path, isNew) {
+    const file = fs.openSync(path, isNew ? "wx" : "w");
+    return {
+      append: (bytes) => fs.writeFileSync(file, bytes),
+      sync: () => fs.fsyncSync(file),
+      close: () => fs.closeSync(file),
+    };
+  },
+  size(path) {
+    const found = fs.statSync(path);
+    return found.isFile() ? found.size : undefined;
+  },
+  list: (folder) => fs.readdirSync(folder),
+  rename(from, to) {
+    fs.renameSync(from, to);
+    // Windows can't open a folder as a file.
+    if (process.platform === "win32") return;
+    const folder = fs.openSync(dirname(to), "r");
+    try {
+      fs.fsyncSync(folder);
+    } finally {
+      fs.closeSync(folder);
+    }
+  },
+  remove: (path) => fs.unlinkSync(path),
+  makeFolder: (path) => void fs.mkdirSync(path, { recursive: true }),
+};

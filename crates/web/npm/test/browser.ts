@@ -1,0 +1,87 @@
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import type { Options } from "lanternway";
+import type { Page } from "playwright-core";
+import { checkText, listen, type Network, newFolder, openTab, startBrowser, startSite } from "./rig.js";
+
+/** Opens the page's `client`, and brings it up to date. */
+export function refreshIn(page: Page, options: Options & { network: string }): Promise<import("lanternway").Refresh> {
+  return page.evaluate(async (options) => {
+    globalThis.client = await lanternway.open({ dormant: true, ...options });
+    return client.refresh();
+  }, options);
+}
+
+function guardIn(page: Page): Promise<string | undefined> {
+  return page.evaluate(async () => (await client.guards())[0]?.id);
+}
+
+export function inChromium({ text: network, cache }: Network): void {
+  for (const [how, folder] of Object.entries({ "without a bundler": ".", "from Vite's bundle": "dist" })) {
+    it(`follows the list through the caches, and gives paths, ${how}`, async () => {
+      const page = await openTab(await startBrowser(), (await startSite(folder)).url);
+      const { first, text, exit } = await page.evaluate(async (network) => {
+        const client = await lanternway.open({ network });
+        const first = (await client.refresh()).period;
+        await client.listAfter(first);
+        await client.setDormant(true);
+        return { first, text: await client.document(), ...(await client.path({ port: 443 })) };
+      }, network);
+      assert.ok(exit.period > first && (await checkText(text, cache)) > first);
+    });
+  }
+
+  it("draws one set of guards for tabs that start together, and has them and the list after a restart", async () => {
+    const [profile, site] = [newFolder(), await startSite(".")];
+    const browser = await startBrowser(profile);
+    const tabs = await Promise.all([1, 2, 3].map(() => openTab(browser, site.url)));
+    const done = await Promise.all(tabs.map((tab) => refreshIn(tab, { network })));
+    const guards = new Set(await Promise.all(tabs.map(guardIn)));
+    await browser.close();
+    const tab = await openTab(await startBrowser(profile), site.url);
+    const dead = await listen((request) => request.destroy());
+    const again = await refreshIn(tab, { network, only: dead });
+    assert.equal(again.period, Math.max(...done.map((it) => it.period)));
+    assert.deepEqual([...guards], [await guardIn(tab)]);
+  });
+
+  it("stores its guards when the list is over the quota, and says so", async () => {
+    const [browser, site] = [await startBrowser(), await startSite(".")];
+    const tab = await openTab(browser, site.url);
+    const tools = await browser.newCDPSession(tab);
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: site.url, quotaSize: 20_000 });
+    await refreshIn(tab, { network });
+    assert.match(`${await tab.evaluate(async () => (await client.status()).unsaved)}`, /QuotaExceeded/);
+    const guard = await guardIn(tab);
+    await tab.reload();
+    assert.equal((await refreshIn(tab, { network })).via, "snapshot");
+    assert.equal(await guardIn(tab), guard);
+  });
+
+  it("seals its questions, and sends no cookie, referrer, language or tag of a stored reply", async () => {
+    const site = await startSite(".", { cache });
+    const tab = await openTab(await startBrowser(), site.url);
+    await tab.context().addCookies([{ name: "user", value: "7", url: site.url }]);
+    await refreshIn(tab, { network: network.replaceAll(new URL(cache).origin, site.url), only: site.url });
+    const coldRequests = site.passed.length;
+    await tab.evaluate(async () => {
+      await client.setDormant(false);
+      await client.listAfter((await client.status()).period ?? 0);
+    });
+    assert.deepEqual(new Set(site.passed.slice(coldRequests).map((it) => it.url)), new Set(["/v1/sealed"]));
+    for (const { headers } of site.passed) {
+      const told = [headers.cookie, headers.referer, headers["accept-language"], headers["cache-control"]];
+      assert.deepEqual(told, [undefined, undefined, "*", "no-cache"]);
+    }
+  });
+
+  it("follows no redirection, and says what a browser's silence may mean", async () => {
+    const site = await startSite(".", { cache });
+    const tab = await openTab(await startBrowser(), site.url);
+    const headers = { location: `${site.url}/v1/update/0`, "access-control-allow-origin": "*" };
+    const moved = await listen((_, reply) => reply.writeHead(307, headers).end());
+    await assert.rejects(refreshIn(tab, { network, only: moved }), /web page/);
+    assert.equal(site.passed.length, 0);
+    await assert.rejects(refreshIn(tab, { network, only: await listen((_, reply) => reply.end()) }), /CORS/);
+  });
+}

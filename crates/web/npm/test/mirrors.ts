@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
+import { it } from "node:test";
+import { open } from "lanternway";
+import { refreshIn } from "./browser.js";
+import { checkText, LANTERNWAY, type Network, newFolder, openTab, start, startBrowser, startSite } from "./rig.js";
+
+function newCertificate(): Buffer {
+  const words = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - -subj /CN=127.0.0.1";
+  return execFileSync("openssl", words.split(" "), { stdio: "pipe" });
+}
+
+export function withoutCaches({ text: network, file, cache }: Network): void {
+  const [folder, pem] = [newFolder(), newCertificate()];
+  start(LANTERNWAY, "mirror", "--network", file, "--out", `${folder}/lists`);
+
+  it("tells a page on https that it needs a mirror, and follows one that it is given later", async () => {
+    const key = new X509Certificate(pem).publicKey.export({ type: "spki", format: "der" });
+    const trust = `--ignore-certificate-errors-spki-list=${createHash("sha256").update(key).digest("base64")}`;
+    const tab = await openTab(await startBrowser(newFolder(), trust), (await startSite(".", { pem })).url);
+    await assert.rejects(refreshIn(tab, { network, only: "http://cache.test:9030" }), /only mirrors on https/);
+    const mirror = `${(await startSite(folder, { pem })).url}/lists/`;
+    const text = await tab.evaluate(async (mirror) => {
+      await client.setMirrors([mirror]);
+      await client.setDormant(false);
+      await client.listAfter((await client.listAfter(0)).period ?? 0);
+      return client.document();
+    }, mirror);
+    await checkText(text, cache);
+  });
+
+  it("names a mirror's false certificate", async () => {
+    const onlyFrom = [`${(await startSite(folder, { pem })).url}/lists/`];
+    const client = await open({ network, stateDir: null, onlyFrom, dormant: true });
+    await assert.rejects(client.refresh(), { kind: "no_list", message: /self-signed certificate/ });
+    await assert.rejects(open({ network, stateDir: null, tlsRoots: `${pem}` }), { message: /NODE_EXTRA_CA_CERTS/ });
+    await client.close();
+  });
+
+  it("imports a list, and refuses a changed one", async () => {
+    const text = await (await fetch(new URL("/v1/document", cache))).text();
+    const client = await open({ network, stateDir: newFolder(), dormant: true });
+    const changed = Buffer.from(text.replace(/^relay .*\n/m, ""));
+    await assert.rejects(client.importList(changed), { kind: "input", message: /refused/ });
+    await assert.rejects(client.path({ port: 443 }), { kind: "no_list" });
+    assert.equal(await client.importList(Buffer.from(text)), true);
+    assert.equal(await client.document(), text);
+    await client.close();
+  });
+}

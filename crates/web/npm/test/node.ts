@@ -1,0 +1,92 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { it } from "node:test";
+import { promisify } from "node:util";
+import { open } from "lanternway";
+import { checkText, LANTERNWAY, listen, type Network, newFolder, start, startNetwork, until } from "./rig.js";
+
+const run = promisify(execFile);
+
+export function inNode({ text: network, file, cache }: Network): void {
+  it("follows the list by deltas, and holds the signed bytes", async () => {
+    const client = await open({ network, stateDir: newFolder() });
+    const first = await client.listAfter(0);
+    const { period } = await client.listAfter(first.period ?? 0);
+    await client.setDormant(true);
+    assert.ok(period && (await checkText(await client.document(), cache)) >= period);
+    const changed = await until(() => client.refresh().then((done) => done.via !== "unchanged" && done.via));
+    assert.equal(changed, "delta");
+    await client.close();
+  });
+
+  it("gives paths, relays, nicknames and parameters", async () => {
+    const client = await open({ network, stateDir: null, dormant: true });
+    assert.equal((await client.refresh()).via, "snapshot");
+    const { guard, middle, exit } = await client.path({ port: 443 });
+    assert.equal(new Set([guard.id, middle.id, exit.id]).size, 3);
+    assert.ok((await client.relay(exit.id))?.flags.includes("Exit"));
+    assert.notEqual((await client.path({ port: 443, avoiding: [guard.id] })).guard.id, guard.id);
+    assert.ok((await client.details()).find((relay) => relay.id === guard.id)?.nickname);
+    const text = await client.document();
+    const params = [...text.matchAll(/^param (\S+) (\d+)$/gm)].map(([, name, value]) => [name, Number(value)]);
+    assert.deepEqual(await client.params(), Object.fromEntries(params));
+    await client.close();
+  });
+
+  it("has stored a guard before it gives it, in a folder that the command reads too", async () => {
+    const stateDir = newFolder();
+    const script = `import { open } from "lanternway";
+      const client = await open(${JSON.stringify({ network, stateDir })});
+      await client.refresh();
+      console.log((await client.guards())[0].id);`;
+    const runScript = (end: string) => run(process.execPath, ["--input-type=module", "--eval", script + end]);
+    const killed = await runScript("process.kill(process.pid, 'SIGKILL')").catch((error) => error);
+    assert.equal(killed.signal, "SIGKILL");
+    // This one also ends by itself, though its client is still open.
+    assert.equal((await runScript("")).stdout, killed.stdout);
+    const fetched = await run(LANTERNWAY, ["fetch", "--network", file, "--state", stateDir, "--json"]);
+    assert.notEqual(JSON.parse(fetched.stdout).via, "snapshot");
+  });
+
+  it("runs the manual's example", async () => {
+    const cwd = newFolder();
+    writeFileSync(join(cwd, "network.toml"), network);
+    assert.match((await run(process.execPath, ["../example.js"], { cwd })).stdout, /^\S+:\d+ \S+:\d+ \S+:\d+\n$/);
+  });
+
+  it("names the cause of each failure", async () => {
+    const stateDir = null;
+    await assert.rejects(open({ network }), { kind: "input", message: /give `stateDir`/ });
+    await assert.rejects(open({ network: "<html>", stateDir }), { kind: "input", message: /network file: line 1/ });
+    await assert.rejects(open({ network, stateDir: file }), { kind: "storage", message: /as a state folder/ });
+    await assert.rejects(open({ network, stateDir, proxy: "127.0.0.1:1" }), { kind: "input", message: /proxy/ });
+    // @ts-expect-error
+    await assert.rejects(open({ network, stateDir, mirror: "" }), { message: /unknown field `mirror`/ });
+    const portal = await listen((_, reply) => reply.end("<html>Sign in"));
+    const client = await open({ network, stateDir, only: portal, dormant: true });
+    await assert.rejects(client.refresh(), { kind: "no_list", message: /web page/ });
+    await assert.rejects(client.path({ port: 65536 }), { kind: "input", message: /`route.port`.*65536/ });
+    // @ts-expect-error
+    await assert.rejects(client.path(), { kind: "input", message: /`route` is missing/ });
+    const waiting = assert.rejects(client.listAfter(0), { kind: "library", message: /closed/ });
+    await Promise.all([waiting, client.close()]);
+  });
+
+  it("holds only the map where relays prove their keys, and checks a real agent's proof", async () => {
+    const [proving, agent] = [await startNetwork("--relays", "0", "--key-proofs"), newFolder()];
+    start(LANTERNWAY, "relay", "--network", proving.file, "--dir", agent, "--listen", "127.0.0.1:0");
+    const client = await open({ network: proving.text, stateDir: newFolder() });
+    const hop = await until(() => client.choose({ position: "middle" }).catch(() => null));
+    assert.deepEqual([hop.needsProof, hop.onionKey], [true, null]);
+    await assert.rejects(client.details(), { message: /only the map is held/ });
+    const proofFile = join(agent, "proofs", `${hop.period}`);
+    await until(() => existsSync(proofFile));
+    const proof = readFileSync(proofFile);
+    const { onionKey } = await client.keys(hop.target, proof);
+    assert.deepEqual(Buffer.from(onionKey, "base64"), proof.subarray(16, 48));
+    await assert.rejects(client.keys(hop.target, proof.fill(7, 16, 48)), { kind: "proof" });
+    await client.close();
+  });
+}

@@ -1,0 +1,120 @@
+/** Networks, web servers and Chromium, all on loopback. These files run in an app that has installed the package. */
+
+import assert from "node:assert/strict";
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync } from "node:fs";
+import * as http from "node:http";
+import * as https from "node:https";
+import type { AddressInfo } from "node:net";
+import { extname, join, resolve } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { type BrowserContext, chromium, type Page } from "playwright-core";
+
+declare global {
+  var lanternway: typeof import("lanternway");
+  var client: import("lanternway").Client;
+}
+
+export const LANTERNWAY = process.env.LANTERNWAY ?? "lanternway";
+const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
+const endings: (() => unknown)[] = [];
+
+export async function endAll(): Promise<void> {
+  for (const end of endings.splice(0).reverse()) await end();
+}
+
+export function newFolder(): string {
+  return resolve(mkdtempSync("folder-"));
+}
+
+export function start(program: string, ...words: string[]): ChildProcess {
+  const child = spawn(program, words, {
+    stdio: ["ignore", "ignore", "inherit"],
+    env: { ...process.env, LANTERNWAY_LOG: "error" },
+  });
+  const exit = once(child, "exit");
+  endings.push(() => child.kill() && exit);
+  return child;
+}
+
+export async function until<T>(find: () => T | Promise<T>): Promise<NonNullable<T>> {
+  for (;;) {
+    const found = await find();
+    if (found) return found;
+    await setTimeout(20);
+  }
+}
+
+export interface Network {
+  file: string;
+  text: string;
+  /** The URL of one. */
+  cache: string;
+}
+
+export async function startNetwork(...words: string[]): Promise<Network> {
+  const folder = newFolder();
+  start(LANTERNWAY, "up", "--dir", folder, "--period", "4s", "--clients", "0", ...words);
+  const [file, nodesFile] = [join(folder, "network.toml"), join(folder, "nodes.json")];
+  await until(() => existsSync(nodesFile));
+  const nodes: { role: string; url: string }[] = JSON.parse(readFileSync(nodesFile, "utf8"));
+  return { file, text: readFileSync(file, "utf8"), cache: nodes.find((it) => it.role === "cache")?.url ?? "" };
+}
+
+/** Checks that this is, byte for byte, the cache's list of its period, and returns that period. */
+export async function checkText(text: string, cache: string): Promise<number> {
+  const period = Number(/^period (\d+)$/m.exec(text)?.[1]);
+  assert.equal(text, await (await fetch(new URL(`/v1/document/${period}`, cache))).text());
+  return period;
+}
+
+export interface Site {
+  url: string;
+  /** The requests that it passed on to the cache. */
+  passed: http.IncomingMessage[];
+}
+
+/** Serves a folder to any origin, and passes `/v1/` on to `cache`. */
+export async function startSite(folder: string, more: { cache?: string; pem?: Buffer } = {}): Promise<Site> {
+  const passed: http.IncomingMessage[] = [];
+  const url = await listen((request, reply) => {
+    const path = new URL(request.url ?? "", "http://site").pathname;
+    if (more.cache && path.startsWith("/v1/")) {
+      passed.push(request);
+      const onward = http.request(new URL(path, more.cache), { method: request.method, headers: request.headers });
+      onward.on("response", (it) => it.pipe(reply.writeHead(it.statusCode ?? 502, it.headers)));
+      request.pipe(onward).on("error", () => reply.destroy());
+      return;
+    }
+    const file = join(folder, path === "/" ? "index.html" : path);
+    reply.setHeader("access-control-allow-origin", "*");
+    reply.setHeader("content-type", TYPES[extname(file)] ?? "application/octet-stream");
+    if (existsSync(file)) reply.end(readFileSync(file));
+    else reply.writeHead(404).end();
+  }, more.pem);
+  return { url, passed };
+}
+
+/** Returns the server's URL. With a key and a certificate in `pem`, it is of https. */
+export async function listen(answer: http.RequestListener, pem?: Buffer): Promise<string> {
+  const server = pem ? https.createServer({ key: pem, cert: pem }, answer) : http.createServer(answer);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  endings.push(() => server.close().closeAllConnections());
+  return `${pem ? "https" : "http"}://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export async function startBrowser(profile: string = newFolder(), ...flags: string[]): Promise<BrowserContext> {
+  const browser = await chromium.launchPersistentContext(profile, {
+    executablePath: process.env.CHROMIUM,
+    args: ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", ...flags],
+  });
+  endings.push(() => browser.close());
+  return browser;
+}
+
+export async function openTab(browser: BrowserContext, url: string): Promise<Page> {
+  const page = await browser.newPage();
+  await page.goto(url);
+  return page;
+}
