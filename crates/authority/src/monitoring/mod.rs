@@ -89,7 +89,7 @@ impl Monitor {
             HEALTH_PATH => return Some(self.health()),
             STYLE_PATH => Route::Style,
             page::SCRIPT_PATH => Route::Script,
-            "/" => Route::Page(page::query(uri)),
+            "/" => Route::Page(page::query(uri), page::number(uri)),
             METRICS_PATH => Route::Metrics,
             STATUS_PATH => Route::Status,
             _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
@@ -121,7 +121,7 @@ impl Monitor {
 
     fn allowance(&self, route: &Route) -> &Allowance {
         match route {
-            Route::Page(_) | Route::Style | Route::Script => &self.allowances.page,
+            Route::Page(..) | Route::Style | Route::Script => &self.allowances.page,
             Route::Status => &self.allowances.status,
             Route::Metrics => &self.allowances.metrics,
             Route::Evidence(_) | Route::Proof(_) | Route::Assessment(_) => &self.allowances.audits,
@@ -132,8 +132,8 @@ impl Monitor {
         match route {
             Route::Style => reply("text/css", include_str!("style.css")),
             Route::Script => reply("text/javascript", include_str!("live.js")),
-            Route::Page(query) => {
-                let results = (!query.is_empty()).then(|| self.results(query));
+            Route::Page(query, number) => {
+                let results = (!query.is_empty()).then(|| self.results(query, *number));
                 let refresh = self.state.network.schedule().length / 2;
                 let page = page::render(&self.status(), query, results, refresh);
                 reply("text/html; charset=utf-8", page.into_string())
@@ -184,7 +184,7 @@ impl Monitor {
         reports::own(&self.state, &self.links.linked(), now)
     }
 
-    fn results(&self, query: &str) -> maud::Markup {
+    fn results(&self, query: &str, page: usize) -> maud::Markup {
         let list = self.state.list.borrow().clone();
         let merged = list.as_ref().and_then(|list| {
             self.evidence_folder
@@ -197,6 +197,7 @@ impl Monitor {
             list.as_deref(),
             merged.as_deref(),
             query,
+            page,
             refusal_of,
             cause_of,
         )
@@ -226,7 +227,8 @@ impl Monitor {
 }
 
 enum Route {
-    Page(String),
+    /// With a search, and the number of a page of its results.
+    Page(String, usize),
     Style,
     Script,
     Status,

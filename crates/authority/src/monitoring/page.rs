@@ -27,6 +27,13 @@ pub fn query(uri: &Uri) -> String {
     query.trim().chars().take(MAX_QUERY_CHARS).collect()
 }
 
+/// Which page of its results, from 1.
+pub fn number(uri: &Uri) -> usize {
+    let mut pairs = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes());
+    let number = pairs.find(|(name, _)| name == "page");
+    number.and_then(|(_, it)| it.parse().ok()).unwrap_or(1)
+}
+
 /// The page, with the `results` of a search if there was one. It updates itself after each `refresh`.
 pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Duration) -> Markup {
     let own = status

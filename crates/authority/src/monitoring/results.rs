@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::{Explanation, Merged, RefusedUpload, named_key, search};
 
-const MAX_RESULTS: usize = 20;
+const PAGE_RESULTS: usize = 20;
 
 /// `merged` is `None` if this authority doesn't have the votes behind `list`. `cause_of` gives its
 /// own grounds for a flag.
@@ -13,10 +13,19 @@ pub fn render(
     list: Option<&Body>,
     merged: Option<&Merged>,
     query: &str,
+    page: usize,
     refusal_of: impl Fn(&PublicKey) -> Option<RefusedUpload>,
     cause_of: impl Fn(&Entry, Flags) -> Option<String>,
 ) -> Markup {
     let found = list.map(|list| search(list, query)).unwrap_or_default();
+    // The list may have shrunk since the link was made.
+    let pages = found.len().div_ceil(PAGE_RESULTS).max(1);
+    let page = page.clamp(1, pages);
+    let shown = found
+        .iter()
+        .skip((page - 1) * PAGE_RESULTS)
+        .take(PAGE_RESULTS);
+    let typed = String::from_iter(form_urlencoded::byte_serialize(query.as_bytes()));
     let why = |identity: PublicKey, is_open| {
         html! {
             @if let Some(merged) = merged {
@@ -35,11 +44,17 @@ pub fn render(
                 p { @if list.is_some() { "None." } @else { "This authority has no list." } }
                 @if let Some(identity) = named_key(query) { (why(identity, false)) }
             }
-            @for (index, (_, entry)) in found.iter().take(MAX_RESULTS).enumerate() {
+            @for (index, (_, entry)) in shown.enumerate() {
                 article { (facts(entry)) (why(entry.profile.identity, index == 0)) }
             }
+            @if pages > 1 {
+                nav aria-label="Pages" {
+                    "Page " (page) " of " (pages) ", of " (found.len()) " results"
+                    @if page > 1 { " · " a rel="prev" href={ "/?q=" (typed) "&page=" (page - 1) } { "Previous" } }
+                    @if page < pages { " · " a rel="next" href={ "/?q=" (typed) "&page=" (page + 1) } { "Next" } }
+                }
+            }
             p.note {
-                @if found.len() > MAX_RESULTS { "These are the first " (MAX_RESULTS) " of " (found.len()) ". " }
                 @if merged.is_none() { "This authority lacks the votes behind this list. " }
                 code { "lanternway explain" } " shows each vote, and asks every authority."
             }
@@ -120,10 +135,37 @@ mod tests {
             Some(merged.document.body()),
             Some(&merged),
             query,
+            1,
             |_| None,
             |_, _| None,
         )
         .into_string()
+    }
+
+    #[test]
+    fn the_pages_of_a_search_show_each_result_once() {
+        let list = Body {
+            entries: (0..41).map(testing::entry).collect(),
+            ..Body::default()
+        };
+        let page = |number| {
+            render(
+                Some(&list),
+                None,
+                "relay 127.",
+                number,
+                |_| None,
+                |_, _| None,
+            )
+            .into_string()
+        };
+        let all = [1, 2, 3].map(page).concat();
+        for entry in &list.entries {
+            assert_eq!(all.matches(&entry.id().to_string()).count(), 1);
+        }
+        assert!(page(1).contains(r#"rel="next" href="/?q=relay+127.&amp;page=2""#));
+        assert!(!page(1).contains("Previous") && !page(3).contains("Next"));
+        assert_eq!([0, usize::MAX].map(page), [1, 3].map(page));
     }
 
     #[test]
