@@ -209,6 +209,10 @@ impl Status {
             let text = "it can't store documents, so clients that are behind get whole snapshots; its log has the cause";
             topics.push(("Disk", vec![Finding::bad(text)]));
         }
+        if self.archive.has_seen_split() {
+            let text = "two lists were signed for one period; give its file `split` to `lanternway audit split`, and then move that away";
+            topics.push(("Split", vec![Finding::bad(text)]));
+        }
         topics.extend(self.parts.finding().map(|it| ("Authorities", vec![it])));
         topics
     }

@@ -9,6 +9,11 @@ use super::{Archive, Form, Item};
 const FILE: &str = "split";
 
 impl Archive {
+    /// Whether it has replaced a twin, and still has that one's text.
+    pub fn has_seen_split(&self) -> bool {
+        self.shared.disk.folder.join(FILE).exists()
+    }
+
     /// Stops serving the document of the period of `child`'s parent, if it is not that parent. No client
     /// on the chain could use a delta from it. The true one is then missing, and is fetched as any is. Blocks.
     pub(crate) fn remove_twin_of_parent(&self, child: &Document) {

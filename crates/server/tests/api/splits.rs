@@ -39,6 +39,7 @@ async fn a_cache_on_a_second_chain_moves_to_the_true_one_and_keeps_the_first_twi
     }
     let before = fetch(cache.address, "/v1/before/5").await;
     assert_rebuilds(&before, Some(&documents[4]), &documents[3]);
+    assert!(cache.archive.has_seen_split() && !source.archive.has_seen_split());
     let kept = std::fs::read(cache.folder.path().join("split")).unwrap();
     assert_eq!(kept, twins[2].text()[..]);
 }
