@@ -1,5 +1,6 @@
 //! The `lanternway` command. It exits with 0 on success, 1 on a refusal and 2 on wrong usage.
 
+mod archive;
 mod client;
 mod inspect;
 mod logging;
@@ -41,6 +42,9 @@ enum Command {
     Up(up::Options),
     #[command(flatten)]
     Node(node::Command),
+    /// Keep every list and vote, serve them, and answer queries about relays
+    #[command(after_help = archive::EXAMPLE)]
+    Archive(archive::Options),
     /// Keep a folder of static files from which any web server can serve clients
     #[command(after_help = mirror::EXAMPLE)]
     Mirror(mirror::Options),
@@ -62,7 +66,7 @@ impl Command {
     /// run for its result, and waits for the reader.
     fn serves_others(&self) -> bool {
         match self {
-            Self::Node(_) | Self::Up(_) => true,
+            Self::Node(_) | Self::Up(_) | Self::Archive(_) => true,
             Self::Mirror(options) => !options.once,
             Self::Relay(options) => options.runs_until_stopped(),
             _ => false,
@@ -73,7 +77,7 @@ impl Command {
     fn runtime(&self) -> Builder {
         let most_threads = match self {
             Self::Up(_) => up::USEFUL_CORES,
-            Self::Node(node::Command::Authority { .. }) => 4,
+            Self::Node(node::Command::Authority { .. }) | Self::Archive(_) => 4,
             _ => return Builder::new_current_thread(),
         };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -116,6 +120,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         match command {
             Command::Node(command) => node::run(command, output).await,
             Command::Up(options) => up::run(options, output).await,
+            Command::Archive(options) => archive::run(options, output).await,
             Command::Mirror(options) => mirror::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),

@@ -49,6 +49,8 @@ struct Listing<'a> {
 #[derive(Serialize)]
 struct Difference<'a> {
     verified: bool,
+    /// Whether the two are different lists for one period of one network.
+    split: bool,
     header: Changes,
     counts: Counts,
     #[serde(flatten)]
@@ -159,8 +161,11 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     );
     let entries = compare_entries(&document, &later);
     let [old, new] = Header::pair(&document.lean, &later.lean);
+    let [one, other] = [&document, &later].map(|it| it.lean.unverified_body());
     let difference = Difference {
         verified,
+        split: (one.network, one.period) == (other.network, other.period)
+            && document.lean.digest() != later.lean.digest(),
         header: changes(&old, &new),
         counts: Counts {
             added: entries.added.len(),
@@ -256,10 +261,18 @@ impl fmt::Display for Difference<'_> {
             removed,
             changed,
         } = self.counts;
+        let verdict = match (self.split, self.verified) {
+            (true, true) => {
+                "THIS IS A SPLIT: two lists were signed for one period. `lanternway audit split` names those who signed both."
+            }
+            (true, false) => {
+                "These are two lists for one period. `lanternway audit split` checks whether both were signed."
+            }
+            (false, verified) => caveat(verified),
+        };
         write!(
             f,
-            "{added} added, {removed} removed, {changed} changed. {}",
-            caveat(self.verified)
+            "{added} added, {removed} removed, {changed} changed. {verdict}"
         )?;
         let Some(entries) = &self.entries else {
             return Ok(());

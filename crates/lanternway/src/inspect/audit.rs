@@ -2,11 +2,14 @@
 
 mod log;
 mod receipt;
+mod split;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
+use lanternway_archive::check_votes;
+use lanternway_files::config::FileError;
 use lanternway_format::{Document, Period};
 use serde_json::json;
 
@@ -54,6 +57,13 @@ pub enum Command {
     /// Verify a proof that an authority signed two conflicting messages
     #[command(after_help = "Example:\n  lanternway audit proof --network network.toml proof")]
     Proof(proofs::Options),
+    /// Name the authorities that signed two lists for one period
+    ///
+    /// Succeeds if the two prove a split.
+    #[command(
+        after_help = "Example:\n  lanternway audit split --network network.toml a.txt b.txt\n  lanternway audit split --network network.toml --save twin state/split-12"
+    )]
+    Split(split::Options),
     /// Check that a relay was listed when its receipt promised
     #[command(after_help = "Example:\n  lanternway audit receipt --network network.toml relay-dir")]
     Receipt {
@@ -71,6 +81,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Chain { source, to } => chain(&source, to.map(Period), output).await,
         Command::Log { source, lists } => log::run(&source, &lists, output).await,
         Command::Proof(options) => proofs::run(&options, output).await,
+        Command::Split(options) => split::run(&options, output).await,
         Command::Receipt { source, relay } => receipt::run(&source, &relay, output).await,
     }
 }
@@ -121,12 +132,18 @@ async fn chain(
 ) -> anyhow::Result<()> {
     let (source, mut oldest) = options.open().await?;
     let newest = oldest.period();
-    let (mut documents, mut gaps) = (1_u64, Vec::new());
+    if let Some(period) = source.splits().into_iter().find(|it| Some(*it) >= to) {
+        bail!(
+            "the archive has two lists for period {period}; `audit split` names those who signed both"
+        );
+    }
+    let (mut documents, mut votes_saved, mut gaps) = (1_u64, 0, Vec::new());
     while to.is_none_or(|to| oldest.period() > to)
         && let Some(parent) = source.parent(&oldest).await?
     {
         check_link(&source, &parent, &oldest)?;
         check_parts(&oldest)?;
+        votes_saved += u64::from(save_votes(&source, &oldest, Some(&parent)).await?);
         if parent.period().next() < oldest.period() {
             gaps.insert(0, (parent.period().next(), oldest.period().previous()));
         }
@@ -135,6 +152,9 @@ async fn chain(
     }
     check_parts(&oldest)?;
     let unseen = oldest.body().parent.map(|parent| parent.period);
+    if unseen.is_none() {
+        votes_saved += u64::from(save_votes(&source, &oldest, None).await?);
+    }
     let (is_first, oldest) = (unseen.is_none(), oldest.period());
     let is_cut_short = to.is_none_or(|to| oldest > to);
     let unseen = unseen.filter(|_| is_cut_short);
@@ -158,11 +178,39 @@ async fn chain(
     for (first, last) in &gaps {
         text += &format!("\nNo document from period {first} to {last}");
     }
+    if source.save.is_some() {
+        text += &format!(
+            "\nThey are saved, with the votes that were to be had, of {votes_saved} of them"
+        );
+    }
     let object = json!({
         "documents": documents, "oldest": oldest, "newest": newest, "reaches_first": is_first,
         "gaps": gaps, "faults": source.faults(),
     });
     output.report(&object, text)
+}
+
+/// Returns whether they were asked for, and to be had.
+async fn save_votes(
+    source: &Source<'_>,
+    document: &Document,
+    parent: Option<&Document>,
+) -> anyhow::Result<bool> {
+    if source.save.is_none() {
+        return Ok(false);
+    }
+    let check = |votes: &[u8]| check_votes(&source.network, votes, document, parent);
+    match source.evidence(document.id(), check).await {
+        // The chain holds without them.
+        Err(error) if !error.is::<FileError>() => {
+            tracing::warn!(
+                "no votes of period {} are saved: {error:#}",
+                document.period()
+            );
+            Ok(false)
+        }
+        found => Ok(found?.is_some()),
+    }
 }
 
 fn check_parts(document: &Document) -> anyhow::Result<()> {

@@ -85,7 +85,13 @@ impl Audited {
             );
             Ok(checked)
         };
-        source.evidence(self.document.period(), check).await
+        let found = source.evidence(self.document.id(), check).await?;
+        found.with_context(|| {
+            format!(
+                "the votes of period {} are not to be had; authorities keep only the latest",
+                self.document.period()
+            )
+        })
     }
 }
 

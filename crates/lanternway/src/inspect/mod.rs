@@ -7,12 +7,14 @@ mod merged;
 mod proofs;
 mod sealing;
 mod source;
+mod split;
 mod status;
 mod table;
 
 use clap::Subcommand;
 
 use crate::output::Output;
+use split::Split;
 
 #[derive(Subcommand)]
 pub enum Command {

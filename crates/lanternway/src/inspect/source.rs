@@ -1,10 +1,11 @@
-//! Where documents and evidence come from: servers, or a folder that an earlier run saved.
+//! Where documents and evidence come from: servers, an archive's folder, or one that an earlier run saved.
 //!
 //! No source is trusted. One that gives something bad is named, and the next is asked.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     cmp::Reverse,
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -15,28 +16,23 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::future::join_all;
+use lanternway_archive::Store;
+pub use lanternway_archive::get;
 use lanternway_authority::monitoring::{MAX_EVIDENCE_BYTES, newest_period};
 use lanternway_files::config;
 use lanternway_format::{
-    Committee, Document, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument,
-    UnverifiedLean,
+    Committee, Document, DocumentId, LeanDocument, MAX_DOCUMENT_BYTES, Network, Period, Trust,
+    UnverifiedDocument, UnverifiedLean,
 };
 use lanternway_net::wire::{BEFORE_PREFIX, EVIDENCE_PREFIX, NOW_QUERY};
-use lanternway_net::{
-    Endpoint, Tcp,
-    http::{self, StatusCode},
-    wire,
-};
+use lanternway_net::{Endpoint, wire};
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::table::printable;
+use super::{Split, table::printable};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REPORT_BYTES: usize = 2 << 20;
-const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
-const BODY_TIMEOUT: Duration = Duration::from_secs(120);
-const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 const ANNEX: &str = "annex";
 const DOCUMENT: &str = "txt";
@@ -56,11 +52,11 @@ pub struct Servers {
 #[group(skip)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
+    pub servers: Servers,
     /// Keep what was checked in this folder, as PERIOD.txt, PERIOD.annex and PERIOD.evidence
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
-    /// Read such a folder, and ask no server
+    /// Read such a folder, or an archive's, and ask no server
     #[arg(long, value_name = "DIR", conflicts_with = "from")]
     saved: Option<PathBuf>,
 }
@@ -69,6 +65,8 @@ pub struct Source<'a> {
     pub network: Arc<Network>,
     pub save: Option<&'a Path>,
     pub saved: Option<&'a Path>,
+    /// What `saved` is, if it is an archive's folder.
+    pub archive: Option<Store>,
     /// Those that answered, with the newest period that each claims, the furthest first.
     servers: Vec<(Endpoint, Period)>,
     faults: RefCell<Vec<String>>,
@@ -116,41 +114,20 @@ pub async fn small(server: &Endpoint, path: &str) -> anyhow::Result<Bytes> {
         .with_context(|| format!("it has no {path}"))
 }
 
-/// `None` if the server doesn't have it. A busy one is asked again.
-pub async fn get(
-    server: &Endpoint,
-    path: &str,
-    limit_bytes: usize,
-) -> anyhow::Result<Option<Bytes>> {
-    let head = async {
-        loop {
-            match http::send(&Tcp, server, http::get(path)).await {
-                Ok(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => {
-                    sleep(BUSY_PAUSE).await
-                }
-                reply => return reply,
-            }
-        }
-    };
-    let reply = timeout(HEAD_TIMEOUT, head)
-        .await
-        .context("it is busy or silent")??;
-    match reply.status() {
-        StatusCode::OK => Ok(Some(
-            timeout(BODY_TIMEOUT, reply.into_body().collect(limit_bytes)).await??,
-        )),
-        StatusCode::NOT_FOUND | StatusCode::NO_CONTENT => Ok(None),
-        status => bail!("it answered {status}"),
-    }
-}
-
 impl Options {
     /// The source, and its newest document.
     pub async fn open(&self) -> anyhow::Result<(Source<'_>, Document)> {
         let network = self.servers.network()?;
         let mut source = Source::new(network, self.save.as_deref(), self.saved.as_deref());
         if let Some(folder) = &self.saved {
-            let newest = source.document(newest_in(folder, DOCUMENT)?).await?;
+            let period = if Store::is_at(folder) {
+                let archive = Store::read(folder, source.network.clone())?;
+                let newest = source.archive.insert(archive).catalog().newest();
+                newest.context("the archive has no list yet")?.period
+            } else {
+                newest_in(folder, DOCUMENT)?
+            };
+            let newest = source.document(period).await?;
             return Ok((source, newest));
         }
         let mut servers = self.servers.of(source.network.founders());
@@ -184,6 +161,7 @@ impl<'a> Source<'a> {
             network,
             save,
             saved,
+            archive: None,
             servers: Vec::new(),
             faults: RefCell::default(),
         }
@@ -221,6 +199,9 @@ impl<'a> Source<'a> {
     }
 
     pub async fn document_if_held(&self, period: Period) -> anyhow::Result<Option<Document>> {
+        if let Some(archive) = &self.archive {
+            return archive.list_of(period).map(|it| self.keep(it)).transpose();
+        }
         let path = wire::document_path(period.0);
         let check = |text: &[u8]| {
             let lean = UnverifiedLean::parse(text)?;
@@ -258,7 +239,9 @@ impl<'a> Source<'a> {
                 named.period,
             )
         };
+        let archived = self.archive.as_ref().and_then(|it| it.list(named));
         let parent = match self.saved {
+            Some(_) if let Some(parent) = archived => Some(self.keep(parent)?),
             Some(_) => self.document_if_held(named.period).await?,
             None => {
                 self.first_good(named.period, DOCUMENT, &path, rebuild)
@@ -277,24 +260,65 @@ impl<'a> Source<'a> {
         Ok(parent)
     }
 
-    /// The first evidence for the period that `check` accepts.
+    /// Another signed list of the period of this one.
+    pub async fn twin(&self, of: DocumentId) -> anyhow::Result<LeanDocument> {
+        let (period, alike) = (of.period, Cell::new(0));
+        let check = |text: &[u8]| {
+            let list = Split::verify(&self.network, UnverifiedLean::parse(text)?)?;
+            ensure!(
+                list.period() == period,
+                "it is for period {}",
+                list.period()
+            );
+            if list.id() == of {
+                alike.update(|count| count + 1);
+                return Ok(None);
+            }
+            self.save(period, DOCUMENT, text)?;
+            Ok(Some(list))
+        };
+        let path = wire::document_path(period.0);
+        let twin = if let Some(archive) = &self.archive {
+            let lists = archive.catalog().of_period(period).into_iter();
+            let mut texts = lists.filter_map(|id| Some(archive.list(id)?.to_text()));
+            texts
+                .find_map(|text| check(&text).transpose())
+                .transpose()?
+        } else if self.saved.is_some() {
+            self.first_good(period, DOCUMENT, &path, check)
+                .await?
+                .flatten()
+        } else {
+            self.ask_in_turn(&path, MAX_DOCUMENT_BYTES, |text, _| check(text))
+                .await?
+        };
+        twin.with_context(|| match alike.get() {
+            0 => format!("no list of period {period} is to be had; an archive may have it"),
+            count => format!("no twin was found: each source with a list of period {period} has this one ({count} in all)"),
+        })
+    }
+
+    /// The periods for which an archive's folder has two lists.
+    pub fn splits(&self) -> BTreeSet<Period> {
+        (self.archive.iter().flat_map(|it| it.catalog().splits())).collect()
+    }
+
+    /// The first evidence for this document that `check` accepts, if the sources have any.
     pub async fn evidence<T>(
         &self,
-        period: Period,
+        id: DocumentId,
         check: impl Fn(&[u8]) -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
-        let path = format!("{EVIDENCE_PREFIX}{period}");
+    ) -> anyhow::Result<Option<T>> {
         let check = |bytes: &[u8]| {
             let checked = check(bytes)?;
-            self.save(period, EVIDENCE, bytes)?;
+            self.save(id.period, EVIDENCE, bytes)?;
             Ok(checked)
         };
-        let found = self.first_good(period, EVIDENCE, &path, check).await?;
-        found.with_context(|| {
-            format!(
-                "the votes of period {period} are not to be had; authorities keep only the latest"
-            )
-        })
+        if let Some(archive) = &self.archive {
+            return archive.votes(id).as_deref().map(check).transpose();
+        }
+        let path = format!("{EVIDENCE_PREFIX}{}", id.period);
+        self.first_good(id.period, EVIDENCE, &path, check).await
     }
 
     async fn meet(&mut self, servers: &[Endpoint]) {
@@ -312,7 +336,7 @@ impl<'a> Source<'a> {
             let document = lanternway_codec::decode(None, snapshot)?;
             // It may have published another since its claim.
             let period = document.period().max(claim);
-            self.verify(document, period)
+            self.verify(document, period).map(Some)
         };
         let newest = self.ask_in_turn(&path, wire::MAX_UPDATE_BYTES, rebuild);
         newest.await?.context("no server answered with a document")
@@ -324,7 +348,14 @@ impl<'a> Source<'a> {
             "it is for period {}",
             document.period()
         );
-        let document = Trust::new(self.network.clone()).verify(document)?;
+        self.keep(Trust::new(self.network.clone()).verify(document)?)
+    }
+
+    fn keep(&self, document: Document) -> anyhow::Result<Document> {
+        if self.save.is_none() {
+            return Ok(document);
+        }
+        let period = document.period();
         self.save(period, DOCUMENT, document.text())?;
         self.save(period, ANNEX, &document.annex_text())?;
         Ok(document)
@@ -351,23 +382,23 @@ impl<'a> Source<'a> {
             };
             return file.exists().then(read).transpose();
         }
-        self.ask_in_turn(path, limit_bytes, |bytes, _| check(bytes))
+        self.ask_in_turn(path, limit_bytes, |bytes, _| check(bytes).map(Some))
             .await
     }
 
-    /// The first reply that `check` accepts, given the newest period that its server claimed.
+    /// The first reply that `check` makes something of, given the newest period that its server claimed.
     ///
     /// `None` if most say that they don't have it, so that a few can neither fail an audit nor cut it short.
     async fn ask_in_turn<T>(
         &self,
         path: &str,
         limit_bytes: usize,
-        check: impl Fn(&[u8], Period) -> anyhow::Result<T>,
+        check: impl Fn(&[u8], Period) -> anyhow::Result<Option<T>>,
     ) -> anyhow::Result<Option<T>> {
         let (mut faults, mut found) = (Vec::new(), None);
         for (server, claim) in &self.servers {
             let got = get(server, path, limit_bytes).await;
-            match got.and_then(|bytes| bytes.map(|bytes| check(&bytes, *claim)).transpose()) {
+            match got.and_then(|bytes| bytes.map_or(Ok(None), |bytes| check(&bytes, *claim))) {
                 Ok(None) => {}
                 Ok(good) => {
                     found = good;

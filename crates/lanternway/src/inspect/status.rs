@@ -1,5 +1,7 @@
 //! `status`: one authority's account of the rounds, and every authority's word on itself.
 
+mod splits;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
@@ -92,11 +94,13 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let slack = (schedule.valid_after(not_first)).since(schedule.deadline(not_first));
     let clocks_ahead_ms = Some(accounts.clock_ahead().0)
         .filter(|ms| u128::from(ms.unsigned_abs()) > slack.as_millis());
+    let mut status = with_shared_links(agreed, &accounts);
+    (status.alerts).extend(splits::alerts(&accounts, agreed.trust.network()).await);
     let report = Report {
         wrong_sealing_keys,
         clocks_ahead_ms,
         source,
-        status: &with_all_proofs(with_shared_links(agreed, &accounts), &accounts).await,
+        status: &with_all_proofs(status, &accounts).await,
         answers: answers.collect(),
     };
     output.report(&report, &report)

@@ -379,3 +379,33 @@ fn a_proof_needs_attention_until_its_signer_has_lost_the_seat() {
         assert_eq!(text.contains(WELL), epoch == 1, "{text}");
     }
 }
+
+#[test]
+fn status_proves_a_split_among_the_authorities_and_takes_nobodys_word_for_one() {
+    let nine = Nine::new();
+    let lists = [(1, 0..6), (2, 3..9)].map(|(relay, seats)| {
+        (nine.net).sign_by(
+            nine.net.body(Period(5), None, vec![testing::entry(relay)]),
+            seats,
+        )
+    });
+    for server in 0..9 {
+        let round = serde_json::json!({
+            "period": 5, "cut": 0, "outcome": "on-time", "digest": lists[server / 8].digest(), "leaders": [], "seats": [],
+        });
+        nine.tell(server, &[], 0, |it| {
+            it.rounds.push(serde_json::from_value(round).unwrap())
+        });
+    }
+    nine.servers[7].serve(&wire::document_path(5), lists[0].to_text());
+    let status = nine.status();
+    assert!(
+        status.contains("didn't serve the one named") && !status.contains("signed both"),
+        "{status}"
+    );
+
+    nine.servers[8].serve(&wire::document_path(5), lists[1].to_text());
+    let status = nine.status();
+    let alert = "critical: two lists were signed for period 5; authority3, authority4, authority5 signed both";
+    assert!(status.contains(alert) && !status.contains(WELL), "{status}");
+}

@@ -1,6 +1,7 @@
 //! The commands that need no running network.
 
 mod accounts;
+mod archived;
 mod audit;
 mod explain;
 mod fixtures;
@@ -8,6 +9,7 @@ mod founding;
 mod handover;
 mod merge_order;
 mod saved;
+mod split;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use lanternway_format::testing::TestNetwork;
+use lanternway_format::testing::{TestNetwork, expiring_signer};
 use lanternway_format::{Body, Document, Epoch, Flags, Height, Period, UnverifiedDocument, binary};
 use lanternway_merge::{Opinion, Settings, Vote};
 use lanternway_net::system_time;
@@ -31,6 +31,20 @@ impl Saved {
     /// One round, in which all nine vote `flags` for every entry.
     pub fn round(flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Self {
         let net = TestNetwork::new(system_time(), Duration::from_secs(60));
+        Self::round_in(net, flags, edit_parent)
+    }
+
+    /// The same a year ago, by keys that lasted for a day.
+    pub fn round_of_last_year(flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Self {
+        let day = Duration::from_hours(24);
+        let genesis = system_time() - day * 365;
+        let mut net = TestNetwork::new(genesis, Duration::from_secs(60));
+        let expiring = |identity| expiring_signer(identity, genesis + day);
+        net.signers = net.identities.iter().map(expiring).collect();
+        Self::round_in(net, flags, edit_parent)
+    }
+
+    fn round_in(net: TestNetwork, flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Self {
         let grandparent = net.sign(net.body(Period(PARENT - 1), None, Vec::new()));
         let mut body = net.body(Period(PARENT), Some(&grandparent), Vec::new());
         body.height = Height(PARENT);

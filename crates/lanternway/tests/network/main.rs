@@ -3,6 +3,7 @@
 //! These tests say what happens, not how soon: each wait has one generous limit.
 
 mod admission;
+mod archive;
 mod clocks;
 mod damage;
 mod embedding;
@@ -18,6 +19,8 @@ mod relays;
 mod rival_chain;
 mod router;
 mod sealing_keys;
+#[path = "../commands/stand_in.rs"]
+mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
 mod unread_logs;

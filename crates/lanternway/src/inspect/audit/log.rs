@@ -121,6 +121,13 @@ async fn find_leaves(
     let (first, head) =
         (newest.log_start().zip(newest.log)).ok_or(FalseLeaves::NoLog(newest.period))?;
     let checked = |leaves: Leaves| leaves.check(newest).map(|()| leaves);
+    if let Some(catalog) = source.archive.as_ref().map(|it| it.catalog()) {
+        let chain = catalog.chain();
+        let children = &chain[chain.len().saturating_sub(head.size as usize)..];
+        let ancestors = children.iter().filter_map(|child| catalog.parent(*child));
+        return checked(Leaves::new(first, ancestors))
+            .context("the archive's lists don't make up the log, as when some are missing");
+    }
     if let Some(file) = source.saved.map(|folder| folder.join(LEAVES_FILE)) {
         let leaves = Leaves::parse(first, &config::read_text(&file, MAX_LEAVES_BYTES)?);
         return (leaves.and_then(checked)).with_context(|| file.display().to_string());

@@ -1,0 +1,122 @@
+//! Puts an archive's parts together.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Context;
+use lanternway_format::Network;
+use lanternway_net::{Endpoint, accept};
+use tokio::net::TcpListener;
+use tokio::task::{JoinSet, block_in_place, yield_now};
+use tokio::time::{Instant, sleep};
+
+use crate::{Index, Store, follow, locked, serve};
+
+const TICKS_PER_PERIOD: u32 = 8;
+const LONGEST_TICK: Duration = Duration::from_secs(30);
+/// How often the store is looked at for lists that are still to be reinforced or indexed.
+const UPKEEP_PAUSE: Duration = Duration::from_millis(500);
+
+/// An archive that has its folder and its port.
+pub struct Archive {
+    shared: Arc<Shared>,
+    listener: TcpListener,
+    named: Vec<Endpoint>,
+}
+
+pub(crate) struct Shared {
+    pub store: Arc<Store>,
+    pub index: Index,
+    /// The kinds of work that failed when they were last tried.
+    pub failing: Mutex<BTreeSet<&'static str>>,
+}
+
+impl Archive {
+    /// Opens or makes the folder, and listens. It will ask the `named` servers besides the network's own.
+    pub async fn open(
+        network: Arc<Network>,
+        folder: &Path,
+        listen: &str,
+        named: Vec<Endpoint>,
+    ) -> anyhow::Result<Self> {
+        let store = Arc::new(Store::open(folder, network)?);
+        let listener = async { TcpListener::bind(accept::listen_address(listen).await?).await };
+        let shared = Shared {
+            index: Index::new(folder, store.clone()),
+            store,
+            failing: Mutex::default(),
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+            listener: (listener.await).with_context(|| format!("can't listen on {listen}"))?,
+            named,
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Follows the network and serves until it is dropped. It needs a runtime with several threads.
+    pub async fn run(self) -> anyhow::Result<Infallible> {
+        let (shared, mut tasks) = (self.shared, JoinSet::new());
+        tasks.spawn(serve::run(shared.clone(), self.listener));
+        tasks.spawn(follow::watch_all(shared.clone(), self.named.clone()));
+        tasks.spawn(follow::fill_gaps(shared.clone(), self.named));
+        tasks.spawn(keep_files(shared.clone()));
+        tasks.spawn(keep_index(shared));
+        Ok(tasks.join_next().await.expect("there are tasks")?)
+    }
+}
+
+impl Shared {
+    /// How often servers are asked.
+    pub fn tick(&self) -> Duration {
+        LONGEST_TICK.min(self.store.network().schedule().length / TICKS_PER_PERIOD)
+    }
+
+    /// Records how some `work` went, for `/health`. The cause names the operator's files, so only the log has it.
+    pub fn note<T>(&self, work: &'static str, result: Result<T, impl Display>) -> Option<T> {
+        let mut failing = locked(&self.failing);
+        match &result {
+            Ok(_) if failing.remove(work) => tracing::info!("it can {work} again"),
+            Err(error) if failing.insert(work) => tracing::error!("can't {work}: {error:#}"),
+            _ => {}
+        }
+        result.ok()
+    }
+
+    /// Waits before the next step of some work, which had more to do, or none, or failed.
+    pub async fn pause(&self, has_more: Option<bool>) {
+        match has_more {
+            Some(true) => yield_now().await,
+            Some(false) => sleep(UPKEEP_PAUSE).await,
+            None => sleep(self.tick()).await,
+        }
+    }
+}
+
+async fn keep_files(shared: Arc<Shared>) -> Infallible {
+    let (store, mut scrubbed, mut round) = (&shared.store, Instant::now(), 0);
+    loop {
+        if scrubbed.elapsed() >= store.network().schedule().length {
+            shared.note("check its files", block_in_place(|| store.scrub(round)));
+            (scrubbed, round) = (Instant::now(), round + 1);
+        }
+        let wrote = block_in_place(|| store.reinforce());
+        shared.pause(shared.note("store spare deltas", wrote)).await;
+    }
+}
+
+async fn keep_index(shared: Arc<Shared>) -> Infallible {
+    loop {
+        let has_more = block_in_place(|| shared.index.advance());
+        shared.pause(shared.note("keep its index", has_more)).await;
+    }
+}

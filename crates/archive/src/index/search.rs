@@ -1,0 +1,204 @@
+//! Answers a query.
+
+use std::net::SocketAddr;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use lanternway_format::{
+    Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp, binary, rfc3339,
+};
+use redb::{ReadOnlyTable, ReadableTable as _};
+use serde::{Serialize, Serializer};
+
+use super::tables::{CHANGES, Change, Id, LEAVERS, Row, relay_in};
+use super::{Query, View};
+
+/// Former relays grow in number for ever, and one request must stay short.
+const MAX_SEARCHED_LEAVERS: usize = 400_000;
+
+/// One page of relays, in order of id.
+#[derive(Debug, Serialize)]
+pub struct Found {
+    /// That of the newest list.
+    pub period: Period,
+    /// Whether all lists held have been indexed. Until then, histories and former relays may be missing.
+    pub complete: bool,
+    /// Those that match.
+    pub relays: Vec<Relay>,
+    /// The `after` of the next page, if there may be one.
+    pub next: Option<Fingerprint>,
+}
+
+/// A relay, as it was last listed.
+#[derive(Debug, Serialize)]
+#[allow(missing_docs, reason = "named as the manual names them")]
+pub struct Relay {
+    pub id: Fingerprint,
+    pub nickname: String,
+    pub addresses: Vec<SocketAddr>,
+    pub family: Option<PublicKey>,
+    pub contact: Option<String>,
+    pub version: String,
+    #[serde(serialize_with = "names")]
+    pub flags: Flags,
+    pub weight: u32,
+    pub listed: bool,
+    pub last_listed: Period,
+    /// Its latest changes, the oldest first.
+    pub history: Vec<Point>,
+    /// The `until` that gives earlier changes, if there are any.
+    pub earlier: Option<Period>,
+}
+
+/// How a relay was listed from one period until its next change.
+#[derive(Debug, Serialize)]
+#[allow(missing_docs, reason = "named as the manual names them")]
+pub struct Point {
+    pub period: Period,
+    #[serde(with = "rfc3339")]
+    pub time: Timestamp,
+    pub listed: bool,
+    #[serde(serialize_with = "names")]
+    pub flags: Flags,
+    pub weight: u32,
+}
+
+fn names<S: Serializer>(flags: &Flags, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(flags.names())
+}
+
+struct Search<'a> {
+    view: &'a View,
+    schedule: &'a Schedule,
+    query: Query,
+    changes: ReadOnlyTable<(u64, &'static Id), &'static [u8]>,
+    found: Found,
+}
+
+pub(super) fn find(view: &View, schedule: &Schedule, query: &Query) -> anyhow::Result<Found> {
+    // A list without its annex names a family by one of its members.
+    let key_of = |member| view.newest.body().find(member)?.profile.family;
+    let mut query = query.clone();
+    query.family = (query.family).map(|id| key_of(id).map_or(id, |key| key.id()));
+    let mut search = Search {
+        view,
+        schedule,
+        query,
+        changes: view.tables.open_table(CHANGES)?,
+        found: Found {
+            period: view.newest.period(),
+            complete: view.is_complete,
+            relays: Vec::new(),
+            next: None,
+        },
+    };
+    match search.query.id {
+        Some(id) => search.look_up(id)?,
+        None if search.query.is_listed => search.among_listed()?,
+        None => search.among_leavers()?,
+    }
+    Ok(search.found)
+}
+
+impl Search<'_> {
+    fn look_up(&mut self, id: Fingerprint) -> anyhow::Result<()> {
+        if let Some(entry) = relay_in(&self.view.newest, id) {
+            self.offer(id, &Row::of(entry, self.found.period))?;
+        } else if let Some(row) = self.view.tables.open_table(LEAVERS)?.get(&id.0)? {
+            self.offer(id, &postcard::from_bytes(row.value())?)?;
+        }
+        Ok(())
+    }
+
+    fn among_listed(&mut self) -> anyhow::Result<()> {
+        let (relays, after) = (self.view.newest.body().relays(), self.query.after);
+        for entry in relays.skip_while(|entry| Some(entry.id()) <= after) {
+            self.offer(entry.id(), &Row::of(entry, self.found.period))?;
+            if self.found.next.is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn among_leavers(&mut self) -> anyhow::Result<()> {
+        let start = (self.query.after.as_ref()).map_or(Unbounded, |after| Excluded(&after.0));
+        let leavers = self.view.tables.open_table(LEAVERS)?;
+        for (stored, searched) in leavers.range((start, Unbounded))?.zip(1..) {
+            let (id, row) = stored?;
+            let (id, row) = (Fingerprint(*id.value()), postcard::from_bytes(row.value())?);
+            // It may have returned since.
+            if self.query.matches(&row) && relay_in(&self.view.newest, id).is_none() {
+                self.offer(id, &row)?;
+            }
+            if self.found.next.is_some() || searched == MAX_SEARCHED_LEAVERS {
+                self.found.next.get_or_insert(id);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a relay if it matches, or notes that the page is full.
+    fn offer(&mut self, id: Fingerprint, row: &Row) -> anyhow::Result<()> {
+        if !self.query.matches(row) {
+            return Ok(());
+        }
+        if self.found.relays.len() == self.query.limit {
+            self.found.next = self.found.relays.last().map(|last| last.id);
+            return Ok(());
+        }
+        let mut changes = self.latest_changes(id)?;
+        let earlier = changes.get(self.query.history).map(|change| change.period);
+        changes.truncate(self.query.history);
+        self.found.relays.push(Relay {
+            id,
+            nickname: row.nickname.into(),
+            addresses: row.addresses().collect(),
+            family: row.family(),
+            contact: row.contact.map(String::from),
+            version: row.version.into(),
+            flags: Flags::from_bits_retain(row.listing.flags),
+            weight: row.listing.weight,
+            listed: relay_in(&self.view.newest, id).is_some(),
+            last_listed: row.period,
+            history: changes.iter().rev().map(|it| self.point(it)).collect(),
+            earlier,
+        });
+        Ok(())
+    }
+
+    /// The newest first, and more than are wanted if there are more.
+    fn latest_changes(&self, id: Fingerprint) -> anyhow::Result<Vec<Change>> {
+        let mut latest: Vec<Change> = Vec::new();
+        for shelf in &self.view.shelves {
+            let Some(stored) = self.changes.get((shelf.0, &id.0))? else {
+                continue;
+            };
+            let (mut bytes, mut changes) = (stored.value(), Vec::new());
+            while !bytes.is_empty() {
+                let (change, rest) = binary::take::<Change>(bytes)?;
+                changes.extend((change.period <= self.query.until).then_some(change));
+                bytes = rest;
+            }
+            for change in changes.into_iter().rev() {
+                // The first of a shelf may only repeat the last of the one before.
+                latest.pop_if(|later| later.listing == change.listing);
+                latest.push(change);
+            }
+            if latest.len() > self.query.history {
+                break;
+            }
+        }
+        Ok(latest)
+    }
+
+    fn point(&self, Change { period, listing }: &Change) -> Point {
+        Point {
+            period: *period,
+            time: self.schedule.valid_after(*period),
+            listed: listing.is_some(),
+            flags: Flags::from_bits_retain(listing.map_or(0, |it| it.flags)),
+            weight: listing.map_or(0, |it| it.weight),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! What the index stores, and how a run of lists is added to it.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, SocketAddrV4, SocketAddrV6};
+
+use lanternway_format::{
+    Contact, Document, DocumentId, Entry, Fingerprint, Period, PublicKey, Role, binary,
+};
+use redb::{ReadableTable as _, TableDefinition, WriteTransaction};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Shelf;
+
+pub type Id = [u8; size_of::<Fingerprint>()];
+
+/// By shelf, the ids of the lists that it was made from.
+pub const SHELVES: TableDefinition<u64, &[u8]> = TableDefinition::new("shelves");
+/// By shelf and relay, its [`Change`]s end to end. A shelf starts with one for every relay, so each is made by itself.
+pub const CHANGES: TableDefinition<(u64, &Id), &[u8]> = TableDefinition::new("changes");
+/// The last [`Row`] of each relay that has ever left the list.
+pub const LEAVERS: TableDefinition<&Id, &[u8]> = TableDefinition::new("leavers");
+
+/// What a list says of a relay. It borrows, so that a search through all rows allocates nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Row<'a> {
+    pub period: Period,
+    pub nickname: &'a str,
+    pub contact: Option<&'a str>,
+    pub version: &'a str,
+    family: Option<&'a [u8]>,
+    ipv4: Option<SocketAddrV4>,
+    ipv6: Option<SocketAddrV6>,
+    pub listing: Listing,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub flags: u8,
+    pub weight: u32,
+}
+
+/// How a relay is listed from a period on, if at all.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Change {
+    pub period: Period,
+    pub listing: Option<Listing>,
+}
+
+impl<'a> Row<'a> {
+    pub fn of(entry: &'a Entry, period: Period) -> Self {
+        let profile = &entry.profile;
+        Self {
+            period,
+            nickname: profile.nickname.as_str(),
+            contact: profile.contact.as_ref().map(Contact::as_str),
+            version: profile.version.as_str(),
+            family: profile.family.as_ref().map(|key| &key.0[..]),
+            ipv4: profile.ipv4,
+            // Anyone can claim a second address.
+            ipv6: (profile.ipv6).filter(|_| profile.ipv4.is_none() || entry.second_confirmed),
+            listing: Listing::of(entry),
+        }
+    }
+
+    pub fn family(&self) -> Option<PublicKey> {
+        self.family?.try_into().ok().map(PublicKey)
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let both = [self.ipv4.map(Into::into), self.ipv6.map(Into::into)];
+        both.into_iter().flatten()
+    }
+}
+
+impl Listing {
+    fn of(entry: &Entry) -> Self {
+        let (flags, weight) = (entry.flags.bits(), entry.weight);
+        Self { flags, weight }
+    }
+}
+
+/// What some successive lists of one shelf add.
+#[derive(Default)]
+pub struct Batch {
+    changes: BTreeMap<Fingerprint, Vec<u8>>,
+    leavers: BTreeMap<Fingerprint, Vec<u8>>,
+}
+
+impl Batch {
+    /// Notes how `list` differs from the one before it in the chain.
+    pub fn add(&mut self, previous: Option<&Document>, list: &Document) {
+        let period = list.period();
+        let starts_shelf = previous.is_none_or(|it| Shelf::of(it.period()) != Shelf::of(period));
+        let mut note = |id, listing| {
+            let change = binary::encode(&Change { period, listing });
+            self.changes.entry(id).or_default().extend(change);
+        };
+        let mut before = previous.iter().flat_map(|it| it.body().relays()).peekable();
+        let mut left = Vec::new();
+        for entry in list.body().relays() {
+            let (id, listing) = (entry.id(), Some(Listing::of(entry)));
+            left.extend(std::iter::from_fn(|| before.next_if(|it| it.id() < id)));
+            let old = before.next_if(|it| it.id() == id).map(Listing::of);
+            if starts_shelf || old != listing {
+                note(id, listing);
+            }
+        }
+        let last_listed = previous.map_or(period, |it| it.period());
+        for entry in left.into_iter().chain(before) {
+            note(entry.id(), None);
+            let row = binary::encode(&Row::of(entry, last_listed));
+            self.leavers.insert(entry.id(), row);
+        }
+    }
+
+    /// Afterwards the shelf is made from `lists`.
+    pub fn write(
+        self,
+        transaction: &WriteTransaction,
+        shelf: Shelf,
+        lists: &[DocumentId],
+    ) -> anyhow::Result<()> {
+        let mut changes = transaction.open_table(CHANGES)?;
+        for (id, new) in self.changes {
+            let old = changes.get((shelf.0, &id.0))?.map(|it| it.value().to_vec());
+            let all = [old.unwrap_or_default(), new].concat();
+            changes.insert((shelf.0, &id.0), &all[..])?;
+        }
+        let mut leavers = transaction.open_table(LEAVERS)?;
+        let period = |row: &[u8]| postcard::from_bytes::<Row>(row).map(|row| row.period);
+        for (id, row) in self.leavers {
+            // Shelves are made in any order.
+            let known = leavers.get(&id.0)?.map(|it| period(it.value()));
+            if known.transpose()? <= Some(period(&row)?) {
+                leavers.insert(&id.0, &row[..])?;
+            }
+        }
+        let mut shelves = transaction.open_table(SHELVES)?;
+        shelves.insert(shelf.0, &binary::encode(&lists)[..])?;
+        Ok(())
+    }
+}
+
+/// Forgets a shelf's changes, and the rows from its lists that have since been passed over. `lists` are the chain's.
+pub fn clear(
+    transaction: &WriteTransaction,
+    shelf: Shelf,
+    lists: &[DocumentId],
+) -> anyhow::Result<()> {
+    let (first, mut changes) = (&Id::default(), transaction.open_table(CHANGES)?);
+    changes.retain_in((shelf.0, first)..(shelf.0 + 1, first), |_, _| false)?;
+    // Making the shelf again writes every true row of these periods.
+    let periods = lists[0].period..lists[lists.len() - 1].period;
+    let is_apart = |row: Row| !periods.contains(&row.period);
+    let mut leavers = transaction.open_table(LEAVERS)?;
+    Ok(leavers.retain(|_, row| postcard::from_bytes(row).is_ok_and(is_apart))?)
+}
+
+/// The relay with this id, if `list` has one.
+pub fn relay_in(list: &Document, id: Fingerprint) -> Option<&Entry> {
+    (list.body().find(id)).filter(|entry| entry.profile.role == Role::Relay)
+}

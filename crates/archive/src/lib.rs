@@ -1,0 +1,25 @@
+//! Keeps every list, annex and vote of a Lanternway network, and answers queries about its relays.
+//!
+//! A [`Store`] is the folder, and an [`Index`] is made from it. An [`Archive`] fills both, and serves them.
+
+#![warn(missing_docs)]
+
+mod daemon;
+mod follow;
+mod index;
+mod serve;
+mod store;
+
+use std::sync::{Mutex, MutexGuard};
+
+pub use daemon::Archive;
+pub use follow::{check_votes, get};
+pub use index::{Found, Index, MAX_CHANGES, MAX_RELAYS, Point, Query, Relay};
+pub use store::{Catalog, Store};
+
+/// The most that an authority serves for one period.
+const MAX_VOTES_BYTES: usize = 256 << 20;
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

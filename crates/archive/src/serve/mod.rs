@@ -1,0 +1,170 @@
+//! The archive's port, and the limits on what askers can make it do.
+
+mod page;
+mod plot;
+mod routes;
+mod summary;
+
+use std::convert::Infallible;
+use std::hash::{BuildHasher as _, RandomState};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode, header};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use lanternway_format::admission::{Prefix, Width};
+use lanternway_net::accept::{self, PeerWait, Room};
+use lanternway_net::wire::BUSY;
+use lanternway_server::{MAX_HEAD_BYTES, text_reply};
+use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::daemon::Shared;
+use routes::Route;
+
+const ROOM: Room = Room {
+    max_connections: 512,
+    // Enough for 15 MB at 1 Mbit/s.
+    patience: Duration::from_secs(120),
+};
+const LANES: usize = 16;
+const REPLIES_PER_LANE: usize = 2;
+const WORKERS: usize = 2;
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+struct Service {
+    shared: Arc<Shared>,
+    /// Apart, since rebuilding an old list takes as long as many queries.
+    downloads: Turns,
+    queries: Turns,
+}
+
+/// Bounds the cores and the memory that requests take. Each range of addresses is in one lane, so a flood waits
+/// behind itself.
+struct Turns {
+    lanes: [Arc<Semaphore>; LANES],
+    hasher: RandomState,
+    workers: Arc<Semaphore>,
+}
+
+/// A reply's body, which keeps its place in the lane until it has been sent.
+struct Unsent {
+    body: Bytes,
+    _place: OwnedSemaphorePermit,
+}
+
+pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Infallible {
+    let service = Arc::new(Service {
+        shared,
+        downloads: Turns::new(),
+        queries: Turns::new(),
+    });
+    let mut http = http1::Builder::new();
+    http.header_read_timeout(None)
+        .max_buf_size(MAX_HEAD_BYTES)
+        .half_close(true);
+    let serve = |stream, asker: SocketAddr, waiting: Arc<PeerWait>| {
+        let service = service.clone();
+        let answer = service_fn(move |request| {
+            let (service, waiting) = (service.clone(), waiting.clone());
+            async move {
+                waiting.stop();
+                let reply = service.reply(request, asker.ip()).await;
+                waiting.restart();
+                Ok::<_, Infallible>(reply.map(Full::new))
+            }
+        });
+        let connection = http.serve_connection(TokioIo::new(stream), answer);
+        async { drop(connection.await) }
+    };
+    accept::run(ROOM, || listener.accept(), serve, |_| {}).await
+}
+
+impl Service {
+    async fn reply(&self, request: Request<Incoming>, asker: IpAddr) -> Response<Bytes> {
+        if !matches!(*request.method(), Method::GET | Method::HEAD) {
+            let mut reply = text_reply(StatusCode::METHOD_NOT_ALLOWED, "an archive is only read");
+            let allowed = header::HeaderValue::from_static("GET, HEAD");
+            reply.headers_mut().insert(header::ALLOW, allowed);
+            return reply;
+        }
+        let Some(route) = Route::of(request.uri()) else {
+            return text_reply(StatusCode::NOT_FOUND, "an archive has no such path");
+        };
+        let turns = match route {
+            Route::Download(..) => &self.downloads,
+            _ => &self.queries,
+        };
+        let shared = self.shared.clone();
+        let reply = turns.take(asker, move || route.answer(&shared)).await;
+        reply.unwrap_or_else(|| text_reply(StatusCode::SERVICE_UNAVAILABLE, BUSY))
+    }
+}
+
+impl Turns {
+    fn new() -> Self {
+        Self {
+            lanes: std::array::from_fn(|_| Arc::new(Semaphore::new(REPLIES_PER_LANE))),
+            hasher: RandomState::new(),
+            workers: Arc::new(Semaphore::new(WORKERS)),
+        }
+    }
+
+    /// `None` if the asker's turn doesn't come in time.
+    async fn take(
+        &self,
+        asker: IpAddr,
+        work: impl FnOnce() -> Response<Bytes> + Send + 'static,
+    ) -> Option<Response<Bytes>> {
+        let range = Prefix::of(asker.to_canonical(), Width::Narrow);
+        let lane = self.lanes[self.hasher.hash_one(range) as usize % LANES].clone();
+        let turn = async {
+            let place = lane.acquire_owned().await.ok()?;
+            Some((place, self.workers.clone().acquire_owned().await.ok()?))
+        };
+        let (_place, worker) = timeout(LONGEST_WAIT, turn).await.ok()??;
+        // The work goes on if the asker hangs up, so it holds the permits.
+        let work = move || {
+            let _worker = worker;
+            work().map(|body| Bytes::from_owner(Unsent { body, _place }))
+        };
+        tokio::task::spawn_blocking(work).await.ok()
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_range_that_reads_no_replies_gets_two_and_keeps_few_others_waiting() {
+        let turns = Turns::new();
+        let ask = |range, host| {
+            turns.take([127, 0, range, host].into(), || {
+                Response::new("list".into())
+            })
+        };
+        let mut unread = vec![ask(0, 1).await.unwrap(), ask(0, 2).await.unwrap()];
+        assert!(ask(0, 3).await.is_none());
+        let mut served = 0;
+        for range in 1..=200 {
+            served += usize::from(ask(range, 1).await.is_some());
+        }
+        assert!(served > 150, "{served}");
+        unread.pop();
+        assert!(ask(0, 3).await.is_some());
+    }
+}

@@ -1,0 +1,169 @@
+//! What each path gives.
+
+use bytes::Bytes;
+use http::{Response, StatusCode, Uri, header};
+use lanternway_format::{Digest, Document, DocumentId, Period};
+use lanternway_net::wire;
+use lanternway_server::text_reply;
+use serde::Serialize;
+use serde_json::json;
+
+use super::page;
+use super::summary::Summary;
+use crate::daemon::Shared;
+use crate::{Found, Query, Store};
+
+pub const RELAYS_PATH: &str = "/v1/relays";
+pub const SUMMARY_PATH: &str = "/v1/archive";
+const PERIOD_PREFIX: &str = "/v1/period/";
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const BINARY: &str = "application/octet-stream";
+/// No script runs, whatever a relay has put in its contact.
+const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'";
+
+pub enum Route {
+    Page(String),
+    Style,
+    Health,
+    Summary,
+    Period(Period),
+    Relays(String),
+    /// Without a digest, it is about the list that the chain has.
+    Download(Part, Period, Option<Digest>),
+}
+
+#[derive(Clone, Copy)]
+pub enum Part {
+    List,
+    Annex,
+    Votes,
+    Parent,
+    /// The newest list, as a delta from this one.
+    Newest,
+}
+
+impl Route {
+    pub fn of(uri: &Uri) -> Option<Self> {
+        let query = || uri.query().unwrap_or("").to_owned();
+        let path = match uri.path() {
+            "/" => return Some(Self::Page(query())),
+            wire::STYLE_PATH => return Some(Self::Style),
+            wire::HEALTH_PATH => return Some(Self::Health),
+            SUMMARY_PATH => return Some(Self::Summary),
+            RELAYS_PATH => return Some(Self::Relays(query())),
+            path => path,
+        };
+        let (prefix, rest) = path.split_at(path.match_indices('/').nth(2)?.0 + 1);
+        let (period, digest) = match rest.split_once('/') {
+            Some((period, digest)) => (period, Some(digest.parse().ok()?)),
+            None => (rest, None),
+        };
+        let period = Period(period.parse().ok()?);
+        let part = match prefix {
+            PERIOD_PREFIX if digest.is_none() => return Some(Self::Period(period)),
+            wire::ANNEX_PREFIX => Part::Annex,
+            wire::EVIDENCE_PREFIX => Part::Votes,
+            wire::BEFORE_PREFIX => Part::Parent,
+            wire::NEXT_PREFIX => Part::Newest,
+            _ if prefix.strip_suffix('/') == Some(wire::DOCUMENT_PATH) => Part::List,
+            _ => return None,
+        };
+        Some(Self::Download(part, period, digest))
+    }
+
+    /// Blocks.
+    pub fn answer(self, shared: &Shared) -> Response<Bytes> {
+        match self {
+            Self::Page(query) => {
+                let (status, page) = page::render(shared, &query);
+                reply(status, "text/html; charset=utf-8", page.into_string())
+            }
+            Self::Style => reply(StatusCode::OK, "text/css", include_str!("style.css")),
+            Self::Health => match Summary::of(shared) {
+                summary if summary.problems.is_empty() => text_reply(StatusCode::OK, summary),
+                summary => text_reply(StatusCode::SERVICE_UNAVAILABLE, summary.problems.join("\n")),
+            },
+            Self::Summary => json(StatusCode::OK, &Summary::of(shared)),
+            Self::Period(period) => {
+                let catalog = shared.store.catalog();
+                let lists = catalog.of_period(period).into_iter().map(|list| {
+                    json!({ "digest": list.digest, "on_chain": catalog.is_on_chain(list), "votes": catalog.has_votes(list) })
+                });
+                json(StatusCode::OK, &json!({ "lists": Vec::from_iter(lists) }))
+            }
+            Self::Relays(query) => match find(shared, query.parse()) {
+                Ok(found) => json(StatusCode::OK, &found),
+                Err((status, cause)) => json(status, &json!({ "error": cause })),
+            },
+            Self::Download(part, period, digest) => download(&shared.store, part, period, digest)
+                .unwrap_or_else(|| {
+                    text_reply(StatusCode::NOT_FOUND, "this archive doesn't have that")
+                }),
+        }
+    }
+}
+
+pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, (StatusCode, String)> {
+    let query = query.map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
+    (shared.index.find(&query))
+        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
+}
+
+fn download(
+    store: &Store,
+    part: Part,
+    period: Period,
+    digest: Option<Digest>,
+) -> Option<Response<Bytes>> {
+    let catalog = store.catalog();
+    let is_named = |list: &DocumentId| digest.is_none_or(|digest| digest == list.digest);
+    let id = catalog.of_period(period).into_iter().find(is_named);
+    let list = || store.list(id?);
+    let delta = |base: Option<Document>, target| {
+        Some(lanternway_codec::encode_from(
+            base.as_deref(),
+            &*store.list(target)?,
+        ))
+    };
+    let (about, content_type, body) = match part {
+        Part::List => (id?, TEXT, list()?.to_text()),
+        Part::Annex => (id?, TEXT, list()?.annex_text()),
+        Part::Votes => (id?, BINARY, store.votes(id?)?),
+        Part::Parent => {
+            let parent = catalog.parent(id?)?;
+            (parent, BINARY, delta(list(), parent)?)
+        }
+        Part::Newest => match catalog.newest()? {
+            newest if newest.period > period => (newest, BINARY, delta(list(), newest)?),
+            newest => (newest, BINARY, Vec::new()),
+        },
+    };
+    let status = if body.is_empty() {
+        StatusCode::NO_CONTENT
+    } else {
+        StatusCode::OK
+    };
+    let mut reply = reply(status, content_type, body);
+    reply
+        .headers_mut()
+        .insert(wire::PERIOD, about.period.0.into());
+    Some(reply)
+}
+
+fn json(status: StatusCode, value: &impl Serialize) -> Response<Bytes> {
+    let text = serde_json::to_vec(value).expect("every key is a string");
+    reply(status, "application/json", text)
+}
+
+fn reply(status: StatusCode, content_type: &str, body: impl Into<Bytes>) -> Response<Bytes> {
+    Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, content_type)
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .header(header::CONTENT_SECURITY_POLICY, POLICY)
+        .header(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        .header(header::CACHE_CONTROL, "no-store")
+        .body(body.into())
+        .expect("valid headers")
+}

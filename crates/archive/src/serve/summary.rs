@@ -1,0 +1,76 @@
+//! What an archive says of itself.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use lanternway_format::{DocumentId, Period};
+use lanternway_net::system_time;
+use serde::Serialize;
+
+use crate::daemon::Shared;
+use crate::locked;
+
+/// What `/v1/archive` gives. `docs/archive.md` describes the fields.
+#[derive(Serialize)]
+pub struct Summary {
+    oldest: Option<Period>,
+    newest: Option<Period>,
+    lists: usize,
+    with_votes: usize,
+    missing: Vec<(Period, Period)>,
+    off_chain: Vec<Period>,
+    splits: BTreeSet<Period>,
+    pub problems: Vec<String>,
+}
+
+impl Summary {
+    pub fn of(shared: &Shared) -> Self {
+        let (catalog, schedule) = (shared.store.catalog(), shared.store.network().schedule());
+        let chain = catalog.chain();
+        let (newest, splits) = (chain.last().map(|it| it.period), catalog.splits());
+
+        let mut problems = Vec::from_iter(
+            locked(&shared.failing)
+                .iter()
+                .map(|work| format!("it can't {work}; its log has the cause")),
+        );
+        if newest.is_none_or(|period| schedule.usable_until(period) < system_time()) {
+            problems.push("it has no current list".into());
+        }
+        if let Some(period) = splits.last() {
+            problems.push(format!("two lists were signed for period {period}"));
+        }
+
+        let previous = [Period(0)]
+            .into_iter()
+            .chain(chain.iter().map(|it| it.period));
+        let hole = |(list, previous): (&DocumentId, Period)| {
+            let parent = catalog.parent(*list).filter(|it| !catalog.holds(*it))?;
+            Some((previous.next(), parent.period))
+        };
+        let off_chain = catalog.lists().filter(|it| !catalog.is_on_chain(*it));
+        Self {
+            oldest: chain.first().map(|it| it.period),
+            newest,
+            lists: catalog.lists().len(),
+            with_votes: catalog.lists().filter(|it| catalog.has_votes(*it)).count(),
+            missing: chain.iter().zip(previous).filter_map(hole).collect(),
+            off_chain: off_chain.map(|it| it.period).collect(),
+            splits,
+            problems,
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Some(oldest), Some(newest)) = (self.oldest, self.newest) else {
+            return f.write_str("It has no list yet.");
+        };
+        write!(
+            f,
+            "It has {} lists from period {oldest} to {newest}, and the votes of {}.",
+            self.lists, self.with_votes
+        )
+    }
+}

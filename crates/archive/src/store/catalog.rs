@@ -1,0 +1,171 @@
+//! What follows from the files that an archive has: which lists it can rebuild, how, and which form the chain.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use lanternway_format::{Digest, DocumentId, Network, Period};
+
+use super::record::{Link, Record, Shelf};
+
+/// The first list in each run of so many periods also gets a delta from the first of the run before. So no list is
+/// more than 21 deltas from a snapshot, and a damaged file cuts off 7 at most. See `journal/an-archive-of-deltas.md`.
+const STRIDES: [u64; 2] = [64, 8];
+
+/// An archive's contents at one moment.
+#[derive(Default)]
+pub struct Catalog {
+    pub(super) records: BTreeSet<Record>,
+    /// Each list that can be rebuilt and isn't void, with its parent.
+    held: BTreeMap<DocumentId, Option<DocumentId>>,
+    chain: Vec<DocumentId>,
+}
+
+impl Catalog {
+    pub(super) fn new(records: BTreeSet<Record>, network: &Network) -> Self {
+        let mut by_base: HashMap<_, Vec<_>> = HashMap::new();
+        for record in &records {
+            if let Record::List(link) = record {
+                by_base.entry(link.base).or_default().push(link);
+            }
+        }
+        let (mut held, mut bases) = (BTreeMap::new(), vec![None]);
+        while let Some(base) = bases.pop() {
+            for link in by_base.remove(&base).unwrap_or_default() {
+                held.insert(link.list, link.parent);
+                bases.push(Some(link.list));
+            }
+        }
+        held.retain(|list, _| !network.is_void(list.period));
+
+        let (mut chain, mut next) = (Vec::new(), held.last_key_value());
+        while let Some((list, parent)) = next {
+            chain.push(*list);
+            // Past a parent that is missing, the latest list before it is the best guess.
+            let parent = parent.filter(|parent| parent.period < list.period);
+            next = parent.and_then(|parent| {
+                let earlier = || held.range(..first_of(parent.period)).next_back();
+                held.get_key_value(&parent).or_else(earlier)
+            });
+        }
+        chain.reverse();
+        Self {
+            records,
+            held,
+            chain,
+        }
+    }
+
+    /// Every list held, the oldest first.
+    pub fn lists(&self) -> impl DoubleEndedIterator<Item = DocumentId> + ExactSizeIterator {
+        self.held.keys().copied()
+    }
+
+    /// The newest list and those of its ancestors that are held, the oldest first.
+    pub fn chain(&self) -> &[DocumentId] {
+        &self.chain
+    }
+
+    /// The list of the latest period.
+    pub fn newest(&self) -> Option<DocumentId> {
+        self.chain.last().copied()
+    }
+
+    /// Whether this list can be rebuilt.
+    pub fn holds(&self, list: DocumentId) -> bool {
+        self.held.contains_key(&list)
+    }
+
+    /// Whether it is in the [chain](Self::chain). Any other was passed over, or is a twin.
+    pub fn is_on_chain(&self, list: DocumentId) -> bool {
+        self.chain.binary_search(&list).is_ok()
+    }
+
+    /// Whether the votes behind this list are held.
+    pub fn has_votes(&self, list: DocumentId) -> bool {
+        self.records.contains(&Record::Votes(list))
+    }
+
+    /// The parent that a held list names.
+    pub fn parent(&self, list: DocumentId) -> Option<DocumentId> {
+        *self.held.get(&list)?
+    }
+
+    /// The lists of a period, with the chain's first. More than one is a split.
+    pub fn of_period(&self, period: Period) -> Vec<DocumentId> {
+        let mut lists = Vec::from_iter(self.since(period).take_while(|it| it.period == period));
+        lists.sort_by_key(|list| !self.is_on_chain(*list));
+        lists
+    }
+
+    /// The periods that have more than one list.
+    pub fn splits(&self) -> BTreeSet<Period> {
+        let pairs = self.lists().zip(self.lists().skip(1));
+        let twins = pairs.filter(|(one, other)| one.period == other.period);
+        twins.map(|(one, _)| one.period).collect()
+    }
+
+    /// The fewest links that rebuild `list` from a snapshot or from a list at hand, in the order of their use.
+    pub(super) fn route(
+        &self,
+        list: DocumentId,
+        is_at_hand: impl Fn(DocumentId) -> bool,
+    ) -> Option<Vec<Link>> {
+        let (mut onward, mut queue) = (HashMap::from([(list, None)]), VecDeque::from([list]));
+        while let Some(target) = queue.pop_front() {
+            for link in self.links(target) {
+                let Some(base) = link.base.filter(|base| !is_at_hand(*base)) else {
+                    let route = std::iter::successors(Some(link), |link| onward[&link.list]);
+                    return Some(route.collect());
+                };
+                onward.entry(base).or_insert_with(|| {
+                    queue.push_back(base);
+                    Some(link)
+                });
+            }
+        }
+        None
+    }
+
+    /// The links that the held lists should have and don't, the oldest first.
+    pub(super) fn lacking_links(&self) -> impl Iterator<Item = Link> {
+        let previous = [None].into_iter().chain(self.lists().map(Some));
+        let each = self.held.iter().zip(previous).enumerate();
+        let wanted = each.flat_map(|(place, ((&list, &parent), previous))| {
+            // The second list gets a snapshot too, or a whole shelf would rest on one file.
+            let far = (previous.filter(|_| place > 1)).and_then(|it| self.far_base(list, it));
+            let bases = BTreeSet::from([far, previous]).into_iter();
+            bases.map(move |base| Link { list, parent, base })
+        });
+        wanted.filter(|link| !self.records.contains(&Record::List(*link)))
+    }
+
+    fn far_base(&self, list: DocumentId, previous: DocumentId) -> Option<DocumentId> {
+        if Shelf::of(list.period) != Shelf::of(previous.period) {
+            return None;
+        }
+        let start = |of: DocumentId, stride: u64| Period(of.period.0 / stride * stride);
+        let is_crossed = |stride: &u64| start(list, *stride) != start(previous, *stride);
+        match STRIDES.into_iter().find(is_crossed) {
+            Some(stride) => self.since(start(previous, stride)).next(),
+            None => Some(previous),
+        }
+    }
+
+    fn since(&self, period: Period) -> impl Iterator<Item = DocumentId> {
+        self.held.range(first_of(period)..).map(|(list, _)| *list)
+    }
+
+    fn links(&self, list: DocumentId) -> impl Iterator<Item = Link> {
+        let (parent, base) = (None, None);
+        let onward = (self.records).range(Record::List(Link { list, parent, base })..);
+        onward.map_while(move |record| match record {
+            Record::List(link) if link.list == list => Some(*link),
+            _ => None,
+        })
+    }
+}
+
+/// Sorts before every list of the period.
+fn first_of(period: Period) -> DocumentId {
+    let digest = Digest::default();
+    DocumentId { period, digest }
+}

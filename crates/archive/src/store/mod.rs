@@ -1,0 +1,318 @@
+//! An archive's folder.
+//!
+//! Each file is written once, whole, and never changed. So a kill or a full disk harms nothing that is there, a
+//! copy of a running archive is an archive, and readers need no lock. All calls block.
+
+mod catalog;
+mod folder;
+mod record;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fs::{self, File};
+use std::io::Read as _;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use lanternway_files::checked;
+use lanternway_files::config::FileError;
+use lanternway_format::{Document, DocumentId, Network, Period, Trust, UnverifiedDocument};
+
+use crate::{MAX_VOTES_BYTES, locked};
+pub use catalog::Catalog;
+pub(crate) use record::Shelf;
+use record::{Link, Record};
+
+/// One each for the newest, a walk along the chain, the index and a reader. Each takes megabytes.
+const LISTS_AT_HAND: usize = 4;
+const VOTES_ZSTD_LEVEL: i32 = 9;
+
+/// The lists, annexes and votes in a folder.
+pub struct Store {
+    shelves: PathBuf,
+    network: Arc<Network>,
+    catalog: Mutex<Arc<Catalog>>,
+    /// The latest used comes first.
+    at_hand: Mutex<VecDeque<UnverifiedDocument>>,
+    /// Held while files are added or listed, so that the catalog misses none.
+    turn: Mutex<()>,
+    /// A reader has none, and changes nothing.
+    lock: Option<File>,
+}
+
+impl Store {
+    /// Whether this is an archive's folder, of any format.
+    pub fn is_at(folder: &Path) -> bool {
+        folder.join(folder::MARKER).exists()
+    }
+
+    /// Opens or makes a folder, as its only writer.
+    pub fn open(folder: &Path, network: Arc<Network>) -> Result<Self, FileError> {
+        let lock = folder::claim(folder, &network)?;
+        Self::scan(folder, network, Some(lock))
+    }
+
+    /// Opens a folder only to read it. An archive may be running there.
+    pub fn read(folder: &Path, network: Arc<Network>) -> Result<Self, FileError> {
+        folder::check(folder, &network)?;
+        Self::scan(folder, network, None)
+    }
+
+    fn scan(folder: &Path, network: Arc<Network>, lock: Option<File>) -> Result<Self, FileError> {
+        let store = Self {
+            shelves: folder.join(folder::SHELVES),
+            network,
+            catalog: Mutex::default(),
+            at_hand: Mutex::default(),
+            turn: Mutex::default(),
+            lock,
+        };
+        let mut found = BTreeSet::new();
+        for shelf in store.shelves_on_disk()? {
+            // Votes are most of the bytes, and no list rests on them. So a start doesn't read them.
+            let identify = |path: &PathBuf| {
+                Record::of_votes_at(path).or_else(|| Some(store.read_file(path)?.0))
+            };
+            found.extend(store.files(shelf)?.iter().filter_map(identify));
+        }
+        store.edit(|records| *records = found);
+        Ok(store)
+    }
+
+    /// The network whose lists it keeps.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// What it has now.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        locked(&self.catalog).clone()
+    }
+
+    /// A list with its annex, if it can be rebuilt. Its signatures are checked again.
+    pub fn list(&self, id: DocumentId) -> Option<Document> {
+        self.list_near(id, None)
+    }
+
+    /// The same, sooner if the caller holds a `neighbour` of it.
+    pub(crate) fn list_near(
+        &self,
+        id: DocumentId,
+        neighbour: Option<&Document>,
+    ) -> Option<Document> {
+        let rebuilt = self.rebuild_near(id, neighbour.map(|it| &**it))?;
+        let verified = Trust::new(self.network.clone()).verify(rebuilt);
+        let warn = |error: &_| tracing::warn!("the stored list of period {}: {error}", id.period);
+        verified.inspect_err(warn).ok()
+    }
+
+    /// The list of a period. Of twins, it is the one that the chain has.
+    pub fn list_of(&self, period: Period) -> Option<Document> {
+        self.list(*self.catalog().of_period(period).first()?)
+    }
+
+    /// The votes and uploads behind a list, as an authority serves them.
+    pub fn votes(&self, id: DocumentId) -> Option<Vec<u8>> {
+        self.decode(Record::Votes(id), |packed| {
+            let (unpacked, mut votes) = (zstd::Decoder::new(packed).ok()?, Vec::new());
+            let read = (unpacked.take(MAX_VOTES_BYTES as u64)).read_to_end(&mut votes);
+            read.ok().map(|_| votes)
+        })
+    }
+
+    /// Stores a list durably, as a delta from the nearest that its shelf has.
+    pub fn add(&self, document: &Document) -> Result<(), FileError> {
+        let (_turn, catalog, list) = (locked(&self.turn), self.catalog(), document.id());
+        if catalog.holds(list) {
+            return Ok(());
+        }
+        let shelved = (catalog.lists()).filter(|it| Shelf::of(it.period) == Shelf::of(list.period));
+        let nearest = shelved.min_by_key(|it| it.period.0.abs_diff(list.period.0));
+        self.write_link(nearest.and_then(|it| self.rebuild(it)).as_ref(), document)
+    }
+
+    /// Stores the votes behind a list, which the caller has checked.
+    pub fn add_votes(&self, list: DocumentId, votes: &[u8]) -> Result<(), FileError> {
+        let packed = zstd::bulk::compress(votes, VOTES_ZSTD_LEVEL);
+        let packed = packed.map_err(|error| FileError::new(&self.shelves, error))?;
+        let _turn = locked(&self.turn);
+        self.write(Record::Votes(list), &packed)
+    }
+
+    /// Writes one of the further deltas and snapshots that keep reads short and damage small, or one that damage
+    /// took. Returns whether there was any to write.
+    pub fn reinforce(&self) -> Result<bool, FileError> {
+        let Some(link) = self.catalog().lacking_links().next() else {
+            return Ok(false);
+        };
+        // If either can't be rebuilt it has left the catalog, and other links are lacking.
+        let base = link.base.and_then(|base| self.rebuild(base));
+        if base.is_some() == link.base.is_some()
+            && let Some(list) = self.rebuild(link.list)
+        {
+            let _turn = locked(&self.turn);
+            self.write_link(base.as_ref(), &list)?;
+        }
+        Ok(true)
+    }
+
+    /// Reads every file of one shelf, and takes note of those that are damaged, gone or put back. Successive
+    /// `round`s go through all shelves.
+    pub fn scrub(&self, round: usize) -> Result<(), FileError> {
+        let _turn = locked(&self.turn);
+        let mut shelves = self.shelves_on_disk()?;
+        shelves.extend(self.catalog().records.iter().map(|record| record.shelf()));
+        // Every other round goes to the newest two, since the authorities can still replace what they have.
+        let reach = if round.is_multiple_of(2) {
+            2
+        } else {
+            usize::MAX
+        };
+        let Some(&shelf) = shelves
+            .iter()
+            .nth_back(round / 2 % shelves.len().clamp(1, reach))
+        else {
+            return Ok(());
+        };
+        let files = self.files(shelf)?.into_iter();
+        let sound = Vec::from_iter(files.filter_map(|path| Some(self.read_file(&path)?.0)));
+        self.edit(|records| {
+            records.retain(|record| record.shelf() != shelf);
+            records.extend(sound);
+        });
+        Ok(())
+    }
+
+    fn rebuild(&self, id: DocumentId) -> Option<UnverifiedDocument> {
+        self.rebuild_near(id, None)
+    }
+
+    /// Each failure takes a link out of the catalog, so the next route is another.
+    fn rebuild_near(
+        &self,
+        id: DocumentId,
+        neighbour: Option<&UnverifiedDocument>,
+    ) -> Option<UnverifiedDocument> {
+        let list = loop {
+            let at_hand = locked(&self.at_hand).clone();
+            let find = |id| {
+                at_hand
+                    .iter()
+                    .chain(neighbour)
+                    .find(|it| it.id() == id)
+                    .cloned()
+            };
+            if let Some(list) = find(id) {
+                break list;
+            }
+            let route = self.catalog().route(id, |base| find(base).is_some())?;
+            let follow = |base: Option<UnverifiedDocument>, link: &Link| {
+                let apply = |delta: &[u8]| apply(base.as_ref(), delta, link.list);
+                self.decode(Record::List(*link), apply).map(Some)
+            };
+            if let Some(Some(list)) = route.iter().try_fold(route[0].base.and_then(find), follow) {
+                break list;
+            }
+        };
+        self.keep_at_hand(list.clone());
+        Some(list)
+    }
+
+    fn keep_at_hand(&self, list: UnverifiedDocument) {
+        let mut at_hand = locked(&self.at_hand);
+        at_hand.retain(|it| it.id() != list.id());
+        at_hand.push_front(list);
+        at_hand.truncate(LISTS_AT_HAND);
+    }
+
+    fn write_link(
+        &self,
+        base: Option<&UnverifiedDocument>,
+        list: &UnverifiedDocument,
+    ) -> Result<(), FileError> {
+        let record = Record::List(Link {
+            list: list.id(),
+            parent: list.unverified_body().parent,
+            base: base.map(UnverifiedDocument::id),
+        });
+        let delta = lanternway_codec::encode_from(base, list);
+        // Otherwise a fault would show only when nobody has the list any more.
+        let rebuilt = apply(base, &delta, list.id()).filter(|rebuilt| rebuilt == list);
+        let unfit = || FileError::new(&record.path(&self.shelves), "it wouldn't rebuild its list");
+        self.keep_at_hand(rebuilt.ok_or_else(unfit)?);
+        self.write(record, &delta)
+    }
+
+    fn write(&self, record: Record, payload: &[u8]) -> Result<(), FileError> {
+        assert!(self.lock.is_some(), "a reader writes nothing");
+        record.write(&self.shelves, payload)?;
+        self.edit(|records| records.extend([record]));
+        Ok(())
+    }
+
+    /// What `decode` makes of a record's payload. If that is nothing, the record leaves the catalog.
+    fn decode<T>(&self, record: Record, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
+        self.catalog().records.get(&record)?;
+        let path = record.path(&self.shelves);
+        let decoded = self.read_file(&path).map(|(_, payload)| decode(&payload));
+        match decoded {
+            Some(Some(decoded)) => return Some(decoded),
+            Some(None) => self.set_aside(&path),
+            None => {}
+        }
+        self.edit(|records| records.retain(|it| *it != record));
+        None
+    }
+
+    /// A file that can't be read now stays where it is, for a later scrub.
+    fn read_file(&self, path: &Path) -> Option<(Record, Vec<u8>)> {
+        let read = Record::read(&self.shelves, path);
+        let read = read.inspect_err(|error| tracing::warn!("{error}")).ok()?;
+        if read.is_none() {
+            self.set_aside(path);
+        }
+        read
+    }
+
+    fn set_aside(&self, path: &Path) {
+        match self.lock.as_ref().map(|_| checked::set_aside(path)) {
+            Some(Ok(aside)) => tracing::error!("a damaged file is now {}", aside.display()),
+            Some(Err(error)) => tracing::error!("{error}"),
+            None => tracing::warn!("{} is damaged", path.display()),
+        }
+    }
+
+    fn edit(&self, edit: impl FnOnce(&mut BTreeSet<Record>)) {
+        let mut catalog = locked(&self.catalog);
+        let mut records = catalog.records.clone();
+        edit(&mut records);
+        *catalog = Arc::new(Catalog::new(records, &self.network));
+    }
+
+    fn shelves_on_disk(&self) -> Result<BTreeSet<Shelf>, FileError> {
+        let shelf = |path: &PathBuf| path.file_name()?.to_str()?.parse().ok().map(Shelf);
+        Ok(paths_in(&self.shelves)?.iter().filter_map(shelf).collect())
+    }
+
+    fn files(&self, shelf: Shelf) -> Result<Vec<PathBuf>, FileError> {
+        let mut paths = paths_in(&shelf.path(&self.shelves))?;
+        paths.retain(|path| Record::may_be_at(path));
+        Ok(paths)
+    }
+}
+
+fn apply(
+    base: Option<&UnverifiedDocument>,
+    delta: &[u8],
+    expected: DocumentId,
+) -> Option<UnverifiedDocument> {
+    let list = lanternway_codec::decode_within(base, delta, usize::MAX).ok()?;
+    (list.id() == expected).then_some(list)
+}
+
+fn paths_in(folder: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let paths = fs::read_dir(folder).and_then(|all| all.map(|it| Ok(it?.path())).collect());
+    match paths {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+        paths => paths.map_err(|error| FileError::new(folder, error)),
+    }
+}

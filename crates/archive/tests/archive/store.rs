@@ -1,0 +1,149 @@
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use lanternway_archive::Store;
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Document, Network, Period, Timestamp, VoidPeriods};
+
+use crate::{Scene, add_all};
+
+/// How many of the lists it can't give. What it gives is exact.
+fn lost(store: &Store, lists: &[Document]) -> usize {
+    let texts = |list: &Document| (list.to_text(), list.annex_text());
+    let read =
+        |list: &Document| (store.list(list.id())).inspect(|it| assert_eq!(texts(it), texts(list)));
+    lists.iter().filter(|list| read(list).is_none()).count()
+}
+
+#[test]
+fn lists_that_came_in_any_order_are_rebuilt_exactly_after_a_restart() {
+    let scene = Scene::new();
+    let chain = scene.chain((490..510).chain(515..540));
+    add_all(
+        &scene.open(),
+        chain[20..].iter().chain(chain[..20].iter().rev()),
+    );
+    let store = scene.open();
+    assert_eq!(lost(&store, &chain), 0);
+    assert_eq!(
+        store.catalog().chain(),
+        Vec::from_iter(chain.iter().map(|it| it.id()))
+    );
+    let files = scene.files();
+    assert!(
+        files
+            .iter()
+            .filter(|it| it.extension().unwrap() == "snapshot")
+            .count()
+            <= 5
+    );
+}
+
+#[test]
+fn any_damaged_file_costs_seven_lists_at_most_and_one_list_brings_them_back() {
+    let scene = Scene::new();
+    let chain = scene.chain(499..530);
+    add_all(&scene.open(), &chain);
+    let files = scene.files();
+    for file in &files {
+        let sound = fs::read(file).unwrap();
+        let mut bytes = sound.clone();
+        bytes[sound.len() / 2] ^= 1;
+        fs::write(file, bytes).unwrap();
+        let store = scene.open();
+        assert!(lost(&store, &chain) <= 7, "{}", file.display());
+        let name = file.file_name().unwrap().to_str().unwrap();
+        add_all(
+            &store,
+            chain
+                .iter()
+                .find(|it| name.starts_with(&format!("{}-", it.period()))),
+        );
+        assert_eq!(store.catalog().chain().len(), chain.len());
+        assert_eq!(fs::read(file).unwrap(), sound, "{}", file.display());
+        let added = scene.files().into_iter().filter(|it| !files.contains(it));
+        added.for_each(|it| fs::remove_file(it).unwrap());
+    }
+}
+
+#[test]
+fn a_scrub_finds_votes_that_are_damaged_and_those_that_are_put_back() {
+    let scene = Scene::new();
+    let (store, id) = (scene.open(), scene.chain([1])[0].id());
+    store.add_votes(id, b"votes").unwrap();
+    let file = &scene.files()[0];
+    let sound = fs::read(file).unwrap();
+    fs::write(file, &sound[..sound.len() - 1]).unwrap();
+    store.scrub(0).unwrap();
+    assert!(!store.catalog().has_votes(id) && file.with_added_extension("damaged").exists());
+    fs::write(file, sound).unwrap();
+    store.scrub(1).unwrap();
+    assert_eq!(store.votes(id).unwrap(), b"votes");
+}
+
+#[test]
+fn passed_over_lists_and_twins_are_kept_beside_the_chain_and_void_ones_are_not_given() {
+    let scene = Scene::new();
+    let chain = scene.chain([1, 2, 4, 5]);
+    let others = [3, 4].map(|period| scene.sign(period, Some(&chain[1]), Vec::new()));
+    let store = scene.open();
+    add_all(&store, others.iter().chain(&chain));
+    assert_eq!(lost(&store, &others), 0);
+    assert!(
+        others
+            .iter()
+            .all(|it| !store.catalog().is_on_chain(it.id()))
+    );
+    assert_eq!(store.catalog().splits(), [Period(4)].into());
+    assert_eq!(store.list_of(Period(3)).unwrap(), others[0]);
+    assert_eq!(store.list_of(Period(4)).unwrap(), chain[2]);
+
+    let mut file = scene.net.network.file().clone();
+    let (first, last) = (Period(4), Period(5));
+    file.void.push(VoidPeriods { first, last });
+    let voided = Store::read(scene.folder.path(), Network::new(file).unwrap().into()).unwrap();
+    assert_eq!(voided.catalog().newest(), Some(others[0].id()));
+    assert_eq!(lost(&voided, &chain), 2);
+}
+
+#[test]
+fn a_second_writer_another_network_and_a_later_format_are_refused() {
+    let scene = Scene::new();
+    let refusal = |net: &TestNetwork| {
+        Store::open(scene.folder.path(), net.network.clone())
+            .err()
+            .unwrap()
+            .cause
+    };
+    let first = scene.open();
+    assert!(refusal(&scene.net).contains("another archive is using it"));
+    drop(first);
+    assert!(
+        refusal(&TestNetwork::new(
+            Timestamp::from_secs(1_800_000_000),
+            Duration::from_hours(1)
+        ))
+        .contains("another network")
+    );
+    fs::write(scene.folder.path().join("archive.toml"), "format = 2").unwrap();
+    assert!(refusal(&scene.net).contains("has format 2"));
+}
+
+#[test]
+fn a_folder_of_format_1_opens() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/archive-v1");
+    let store = Store::read(&folder, Scene::new().net.network).unwrap();
+    for period in 6..=9 {
+        let list = store.list_of(Period(period)).unwrap();
+        assert!(
+            list.body()
+                .relays()
+                .any(|it| it.profile.nickname.as_str() == "relay12")
+        );
+    }
+    assert_eq!(
+        store.votes(store.catalog().newest().unwrap()).unwrap(),
+        b"votes"
+    );
+}

@@ -1,0 +1,42 @@
+//! `audit split`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::Args;
+
+use crate::client::read_document;
+use crate::inspect::{Split, source};
+use crate::output::Output;
+
+#[derive(Args)]
+#[group(skip)]
+pub struct Options {
+    #[command(flatten)]
+    source: source::Options,
+    /// A list or a map, such as a client keeps as `split-N` in its state folder
+    #[arg(value_name = "A")]
+    list: PathBuf,
+    /// Another of the same period; by default, the servers are asked for it
+    #[arg(value_name = "B", conflicts_with_all = ["from", "save", "saved"])]
+    twin: Option<PathBuf>,
+}
+
+pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
+    let network = options.source.servers.network()?;
+    let read = |path: &Path| {
+        let list = Split::verify(&network, read_document(path)?);
+        list.with_context(|| format!("{} proves nothing", path.display()))
+    };
+    let list = read(&options.list)?;
+    let twin = match &options.twin {
+        Some(path) => read(path)?,
+        None => options.source.open().await?.0.twin(list.id()).await?,
+    };
+    let split = Split::of(&network, [&list, &twin])?;
+    let [first, second] = split.digests;
+    output.report(
+        &split,
+        format_args!("This is a split: {split}\nThe lists' digests are:\n  {first}\n  {second}"),
+    )
+}

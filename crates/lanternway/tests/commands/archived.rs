@@ -1,0 +1,65 @@
+//! Audits of an archive's folder.
+
+use lanternway_archive::{Store, check_votes};
+use lanternway_format::{Flags, binary, testing};
+
+use crate::saved::{PARENT, SAVED, Saved};
+use crate::support::{fail, succeed};
+
+#[test]
+fn a_period_of_a_year_ago_whose_keys_have_expired_is_audited_and_explained_offline() {
+    let saved = Saved::round_of_last_year(Flags::RUNNING | Flags::VALID, |body| {
+        body.entries.push(testing::entry(1))
+    });
+    let (dir, net, child) = (saved.dir(), &saved.net, &saved.child);
+    let store = Store::open(&dir.join("archive"), net.network.clone()).unwrap();
+    let later = net.sign(net.body(child.period().next(), Some(child), Vec::new()));
+    for list in [&saved.parent, child, &later] {
+        store.add(list).unwrap();
+    }
+    store
+        .add_votes(child.id(), &binary::seal(&saved.evidence))
+        .unwrap();
+
+    let line = |words: &str| format!("{words} --network network.toml --saved archive");
+    let then = |words| succeed(dir, &line(&format!("{words} --period {}", child.period())));
+    assert_eq!(then("audit merge")["repeated"], true);
+    assert_eq!(then("explain relay1")["votes"].as_array().unwrap().len(), 9);
+    assert_eq!(succeed(dir, &line("audit chain"))["documents"], 3);
+
+    let twin = saved.doctored(child, |body| body.entries.clear());
+    store.add(&net.trust().verify(twin).unwrap()).unwrap();
+    assert_eq!(then("audit merge")["digest"], child.digest().to_string());
+    fail(dir, &line("audit chain"), 1, "two lists for period 101");
+    assert_eq!(
+        succeed(dir, &line("audit split 101.txt"))["signers"][5],
+        "authority5"
+    );
+}
+
+#[test]
+fn a_saved_chain_has_the_votes_that_its_lists_name() {
+    let mut saved = Saved::round(Flags::VALID, |_| {});
+    succeed(
+        saved.dir(),
+        &format!("audit chain {SAVED} --to {PARENT} --save copy"),
+    );
+    let merge = succeed(
+        saved.dir(),
+        "audit merge --network network.toml --saved copy",
+    );
+    assert_eq!(merge["repeated"], true);
+
+    saved.evidence.votes[0].content = "other".into();
+    for cause in ["not what was signed", "other votes"] {
+        let votes = binary::seal(&saved.evidence);
+        let checked = check_votes(
+            &saved.net.network,
+            &votes,
+            &saved.child,
+            Some(&saved.parent),
+        );
+        assert!(checked.unwrap_err().to_string().contains(cause));
+        saved.evidence.votes.remove(0);
+    }
+}
