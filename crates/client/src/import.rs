@@ -44,7 +44,7 @@ impl Client {
     /// An expired list is taken too, though never used for paths: it names caches, and is a base for deltas.
     pub async fn import(&self, text: &[u8]) -> Result<Imported, ImportError> {
         let trust = self.trust();
-        let document = trust.verify(UnverifiedLean::parse_held(text)?)?;
+        let document = trust.verify(UnverifiedLean::parse_held(&as_signed(text))?)?;
         let (period, now) = (document.period(), self.now());
         if document.map().is_some() && !document.body().proves_keys() {
             return Err(ImportError::OnlyMap);
@@ -75,4 +75,12 @@ impl Client {
             is_new: true,
         })
     }
+}
+
+/// Undoes what an editor or a mail program does to the ends of a text and of its lines.
+fn as_signed(text: &[u8]) -> Vec<u8> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    let lines = text.trim_ascii().split(|byte| *byte == b'\n');
+    let ended = lines.flat_map(|line| [line.strip_suffix(b"\r").unwrap_or(line), b"\n"]);
+    Vec::from_iter(ended).concat()
 }

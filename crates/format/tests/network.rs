@@ -52,7 +52,8 @@ fn no_two_authorities_share_a_name_or_an_identity() {
 #[test]
 fn a_url_is_plain_http_to_a_host_in_300_bytes() {
     let is_taken = |url: &str| {
-        let as_fallback = network(|file| file.fallbacks = vec![url.into()]).is_ok();
+        let as_fallback = network(|file| file.fallbacks = vec![url.into()])
+            .is_ok_and(|it| it.fallbacks() == [url]);
         assert_eq!(
             network(|file| file.authorities[0].url = url.into()).is_ok(),
             as_fallback
@@ -188,4 +189,54 @@ fn the_cut_is_five_twelfths_before_a_period_except_the_first() {
         [0, 5].map(|period| Period(period).previous()),
         [Period(0), Period(4)]
     );
+}
+
+#[test]
+fn mirrors_are_fallbacks_with_tls_or_a_path_and_change_only_the_fingerprint() {
+    let with = |urls: &[&str]| {
+        network(|file| file.fallbacks = urls.iter().map(|it| it.to_string()).collect())
+    };
+    let plain = with(&["http://cache.example/"]).unwrap();
+    let named = with(&[
+        "https://[2001:db8::1]:8443",
+        "http://cache.example/",
+        "http://cdn.example/a",
+    ])
+    .unwrap();
+    let mirrors = Vec::from_iter(named.mirrors().iter().map(ToString::to_string));
+    assert_eq!(
+        mirrors,
+        ["http://cdn.example/a/", "https://[2001:db8::1]:8443/"]
+    );
+    assert_eq!(
+        (named.id(), named.fallbacks()),
+        (plain.id(), plain.fallbacks())
+    );
+    let fingerprint = |url| with(&[url]).unwrap().fingerprint();
+    assert_eq!(
+        fingerprint("https://a.example/x/"),
+        fingerprint(" HTTPS://A.example:443/x")
+    );
+    for other in ["https://a.example/X/", "http://a.example:443/x/"] {
+        assert_ne!(fingerprint("https://a.example/x/"), fingerprint(other));
+    }
+    let long = |bytes: usize| format!("https://a.example/{}", "x".repeat(bytes - 18));
+    assert!(with(&[&long(1024)]).is_ok());
+    for bad in [
+        "https://",
+        "https://user@a.example/",
+        "https://a.example:0/",
+        "https://a.example:70000/",
+        "https://a.example/?x",
+        "https://a.example/#x",
+        "https://a.example/a b",
+        "https://a.example/\r\nx: y",
+        "https://[a]/",
+        &long(1025),
+    ] {
+        assert!(
+            matches!(with(&[bad]), Err(NetworkError::Fallback(_))),
+            "{bad}"
+        );
+    }
 }

@@ -45,6 +45,13 @@ impl Roots {
     }
 }
 
+/// A phone keeps its roots where only its own languages can read them, so Mozilla's are built in.
+#[cfg(any(target_os = "android", target_os = "ios"))]
+fn system_config() -> io::Result<Arc<ClientConfig>> {
+    Ok(config(webpki_root_certs::TLS_SERVER_ROOT_CERTS.into()).expect("they are certificates"))
+}
+
+#[cfg(not(any(target_os = "android", target_os = "ios")))]
 fn system_config() -> io::Result<Arc<ClientConfig>> {
     let found = rustls_native_certs::load_native_certs();
     config(found.certs).ok_or_else(|| {

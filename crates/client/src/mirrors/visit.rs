@@ -107,7 +107,7 @@ impl<'a> Reader<'a> {
             base,
             form: base.map_or(first_form, |it| it.form()),
             // As from a cache, a client that is up to date takes the next list.
-            wanted: base.map_or(wanted, |it| it.period().next().max(wanted)),
+            wanted: held.map_or(wanted, |it| it.next().max(wanted)),
             // Otherwise each poll in an outage would bring the same snapshot.
             takes_stale: base.is_some() || !has_usable,
             nonce: crate::random::random(),

@@ -7,6 +7,7 @@ use lanternway_format::{Digest, Form, Period, binary};
 use serde::{Deserialize, Serialize};
 
 use super::Flaw;
+use crate::frame::IS_FUZZING;
 
 /// It has the snapshots.
 pub const SNAPSHOTS_FOLDER: &str = "v1/base";
@@ -76,7 +77,8 @@ impl<'a> Recipe<'a> {
     }
 
     pub fn read(bytes: &'a [u8], network: Digest) -> Result<Self, Flaw> {
-        let whole = (bytes.split_last_chunk()).filter(|(rest, sum)| Digest::of(rest).0 == **sum);
+        let whole = (bytes.split_last_chunk())
+            .filter(|(rest, sum)| Digest::of(rest).0 == **sum || IS_FUZZING);
         let recipe = whole.and_then(|(rest, _)| postcard::from_bytes::<(u8, Self)>(rest).ok());
         let Some((binary::VERSION, recipe)) = recipe else {
             return Err(Flaw::of_damaged(bytes));

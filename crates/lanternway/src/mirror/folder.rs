@@ -3,6 +3,7 @@
 //! It follows from the history of documents alone, so the next run repairs whatever a kill or a fault has left. Each
 //! file appears whole and after those that it points to, and goes only when nothing points to it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -90,12 +91,12 @@ impl Folder {
             .filter_map(|it| load(*it))
         {
             let period = target.period();
-            let start = self
-                .entries(SNAPSHOTS_FOLDER, snapshot_period)
-                .map(|it| it.0)
-                .filter(|it| may_start(*it, period))
-                .min();
-            let start = start.and_then(load).unwrap_or_else(|| target.clone());
+            let starts = BTreeSet::from_iter(
+                self.entries(SNAPSHOTS_FOLDER, snapshot_period)
+                    .map(|it| it.0),
+            );
+            let mut starts = starts.into_iter().filter(|it| may_start(*it, period));
+            let start = starts.find_map(load).unwrap_or_else(|| target.clone());
             for file in self.publisher.files(&target, &start, load) {
                 self.write(&file.path, &file.bytes)?;
             }

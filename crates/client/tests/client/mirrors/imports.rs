@@ -45,3 +45,21 @@ async fn an_old_early_or_false_list_changes_nothing() {
     assert!(matches!(half, Err(ImportError::Parse(_))), "{half:?}");
     assert_eq!(client.newest_period(), Some(Period(99)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_is_read_as_an_editor_or_a_mail_program_leaves_it() {
+    let scene = Scene::new(&[]);
+    let text = String::from_utf8(scene.list(100).text().to_vec()).unwrap();
+    for saved in [
+        format!("\u{feff}{}", text.replace('\n', "\r\n")),
+        text.trim_end().into(),
+        format!("\n{text}\n\n"),
+    ] {
+        let client = scene.from(&[A]).build().unwrap();
+        client.import(saved.as_bytes()).await.unwrap();
+        assert_eq!(
+            client.directory().unwrap().document().unwrap().text(),
+            &text
+        );
+    }
+}

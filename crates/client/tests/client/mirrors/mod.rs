@@ -260,3 +260,58 @@ async fn the_annex_comes_whole_and_then_as_its_changes() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn clients_far_behind_get_through_a_handover_and_the_revocation_of_every_key() {
+    let scene = Scene::new(&[]);
+    let (mut test, mut history) = (scene.world.test.clone(), Vec::<Document>::new());
+    let handovers = test
+        .lapsing_with_handover(Period(60))
+        .body()
+        .handovers
+        .clone();
+    for period in [2, 10, 60, 70, 80, 90, 100] {
+        if period == 60 {
+            test.identities[0] = testing::key("authority", 9);
+        }
+        let serial = period as u32;
+        test.signers = Vec::from_iter(
+            test.identities
+                .iter()
+                .map(|it| testing::signer(it, serial, serial)),
+        );
+        let mut body = test.body(
+            Period(period),
+            history.last(),
+            (0..600).map(entry).collect(),
+        );
+        body.keys
+            .iter_mut()
+            .for_each(|key| key.revoked_below = serial);
+        body.handovers = if period >= 60 {
+            handovers.clone()
+        } else {
+            Vec::new()
+        };
+        history.push(test.sign(body));
+    }
+    scene.net.a.publish(&history, 80, 100);
+    for (held, via) in [(0, Via::Snapshot), (1, Via::Delta), (3, Via::Delta)] {
+        let client = scene
+            .from(&[A])
+            .holding(history[held].clone())
+            .build()
+            .unwrap();
+        assert_eq!(outcome(&client.refresh().await.unwrap()), (100, via));
+        assert_eq!(client.trust().handovers(), handovers);
+    }
+    // The founders' first keys no longer count with a client that knows better.
+    scene.net.b.publish(&scene.history, 100, 100);
+    let client = scene
+        .from(&[B])
+        .holding(history[5].clone())
+        .build()
+        .unwrap();
+    let error = client.refresh().await.unwrap_err().to_string();
+    assert!(error.contains("who have handed over"), "{error}");
+}

@@ -1,0 +1,75 @@
+//! A mirror's files. A fuzzing build skips a recipe's digest.
+
+#![no_main]
+
+use futures_util::FutureExt as _;
+use lanternway_codec::mirror::{Folder, Head, Index, Publisher, Update, Want, update};
+use lanternway_format::{Form, Period, binary};
+use lanternway_fuzz::{DOCUMENTS, OPEN};
+
+/// The replies in order. `None` is a missing file.
+struct Replies {
+    coming: std::vec::IntoIter<Option<Vec<u8>>>,
+    body: Option<Vec<u8>>,
+    requests: usize,
+}
+
+impl Folder for Replies {
+    type Error = ();
+
+    async fn open(&mut self, _path: &str, _from_byte: usize) -> Result<Head, ()> {
+        self.requests += 1;
+        self.body = self.coming.next().ok_or(())?;
+        let status = if self.body.is_some() { 200 } else { 404 };
+        Ok(Head { status, time: None })
+    }
+
+    async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, ()> {
+        Ok(self.body.take().map(|body| into.extend(body)).is_some())
+    }
+}
+
+fn run(input: &[u8]) {
+    let Ok(replies) = binary::decode::<Vec<Option<Vec<u8>>>>(input) else {
+        return;
+    };
+    for base in [None, Some(&DOCUMENTS[0].lean())] {
+        let mut folder = Replies {
+            coming: replies.clone().into_iter(),
+            body: None,
+            requests: 0,
+        };
+        let want = Want {
+            trust: &OPEN.trust(),
+            base,
+            form: Form::Map,
+            wanted: Period(3),
+            takes_stale: true,
+            nonce: 0,
+        };
+        let result = update(&mut folder, want)
+            .now_or_never()
+            .expect("nothing waits");
+        assert!(folder.requests <= 6);
+        if let Ok(Update::List { document, .. }) = result
+            && document.map().is_none()
+        {
+            lanternway_fuzz::check_lean(&document);
+        }
+    }
+}
+
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    let load = |period| DOCUMENTS.iter().find(|it| it.period() == period).cloned();
+    let files = Publisher::default().files(&DOCUMENTS[2], &DOCUMENTS[0], load);
+    let index = Index {
+        network: OPEN.network.id(),
+        periods: vec![Period(3)],
+    };
+    let (index, snapshot) = (index.to_text().into_bytes(), files[0].bytes.clone());
+    let seed =
+        move |recipe| binary::encode(&vec![None, Some(&index), Some(&recipe), Some(&snapshot)]);
+    files.into_iter().map(move |file| seed(file.bytes))
+}
+
+libfuzzer_sys::fuzz_target!(init: lanternway_fuzz::seed("mirror", seeds()), |input: &[u8]| run(input));
