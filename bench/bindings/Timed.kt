@@ -1,8 +1,9 @@
 // Does what each line of its input says, and then echoes it.
 
+import kotlinx.coroutines.runBlocking
 import lanternway.*
 
-suspend fun main() {
+fun main() = runBlocking {
     val options = Options(java.io.File("network.toml").readText(), dormant = true)
     var client = Client(options)
     for (line in generateSequence(::readLine)) {

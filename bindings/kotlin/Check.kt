@@ -1,6 +1,6 @@
 // Calls every method, in the folder of a running network.
 
-import kotlinx.coroutines.withTimeoutOrNull
+import kotlinx.coroutines.*
 import lanternway.*
 
 inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
@@ -8,7 +8,7 @@ inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
     check(failure is T && words in failure.message!!) { "expected ${T::class}, and got $failure" }
 }
 
-suspend fun main() {
+fun main() = runBlocking {
     fails<Failure.Input>("line 1") { Client(Options("format = ")) }
     Client(Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)).use { client ->
         fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
@@ -22,7 +22,9 @@ suspend fun main() {
         check(client.choose(Choice(Position.MIDDLE, apartFrom = listOf(path.guard.id))).id != path.guard.id)
         fails<Failure.NoGuard>("guards") { client.path(Route(443u, fromGuard = "127.0.0.1:1")) }
         val capable = client.path(Route(443u, exitRequiring = listOf("udp"))).exit
-        val keys = client.keys(capable, java.io.File("relay/proofs/${capable.period}").readBytes())
+        val proof = java.io.File("relay/proofs/${capable.period}")
+        while (!proof.exists()) delay(10)
+        val keys = client.keys(capable, proof.readBytes())
         check(java.io.File("second.pub").readText().startsWith(keys.secondKey!!))
         fails<Failure.Proof>("no key proof") { client.keys(path.exit, byteArrayOf()) }
         check(client.params()["key-proofs"] == 1u && client.intParams().isEmpty())
@@ -32,8 +34,14 @@ suspend fun main() {
         fails<Failure.Input>("century") { client.setClockOffset(Long.MIN_VALUE) }
         check(!client.importList(client.document().toByteArray()))
         fails<Failure.Input>("ftp") { client.setMirrors(listOf("ftp://127.0.0.1/")) }
+        check(client.random().value.length == 43 && client.responsibleFor(byteArrayOf(1), 3u).size == 3)
         client.flush()
         client.setDormant(false)
-        check(client.listAfter(period).period!! > period && !client.status().dormant)
+        // Without a dispatcher this blocks the thread that woke it, and the client must follow all the same.
+        withContext(Dispatchers.Unconfined) {
+            val later = client.listAfter(period).period!!
+            check(later > period)
+            while (client.status().period!! == later) Thread.sleep(10)
+        }
     }
 }

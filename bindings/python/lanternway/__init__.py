@@ -11,7 +11,7 @@ from .errors import (
     ProofError,
     StorageError,
 )
-from .records import Details, Hop, Keys, Path, Refresh, Relay, Split, Status, WrongClock
+from .records import Details, Hop, Keys, Path, Refresh, Relay, SharedRandom, Split, Status, WrongClock
 
 __all__ = [
     "Client",
@@ -28,6 +28,7 @@ __all__ = [
     "ProofError",
     "Refresh",
     "Relay",
+    "SharedRandom",
     "Split",
     "Status",
     "StorageError",

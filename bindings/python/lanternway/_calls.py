@@ -17,10 +17,11 @@ library = ctypes.CDLL(_spec.origin)
 
 # What each function takes after its first pointer.
 _ARGUMENTS: dict[str, list[Any]] = {
-    "close free task_free document guards relays params int_params refresh details flush": [],
+    "close free task_free document guards relays params int_params random refresh details flush": [],
     "path_for choose relay set_reach set_mirrors": [c_char_p],
     "list_after split_document": [c_uint64],
     "import_list": [c_char_p, c_size_t],
+    "responsible_for": [c_char_p, c_size_t, c_uint32],
     "open_with": [c_void_p],
     "wait": [c_uint64, c_uint32],
     "task_wait": [c_uint32],
@@ -54,6 +55,12 @@ def text(value: str) -> bytes:
     if "\0" in value:
         raise InputError(f"{value!r} has a zero byte")
     return value.encode()
+
+
+def sized(value: bytes) -> tuple[bytes, int]:
+    """Takes any buffer, such as the `bytearray` that a socket has filled."""
+    content = memoryview(value).tobytes()
+    return content, len(content)
 
 
 def whole(value: int, least: int = 0) -> int:

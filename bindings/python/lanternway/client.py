@@ -8,9 +8,9 @@ import time
 from collections.abc import Iterable
 from typing import Any, Literal, Self
 
-from ._calls import Handle, answer, encode, library, take, text, whole
+from ._calls import Handle, answer, encode, library, sized, take, text, whole
 from .errors import Error, InputError, NoListError
-from .records import Details, Hop, Keys, Path, Refresh, Relay, Split, Status, WrongClock
+from .records import Details, Hop, Keys, Path, Refresh, Relay, SharedRandom, Split, Status, WrongClock
 
 Family = Literal["ipv4", "ipv6"]
 
@@ -142,7 +142,7 @@ class Client:
 
     def keys(self, hop: Hop, proof: bytes = b"") -> Keys:
         """What a hop must authenticate with, given the proof that it sent, if it needs one."""
-        return Keys(**answer(library.lanternway_keys(self._open, text(hop.target), proof, len(proof))))
+        return Keys(**answer(library.lanternway_keys(self._open, text(hop.target), *sized(proof))))
 
     def guards(self) -> list[Relay]:
         """The three guards that the client prefers among those that it can use, the best first."""
@@ -156,6 +156,15 @@ class Client:
         """The one among them that has this id or first address."""
         found = answer(library.lanternway_relay(self._open, text(name)))
         return Relay(**found) if found else None
+
+    def random(self) -> SharedRandom:
+        """The list's shared random value."""
+        return SharedRandom(**answer(library.lanternway_random(self._open)))
+
+    def responsible_for(self, key: bytes, count: int) -> list[Relay]:
+        """Up to `count` relays that are responsible for `key` by that value, the first choice first."""
+        found = library.lanternway_responsible_for(self._open, *sized(key), min(whole(count), 2**32 - 1))
+        return [Relay(**it) for it in answer(found)]
 
     def details(self, timeout: float | None = None) -> list[Details]:
         """Fetches the annex. Where relays prove their keys, that needs `whole_lists`."""
@@ -192,7 +201,7 @@ class Client:
 
     def import_list(self, content: bytes, timeout: float | None = None) -> bool:
         """Verifies and holds a list that was shipped or carried in. Says if it is newer than the one held."""
-        return bool(self._finish(library.lanternway_import_list(self._open, content, len(content)), timeout))
+        return bool(self._finish(library.lanternway_import_list(self._open, *sized(content)), timeout))
 
     def set_dormant(self, dormant: bool) -> None:
         """A dormant client sends nothing by itself. On waking it catches up at once."""

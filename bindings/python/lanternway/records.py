@@ -106,3 +106,12 @@ class Details:
     identity_key: str
     contact: str | None
     bandwidth: int
+
+
+@dataclass(slots=True)
+class SharedRandom:
+    """The value of the list of this period. Unless it was `drawn`, it could be known a period ahead."""
+
+    period: int
+    value: str
+    drawn: bool

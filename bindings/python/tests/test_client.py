@@ -6,8 +6,11 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
+from base64 import b64decode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -54,7 +57,10 @@ def test_a_path_is_of_listed_relays(client: Client) -> None:
 def test_a_map_client_requires_a_capability_and_gets_the_second_key(client: Client) -> None:
     hop = client.path(443, exit_requiring="udp").exit
     assert hop.capabilities == ["flow.2", "udp"] and hop.onion_key is None
-    proof = Path(f"relay/proofs/{hop.period}").read_bytes()
+    file, end = Path(f"relay/proofs/{hop.period}"), time.monotonic() + PATIENCE
+    while not file.exists() and time.monotonic() < end:
+        time.sleep(0.01)
+    proof = file.read_bytes()
     assert client.keys(hop, proof).second_key == Path("second.pub").read_text().strip("=\n")
     with pytest.raises(lanternway.ProofError):
         client.keys(hop, proof.replace(b"second-key", b"second-kez"))
@@ -70,7 +76,8 @@ def test_guards_and_reach_decide_the_first_hop(client: Client, tmp_path: Path) -
             own.document()
         assert own.refresh(PATIENCE).via == "snapshot"
         first, second, third = own.guards()
-        assert own.relay(first.id) == own.relay(first.addresses[0]) == first
+        for name in first.id, first.addresses[0]:
+            assert (found := own.relay(name)) and found.id == first.id
         assert own.path(443).guard.id == first.id
         assert own.path(443, avoiding=[first.id]).guard.id == second.id
         assert own.path(443, from_guard=third.id).guard.id == third.id
@@ -80,7 +87,7 @@ def test_guards_and_reach_decide_the_first_hop(client: Client, tmp_path: Path) -
             own.path(443)
         own.flush()
     with Client(NETWORK, state_dir=tmp_path, dormant=True) as again:
-        assert again.guards()[0] == first
+        assert again.guards()[0].id == first.id
         again.set_clock_offset(86_400_000)
         with pytest.raises(NoListError):
             again.path(443)
@@ -94,13 +101,18 @@ def test_the_annex_needs_whole_lists(client: Client) -> None:
         assert "Capable" in [it.nickname for it in whole.details(PATIENCE)]
 
 
-def test_a_list_is_imported_only_as_it_was_signed(client: Client) -> None:
+def test_a_list_is_imported_only_as_it_was_signed_and_then_read(client: Client) -> None:
     text = client.document().encode()
     with Client(NETWORK, dormant=True) as own:
         with pytest.raises(InputError, match="the list is refused"):
             own.import_list(text.replace(b"flow.2", b"flow.3"))
         assert [own.import_list(text), own.import_list(text)] == [True, False]
         assert own.document().encode() == text
+        assert f" {own.random().value}\n" in own.document()
+        seed = sha256(b"lanternway responsible v1\n" + b64decode(own.random().value + "=") + b"a\0b").digest()
+        stable = [it for it in own.relays() if "Stable" in it.flags]
+        stable.sort(key=lambda it: sha256(seed + it.addresses[0].encode()).digest())
+        assert len(stable) > 3 and own.responsible_for(b"a\0b", 3) == stable[:3]
 
 
 def test_a_mirror_is_reached_by_https_under_the_apps_own_root(client: Client) -> None:

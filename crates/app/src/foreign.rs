@@ -1,10 +1,14 @@
 //! The client for Kotlin and Swift. UniFFI generates their code from this file and the records.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
 
 use crate::{
-    Choice, Details, Failure, Hop, Keys, Options, Path, Reach, Refresh, Relay, Route, Session,
-    Status,
+    App, Choice, Details, Failure, Hop, Keys, Options, Path, Reach, Refresh, Relay, Route, Session,
+    SharedRandom, Status,
 };
 
 /// Fetches and verifies the list, and keeps it current on a thread of its own. Any thread may use it.
@@ -21,15 +25,13 @@ impl Client {
 
     /// Brings the client up to the current period, even if it is dormant.
     async fn refresh(&self) -> Result<Refresh, Failure> {
-        self.0.start(|app| async move { app.refresh().await }).await
+        self.run(|app| async move { app.refresh().await }).await
     }
 
     /// Waits until a list of a later period is in use. With 0, any list will do.
     async fn list_after(&self, period: u64) -> Result<Status, Failure> {
-        (self
-            .0
-            .start(|app| async move { Ok(app.list_after(period).await) }))
-        .await
+        self.run(|app| async move { Ok(app.list_after(period).await) })
+            .await
     }
 
     /// What the client holds, and how it fares.
@@ -67,9 +69,19 @@ impl Client {
         self.0.app()?.relay(name)
     }
 
+    /// The list's shared random value.
+    fn random(&self) -> Result<SharedRandom, Failure> {
+        self.0.app()?.random()
+    }
+
+    /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
+    fn responsible_for(&self, key: Vec<u8>, count: u32) -> Result<Vec<Relay>, Failure> {
+        self.0.app()?.responsible_for(&key, count)
+    }
+
     /// Fetches the annex. Where relays prove their keys, that needs whole lists.
     async fn details(&self) -> Result<Vec<Details>, Failure> {
-        self.0.start(|app| async move { app.details().await }).await
+        self.run(|app| async move { app.details().await }).await
     }
 
     /// The network's parameters. None is zero.
@@ -94,10 +106,8 @@ impl Client {
 
     /// Starts paths only at guards that the app can connect to.
     async fn set_reach(&self, reach: Reach) -> Result<(), Failure> {
-        (self
-            .0
-            .start(|app| async move { app.set_reach(reach).await }))
-        .await
+        self.run(|app| async move { app.set_reach(reach).await })
+            .await
     }
 
     /// A dormant client sends nothing by itself. On waking it catches up at once.
@@ -112,8 +122,7 @@ impl Client {
 
     /// Verifies and holds a list that was shipped or carried in. Returns whether it is newer than the one held.
     async fn import_list(&self, text: Vec<u8>) -> Result<bool, Failure> {
-        self.0
-            .start(|app| async move { app.import_list(&text).await })
+        self.run(|app| async move { app.import_list(&text).await })
             .await
     }
 
@@ -124,6 +133,33 @@ impl Client {
 
     /// Stores what is held. It is needed only if the status has `unsaved`.
     async fn flush(&self) -> Result<(), Failure> {
-        self.0.start(|app| async move { app.flush().await }).await
+        self.run(|app| async move { app.flush().await }).await
+    }
+}
+
+impl Client {
+    fn run<T, F>(&self, call: impl FnOnce(App) -> F) -> impl Future<Output = Result<T, Failure>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let mut task = self.0.start(call);
+        poll_fn(move |context| {
+            let waker = Waker::from(Arc::new(Elsewhere(context.waker().clone())));
+            Pin::new(&mut task).poll(&mut Context::from_waker(&waker))
+        })
+    }
+}
+
+/// Wakes the caller from a new thread. A coroutine without a dispatcher goes on in the thread that wakes it, and
+/// would keep the client's own from following the list.
+struct Elsewhere(Waker);
+
+impl Wake for Elsewhere {
+    fn wake(self: Arc<Self>) {
+        let caller = self.0.clone();
+        if std::thread::Builder::new().spawn(|| caller.wake()).is_err() {
+            self.0.wake_by_ref();
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use lanternway_client::format::{LeanDocument, Word};
 use lanternway_client::{Directory, LeanEntry, Period};
 
-use crate::{App, Details, Failure, Relay, Result};
+use crate::{App, Details, Failure, Relay, Result, SharedRandom};
 
 impl App {
     /// The network's parameters, by name. None is zero.
@@ -32,6 +32,23 @@ impl App {
     /// The one among them that has this id or first address.
     pub fn relay(&self, name: &str) -> Result<Option<Relay>> {
         Ok(find(&self.client.directory()?, name)?.map(describe))
+    }
+
+    /// The list's shared random value.
+    pub fn random(&self) -> Result<SharedRandom> {
+        let directory = self.client.directory()?;
+        Ok(SharedRandom {
+            period: directory.period().0,
+            value: directory.random()?.value.to_string(),
+            drawn: directory.is_random_drawn(),
+        })
+    }
+
+    /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
+    pub fn responsible_for(&self, key: &[u8], count: u32) -> Result<Vec<Relay>> {
+        let directory = self.client.directory()?;
+        let relays = directory.responsible_for(key, count as usize)?;
+        Ok(relays.into_iter().map(describe).collect())
     }
 
     /// Fetches the annex, which has each relay's nickname. A client that holds only the map can't.

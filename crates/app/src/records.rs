@@ -166,3 +166,16 @@ pub struct Details {
     /// What it claims to carry, in kB/s.
     pub bandwidth: u32,
 }
+
+/// A list's shared random value.
+#[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
+pub struct SharedRandom {
+    /// The period of the list that has it.
+    pub period: u64,
+    /// 32 bytes, which are the same for every client and new in each list.
+    pub value: String,
+    /// Whether the authorities drew it together. If not, it could be known a period ahead.
+    pub drawn: bool,
+}

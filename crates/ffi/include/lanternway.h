@@ -95,6 +95,12 @@ char *lanternway_relays(const lanternway_client *client);
 char *lanternway_guards(const lanternway_client *client);
 char *lanternway_relay(const lanternway_client *client, const char *name);
 
+/* An ANSWER with the list's period, its shared random value, and whether the authorities have drawn that. */
+char *lanternway_random(const lanternway_client *client);
+
+/* An ANSWER with up to count relays that are responsible for key by that value, the first choice first. */
+char *lanternway_responsible_for(const lanternway_client *client, const uint8_t *key, size_t key_length, uint32_t count);
+
 /* ANSWERs with the network's parameters by name: the positive ones, and those that may be zero or negative. */
 char *lanternway_params(const lanternway_client *client);
 char *lanternway_int_params(const lanternway_client *client);

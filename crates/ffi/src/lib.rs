@@ -131,6 +131,23 @@ pub extern "C" fn lanternway_relay(client: &Session, name: Text) -> *mut c_char 
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn lanternway_random(client: &Session) -> *mut c_char {
+    answer(|| client.app()?.random())
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_responsible_for(
+    client: &Session,
+    key: *const u8,
+    key_length: usize,
+    count: u32,
+) -> *mut c_char {
+    // SAFETY: the header asks for that.
+    let key = unsafe { bytes(key, key_length) };
+    answer(|| client.app()?.responsible_for(key, count))
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn lanternway_params(client: &Session) -> *mut c_char {
     answer(|| client.app()?.params())
 }

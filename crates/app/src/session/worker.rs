@@ -57,9 +57,7 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.running = None;
-        // This may be the thread itself, if a host's callback that it woke has let go of the client.
-        let is_own = Handle::try_current().is_ok_and(|it| it.id() == self.runtime.id());
-        if let Some(thread) = self.thread.take().filter(|_| !is_own) {
+        if let Some(thread) = self.thread.take() {
             let _ = thread.join();
         }
     }
