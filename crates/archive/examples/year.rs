@@ -132,7 +132,7 @@ fn time_reads(folder: &Path, store: &Arc<Store>) -> anyhow::Result<()> {
         "listed=false&contact=CONTACT",
         "listed=false&address=ADDRESS",
     ] {
-        let mut times = Vec::new();
+        let (mut times, mut through_all) = (Vec::new(), Vec::new());
         for entry in in_families.choose_multiple(&mut rng, SAMPLES) {
             let profile = &entry.profile;
             let text = (pattern.replace("=ID", &format!("={}", entry.id())))
@@ -145,12 +145,25 @@ fn time_reads(folder: &Path, store: &Arc<Store>) -> anyhow::Result<()> {
                     "ADDRESS",
                     &profile.address().context("no address")?.ip().to_string(),
                 );
+            let ask = |text: &str| {
+                let found = index.find(&text.parse::<Query>().map_err(anyhow::Error::msg)?)?;
+                serde_json::to_vec(&found)?;
+                anyhow::Ok(found.next)
+            };
             let started = Instant::now();
-            let query: Query = text.parse().map_err(anyhow::Error::msg)?;
-            serde_json::to_vec(&index.find(&query)?)?;
+            let mut next = ask(&text)?;
             times.push(started.elapsed());
+            if pattern == "listed=false&contact=CONTACT" {
+                while let Some(after) = next {
+                    next = ask(&format!("{text}&after={after}"))?;
+                }
+                through_all.push(started.elapsed());
+            }
         }
         report(pattern, times);
+        if !through_all.is_empty() {
+            report("  all its pages", through_all);
+        }
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use super::tables::{CHANGES, Change, Id, LEAVERS, Row, relay_in};
 use super::{Query, View};
 
 /// Former relays grow in number for ever, and one request must stay short.
-const MAX_SEARCHED_LEAVERS: usize = 400_000;
+const MAX_SEARCHED_LEAVERS: usize = 100_000;
 
 /// One page of relays, in order of id.
 #[derive(Debug, Serialize)]

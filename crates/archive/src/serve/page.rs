@@ -44,7 +44,8 @@ pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
                 h1 { a href="/" { "Archive of " (network.file().name) } }
                 p.note { (summary) " " a href=(SUMMARY_PATH) { "Details" } }
                 @for problem in &summary.problems { p.problem { "Problem: " (problem) "." } }
-                (form(query))
+                // With the id left in it, no further search would find anything.
+                (form(if is_about_one { "" } else { query }))
                 main {
                     @match &found {
                         Err((_, cause)) => p.problem { bdi { (cause) } },

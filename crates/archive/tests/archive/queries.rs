@@ -197,3 +197,30 @@ fn a_query_past_a_limit_or_with_a_mistake_is_refused_by_name() {
         assert!(refusal.contains(cause), "{refusal}");
     }
 }
+
+#[test]
+fn a_page_searches_100_000_former_relays_and_the_next_goes_on_from_there() {
+    let (scene, model) = (Scene::new(), testing::entry(0));
+    let numbered = |number: u32| {
+        let mut entry = model.clone();
+        entry.profile.identity.0[..4].copy_from_slice(&number.to_be_bytes());
+        entry.flags.set(Flags::EXIT, number >= 99_999);
+        entry
+    };
+    let (store, list) = (
+        scene.open(),
+        scene.sign(1, None, (0..=100_000).map(numbered).collect()),
+    );
+    store.add(&list).unwrap();
+    store.add(&scene.sign(2, Some(&list), Vec::new())).unwrap();
+    let index = index(&scene, &store);
+    let first = find(&index, "listed=false&flag=Exit");
+    let second = find(
+        &index,
+        &format!("listed=false&flag=Exit&after={}", first.next.unwrap()),
+    );
+    assert_eq!(
+        (first.relays.len(), second.relays.len(), second.next),
+        (1, 1, None)
+    );
+}

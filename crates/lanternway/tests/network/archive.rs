@@ -109,6 +109,11 @@ fn an_archive_fills_in_what_a_kill_damage_and_refused_writes_cost_and_outlasts_i
         );
         assert_eq!(run("audit chain")["reaches_first"], true);
     }
+    let logged = succeed(dir, "audit log --network network.toml --saved second");
+    assert_eq!(
+        logged["from"],
+        second.await_json("/v1/archive", |_| true)["oldest"]
+    );
     let found = second.await_json("/v1/relays?contact=heron", |it| {
         it["relays"][0]["history"][0]["listed"] == true
     });
