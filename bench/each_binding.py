@@ -42,13 +42,14 @@ def measure(stack: ExitStack, origin: Origin, periods: int) -> None:
         name: stack.enter_context(Popen(command, cwd=origin.folder, stdin=PIPE, stdout=PIPE, text=True))
         for name, command in commands.items()
     }
-    client = stack.enter_context(lanternway.Client(origin.network, dormant=True))
     times: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     # The first period loads each program, and isn't counted.
     for turn in range(1 + periods):
         origin.next_period()
-        client.refresh()
-        relays = client.relays()
+        # This also has the server encode its snapshot, which the first program would otherwise wait for.
+        with lanternway.Client(origin.network, dormant=True) as client:
+            client.refresh()
+            relays = client.relays()
         # A path and a look-up are done a thousand times.
         steps = {"refresh, ms": "refresh"} if turn else {}
         steps |= {"cold start, ms": "cold", "path, µs": "path", "look-up, µs": relays[len(relays) // 2].id}

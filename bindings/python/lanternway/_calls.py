@@ -77,8 +77,24 @@ def take(pointer: int) -> str:
         library.lanternway_free(pointer)
 
 
-def answer(pointer: int) -> Any:
-    reply = json.loads(take(pointer))
+def answer(pointer: int, record: type | None = None) -> Any:
+    """Each object that has an id becomes a `record` as soon as it is read.
+
+    Its lists become tuples, and relays share their flags. Otherwise the garbage collector would go over a long
+    answer again and again.
+    """
+    flag_sets: dict[tuple[str, ...], tuple[str, ...]] = {}
+
+    def convert(fields: dict[str, Any]) -> Any:
+        if record is None or "id" not in fields:
+            return fields
+        fields["addresses"], fields["capabilities"] = tuple(fields["addresses"]), tuple(fields["capabilities"])
+        if "flags" in fields:
+            flags = tuple(fields["flags"])
+            fields["flags"] = flag_sets.setdefault(flags, flags)
+        return record(**fields)
+
+    reply = json.loads(take(pointer), object_hook=convert if record else None)
     if "kind" in reply:
         raise BY_KIND.get(reply["kind"], Error)(reply["error"])
     return reply.get("ok", reply)

@@ -6,7 +6,7 @@ import os
 import pathlib
 import time
 from collections.abc import Iterable
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, cast
 
 from ._calls import Handle, answer, encode, library, sized, take, text, whole
 from .errors import Error, InputError, NoListError
@@ -130,15 +130,14 @@ class Client:
             avoiding=_names(avoiding),
             from_guard=from_guard,
         )
-        hops = answer(library.lanternway_path_for(self._open, route))
-        return Path(**{position: Hop(**hop) for position, hop in hops.items()})
+        return Path(**answer(library.lanternway_path_for(self._open, route), Hop))
 
     def choose(
         self, position: Literal["guard", "middle", "exit"], *, port: int = 0, apart_from: Iterable[str] = ()
     ) -> Hop:
         """One hop, unrelated to the relays with these ids or first addresses. An exit needs the `port`."""
         choice = encode(position=position, port=port, apart_from=_names(apart_from))
-        return Hop(**answer(library.lanternway_choose(self._open, choice)))
+        return cast(Hop, answer(library.lanternway_choose(self._open, choice), Hop))
 
     def keys(self, hop: Hop, proof: bytes = b"") -> Keys:
         """What a hop must authenticate with, given the proof that it sent, if it needs one."""
@@ -146,16 +145,15 @@ class Client:
 
     def guards(self) -> list[Relay]:
         """The three guards that the client prefers among those that it can use, the best first."""
-        return [Relay(**it) for it in answer(library.lanternway_guards(self._open))]
+        return list(answer(library.lanternway_guards(self._open), Relay))
 
     def relays(self) -> list[Relay]:
         """The relays that paths may use."""
-        return [Relay(**it) for it in answer(library.lanternway_relays(self._open))]
+        return list(answer(library.lanternway_relays(self._open), Relay))
 
     def relay(self, name: str) -> Relay | None:
         """The one among them that has this id or first address."""
-        found = answer(library.lanternway_relay(self._open, text(name)))
-        return Relay(**found) if found else None
+        return cast(Relay | None, answer(library.lanternway_relay(self._open, text(name)), Relay))
 
     def random(self) -> SharedRandom:
         """The list's shared random value."""
@@ -164,7 +162,7 @@ class Client:
     def responsible_for(self, key: bytes, count: int) -> list[Relay]:
         """Up to `count` relays that are responsible for `key` by that value, the first choice first."""
         found = library.lanternway_responsible_for(self._open, *sized(key), min(whole(count), 2**32 - 1))
-        return [Relay(**it) for it in answer(found)]
+        return list(answer(found, Relay))
 
     def details(self, timeout: float | None = None) -> list[Details]:
         """Fetches the annex. Where relays prove their keys, that needs `whole_lists`."""

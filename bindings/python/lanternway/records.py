@@ -56,13 +56,13 @@ class Relay:
 
     id: str
     onion_key: str | None
-    addresses: list[str]
-    flags: list[str]
+    addresses: tuple[str, ...]
+    flags: tuple[str, ...]
     weight: int
     version: str
     policy: str
     family: str | None
-    capabilities: list[str]
+    capabilities: tuple[str, ...]
     second_key: str | None
 
 
@@ -72,8 +72,8 @@ class Hop:
 
     id: str
     onion_key: str | None
-    addresses: list[str]
-    capabilities: list[str]
+    addresses: tuple[str, ...]
+    capabilities: tuple[str, ...]
     period: int
     needs_proof: bool
     target: str = field(repr=False)

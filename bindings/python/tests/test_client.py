@@ -56,7 +56,7 @@ def test_a_path_is_of_listed_relays(client: Client) -> None:
 
 def test_a_map_client_requires_a_capability_and_gets_the_second_key(client: Client) -> None:
     hop = client.path(443, exit_requiring="udp").exit
-    assert hop.capabilities == ["flow.2", "udp"] and hop.onion_key is None
+    assert hop.capabilities == ("flow.2", "udp") and hop.onion_key is None
     file, end = Path(f"relay/proofs/{hop.period}"), time.monotonic() + PATIENCE
     while not file.exists() and time.monotonic() < end:
         time.sleep(0.01)

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use lanternway_client::format::{LeanDocument, Word};
 use lanternway_client::{Directory, LeanEntry, Period};
+use serde::{Serialize, Serializer, ser};
 
 use crate::{App, Details, Failure, Relay, Result, SharedRandom};
 
@@ -27,6 +28,11 @@ impl App {
     /// The relays that paths may use.
     pub fn relays(&self) -> Result<Vec<Relay>> {
         Ok(self.client.directory()?.relays()?.map(describe).collect())
+    }
+
+    /// The same for a serializer, which gets one record at a time. All at once would take several times the list's memory.
+    pub fn relays_in_turn(&self) -> Result<impl Serialize + use<>> {
+        Ok(InTurn(self.client.directory()?))
     }
 
     /// The one among them that has this id or first address.
@@ -75,6 +81,14 @@ impl App {
     pub fn split_document(&self, period: u64) -> Option<String> {
         let mut lists = self.client.splits().into_iter().map(|it| it.document);
         Some(text_of(&lists.find(|it| it.period() == Period(period))?))
+    }
+}
+
+struct InTurn(Directory);
+
+impl Serialize for InTurn {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.relays().map_err(ser::Error::custom)?.map(describe))
     }
 }
 

@@ -48,7 +48,9 @@ pub(crate) fn answer<T: Serialize>(work: impl FnOnce() -> Result<T>) -> *mut c_c
 
 /// The value's own fields, or the failure.
 pub(crate) fn bare_answer<T: Serialize>(work: impl FnOnce() -> Result<T>) -> *mut c_char {
-    let json = contained(|| Ok(serde_json::to_string(&work()?).expect("records are plain")));
+    // Only a list that has just expired can fail to be written.
+    let json =
+        contained(|| serde_json::to_string(&work()?).map_err(|it| Failure::NoList(it.to_string())));
     give(json.unwrap_or_else(|cause| {
         serde_json::json!({ "error": cause.to_string(), "kind": cause.kind() }).to_string()
     }))

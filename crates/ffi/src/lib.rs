@@ -122,7 +122,7 @@ pub extern "C" fn lanternway_guards(client: &Session) -> *mut c_char {
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_relays(client: &Session) -> *mut c_char {
-    answer(|| client.app()?.relays())
+    answer(|| client.app()?.relays_in_turn())
 }
 
 #[unsafe(no_mangle)]
