@@ -46,3 +46,35 @@ UniFFI generates both from the same records. The Kotlin runs on the JVM against 
 was linked from the static library, but it was never compiled. Nothing ran on a phone.
 
 The generator takes over a minute of processor time and 1.8 GB to compile, even unoptimised. So it is a package of its own, which is built only on request.
+
+My first example was a `suspend fun main`, and JNA complained that it could not detach a thread. A coroutine without a dispatcher goes on in the thread that wakes it, so the app was
+running on the client's own. One that then slept for over two periods found the client still on its old list. Callers are now woken from a new thread, and `Check.kt` blocks in just that way.
+
+## What each binding costs
+
+`bench/each_binding.py` ran on four idle cores, over loopback, with whole lists, no state folder and no link-time optimisation. Each figure is the median of four periods, at 8,000 and at 50,000 relays.
+
+| | Rust | C | Python | Kotlin |
+|---|---|---|---|---|
+| Cold start and first path, ms | 44, 327 | 46, 330 | 47, 332 | 48, 332 |
+| Refresh, ms | 9, 55 | 7, 33 | 7, 34 | 8, 36 |
+| Path, µs | 10, 13 | 19, 25 | 43, 53 | 39, 37 |
+| Look-up by id, µs | 15, 116 | 21, 129 | 30, 146 | 37, 136 |
+| All relays, ms | 0.3, 1.2 | 13, 128 | 46, 419 | 18, 154 |
+| All relays before the change below, ms | 0.5, 1.3 | 40, 151 | 124, 735 | 35, 188 |
+
+Rust asks first in each period, so its refresh probably includes the server's encoding of the delta. Its look-up read the whole list at the time, and its listing makes no records.
+
+I expected a path to be the worst gap, but a binding adds at most 40 µs to it, and about 5 ms to a cold start. Listing all relays in Python was the worst, and much of that was its garbage collector,
+which went over 150,000 new lists and more again and again. These are the times for Python's part alone, at 50,000 relays:
+
+| Way | ms |
+|---|---|
+| Read all the JSON, then make the records | 584 |
+| Make each record as it is read | 535 |
+| The same, with its fields by position | 472 |
+| That, with tuples for lists, and one tuple for each set of flags | 301 |
+
+The package does the last, but with fields by name, which no change of their order can break. Its worst run went from 904 to 527 ms.
+The C library now also writes one record at a time. That should save memory, but any gain in time is within the noise: Kotlin, which didn't change, moved as much. Each version ran once, one after the other.
+Sending columns in place of 18 MB of JSON would gain more, and wasn't tried.
