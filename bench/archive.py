@@ -26,7 +26,9 @@ BAD_HOURS = {"a quarter change keys": b"key = 0.25", "a fifth leave": b"leave = 
 class Bench:
     """An origin with a week of documents, and the folder of a cache that follows it."""
 
-    def __init__(self, stack: ExitStack, program: Path, relays: int) -> None:
+    def __init__(self, stack: ExitStack, program: Path, relays: int, has_maps: bool) -> None:
+        self.publish = "/publish?key-proofs" if has_maps else "/publish"
+        self.updates = ["/v1/update"] + ["/v1/map/update"] * has_maps
         self.cpu, *others = map(str, sorted(os.sched_getaffinity(0)))
         if not others:
             raise SystemExit("the cache and its origin need a CPU each")
@@ -37,7 +39,7 @@ class Bench:
         origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(last), str(relays))
         self.origin_pid = stack.enter_context(running(",".join(others), *origin))
         for _ in range(HISTORY):
-            self.period = int(fetch(self.origin, "/publish", b""))
+            self.period = int(fetch(self.origin, self.publish, b""))
         config = self.folder / "cache.toml"
         config.write_text(
             'network = "network.toml"\nkeys = "keys"\ndata_dir = "data"\n'
@@ -60,15 +62,16 @@ class Bench:
         before = cpu_seconds(self.pid)
         with ThreadPoolExecutor() as pool:
             polls = [pool.submit(next_document, server, self.period) for server in (self.origin, self.cache)]
-            self.period = int(fetch(self.origin, "/publish", churn))
+            self.period = int(fetch(self.origin, self.publish, churn))
             (sent, _), (passed_on, size) = (poll.result() for poll in polls)
         print(f"{name}: passes on {size / 1000:.0f} kB after {passed_on - sent:.3f} s")
         self.ask_for_every_delta(name, before)
 
     def ask_for_every_delta(self, name: str, before: float) -> None:
         spent, deltas = [], {}
-        for path in (f"/v1/update/{self.period - lag}" for lag in range(1, HISTORY)):
-            deltas[path] = fetch(self.cache, path)
+        for lag in range(1, HISTORY):
+            for path in (f"{update}/{self.period - lag}" for update in self.updates):
+                deltas[path] = fetch(self.cache, path)
             spent.append(cpu_seconds(self.pid) - before)
         for path, delta in deltas.items():
             if not delta or delta != fetch(self.origin, path):
@@ -108,11 +111,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--relays", type=int, default=80_000)
     parser.add_argument("--program", type=Path, help="the `lanternway` to measure; nothing is built then")
+    parser.add_argument("--maps", action="store_true", help="relays prove their keys, so maps have deltas too")
     options = parser.parse_args()
     if options.program is None:
         build()
     with ExitStack() as stack:
-        measure(Bench(stack, options.program or PROGRAMS / "lanternway", options.relays))
+        measure(Bench(stack, options.program or PROGRAMS / "lanternway", options.relays, options.maps))
 
 
 if __name__ == "__main__":
