@@ -30,7 +30,7 @@ fn run(input: &[u8]) {
         let signed = signed.map().unwrap();
         assert_eq!((&**map, map.keys_root()), (&**signed, signed.keys_root()));
     }
-    for (position, entry) in map.entries().enumerate() {
+    for (position, entry) in map.entries().read_all().enumerate() {
         assert_eq!(map.position(entry.id), Some(position));
     }
     for base in [None, Some(&MAPS[1]), Some(&document)] {

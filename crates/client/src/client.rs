@@ -8,7 +8,6 @@ use lanternway_net::time::Instant;
 use tokio::sync::{Notify, watch};
 
 use crate::builder::{Builder, Settings};
-use crate::derived::Derived;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::mirrors::Mirrors;
@@ -222,10 +221,8 @@ impl Client {
             pins,
             ..
         } = &self.0.settings;
-        let Derived { map, lottery } = derived.of(document);
         Directory {
-            choices: map.unwrap_or_else(|| document.clone()),
-            lottery,
+            derived: derived.of(document),
             pins: pins.clone(),
             document: document.clone(),
             network: network.clone(),

@@ -2,12 +2,15 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use lanternway_format::{Advice, AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period};
+use lanternway_format::parts::Map;
+use lanternway_format::{
+    Advice, AgeError, Entries, Fingerprint, LeanDocument, LeanEntry, Network, Period, Role,
+};
 
 use crate::clock::Clock;
-use crate::lottery::Lottery;
+use crate::derived::Derived;
 use crate::path_guards::PathGuards;
 use crate::pins::Pins;
 use crate::{Hop, Reach};
@@ -18,10 +21,7 @@ use crate::{Hop, Reach};
 #[derive(Clone)]
 pub struct Directory {
     pub(crate) document: LeanDocument,
-    /// What relays are chosen from: the map if they prove their keys, so that all clients choose and check alike.
-    pub(crate) choices: LeanDocument,
-    /// Made for the first path from this list.
-    pub(crate) lottery: Arc<OnceLock<Lottery>>,
+    pub(crate) derived: Arc<Derived>,
     pub(crate) pins: Pins,
     pub(crate) network: Arc<Network>,
     pub(crate) clock: Clock,
@@ -62,14 +62,17 @@ impl Directory {
     }
 
     /// The relays that paths may use: those that are `Running` and `Valid`.
+    ///
+    /// A map unpacks each relay that it gives out. So going through all takes as much memory as a whole list does.
     pub fn relays(&self) -> Result<impl Iterator<Item = &LeanEntry>, AgeError> {
         self.document()?;
-        Ok((self.choices.body().relays()).filter(|relay| relay.is_usable()))
+        Ok(self.choices().lend_all().filter(is_usable_relay))
     }
 
     /// The relay with this id, if paths may use it. An identity key's is `key.id()`.
     pub fn relay(&self, id: Fingerprint) -> Result<Option<&LeanEntry>, AgeError> {
-        Ok(self.relays()?.find(|relay| relay.id == id))
+        self.document()?;
+        Ok(self.choices().find(id).filter(is_usable_relay))
     }
 
     /// The relay whose [first address](LeanEntry::address) is this one, if paths may use it.
@@ -78,13 +81,23 @@ impl Directory {
         Ok(self.listed_at(address))
     }
 
+    /// The map, if relays prove their keys.
+    pub(crate) fn map(&self) -> Option<&Map> {
+        (self.document.map().map(|held| &**held)).or(self.derived.map.as_ref())
+    }
+
+    /// What relays are chosen from: the map if there is one, so that all clients choose and check alike.
+    pub(crate) fn choices(&self) -> Entries<'_> {
+        self.map().map_or(self.document.entries(), Map::entries)
+    }
+
     /// Anyone can claim an address, and an old identity stays listed for a time. Neither is `Running`, and
     /// neither may stand for a guard: it could put that guard out of reach, and so have another drawn.
     pub(crate) fn listed_at(&self, address: SocketAddr) -> Option<&LeanEntry> {
         let merit = |it: &&LeanEntry| (self.admits(Hop::Guard, it), it.is_usable(), it.weight);
-        let best = match self.choices.map() {
+        let best = match self.map() {
             Some(map) => map.relays_at(address).max_by_key(merit),
-            None => (self.choices.body().relays())
+            None => (self.document.body().relays())
                 .filter(|relay| relay.address() == Some(address))
                 .max_by_key(merit),
         };
@@ -93,12 +106,16 @@ impl Directory {
 
     /// What this list says of a relay that may be from another.
     pub(crate) fn listed(&self, relay: &LeanEntry) -> Option<&LeanEntry> {
-        let by_id = self.choices.body().find(relay.id);
-        if self.choices.map().is_none() && !relay.lacks_keys() {
+        let by_id = self.choices().find(relay.id);
+        if self.map().is_none() && !relay.lacks_keys() {
             return by_id;
         }
         (by_id.filter(|listed| *listed == relay)).or_else(|| self.listed_at(relay.address()?))
     }
+}
+
+fn is_usable_relay(entry: &&LeanEntry) -> bool {
+    entry.role == Role::Relay && entry.is_usable()
 }
 
 impl fmt::Debug for Directory {

@@ -2,10 +2,10 @@
 //!
 //! A relay that is drawn from all, and kept only if it fits, has the same chance as one drawn from those that fit.
 
-use lanternway_format::{Flags, LeanBody, LeanEntry};
+use lanternway_format::Flags;
 use rand::RngExt;
 
-use crate::Hop;
+use crate::{Directory, Hop};
 
 /// A sum for each entry would take 800 kB at 50,000 relays. This takes 25 kB.
 const BLOCK_ENTRIES: usize = 32;
@@ -17,13 +17,18 @@ pub(crate) struct Lottery {
 }
 
 impl Lottery {
-    pub fn new(list: &LeanBody) -> Self {
+    pub fn new(list: &Directory) -> Self {
+        let count = list.choices().len();
         let sums = |hop| {
-            let add = |sum: &mut u64, block: &[LeanEntry]| {
-                *sum += block.iter().map(|it| tickets(list, hop, it)).sum::<u64>();
+            let tickets = tickets(list, hop);
+            let add = |sum: &mut u64, first: usize| {
+                *sum += (first..count)
+                    .take(BLOCK_ENTRIES)
+                    .map(&tickets)
+                    .sum::<u64>();
                 Some(*sum)
             };
-            list.entries.chunks(BLOCK_ENTRIES).scan(0, add).collect()
+            (0..count).step_by(BLOCK_ENTRIES).scan(0, add).collect()
         };
         Self {
             middles: sums(Hop::Middle),
@@ -31,13 +36,8 @@ impl Lottery {
         }
     }
 
-    /// A `Fast` entry of that list, by its weight for `hop`. Guards are drawn too seldom to need this.
-    pub fn draw<'a>(
-        &self,
-        list: &'a LeanBody,
-        hop: Hop,
-        rng: &mut impl RngExt,
-    ) -> Option<&'a LeanEntry> {
+    /// The index of a `Fast` entry of that list, by its weight for `hop`. Guards are drawn too seldom to need this.
+    pub fn draw(&self, list: &Directory, hop: Hop, rng: &mut impl RngExt) -> Option<usize> {
         let sums = match hop {
             Hop::Guard => return None,
             Hop::Middle => &self.middles,
@@ -46,13 +46,18 @@ impl Lottery {
         let ticket = rng.random_range(0..*sums.last().filter(|all| **all > 0)?);
         let block = sums.partition_point(|sum| *sum <= ticket);
         let mut sum = sums[..block].last().copied().unwrap_or(0);
-        list.entries[block * BLOCK_ENTRIES..].iter().find(|entry| {
-            sum += tickets(list, hop, entry);
+        let tickets = tickets(list, hop);
+        (block * BLOCK_ENTRIES..list.choices().len()).find(|index| {
+            sum += tickets(*index);
             sum > ticket
         })
     }
 }
 
-fn tickets(list: &LeanBody, hop: Hop, entry: &LeanEntry) -> u64 {
-    hop.weight_of(entry, &list.position_weights) * u64::from(entry.flags.contains(Flags::FAST))
+fn tickets(list: &Directory, hop: Hop) -> impl Fn(usize) -> u64 {
+    let (entries, shares) = (list.choices(), list.document.body().position_weights);
+    move |index| {
+        let entry = entries.view(index);
+        hop.weight_of(entry, &shares) * u64::from(entry.flags.contains(Flags::FAST))
+    }
 }

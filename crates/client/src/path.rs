@@ -4,7 +4,8 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 use lanternway_format::{
-    AgeError, Capabilities, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role,
+    AgeError, Capabilities, Entries, EntryView, Fingerprint, Flags, LeanEntry, Position,
+    PositionWeights, Role,
 };
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
@@ -32,7 +33,8 @@ pub enum Hop {
 }
 
 impl Hop {
-    pub(crate) fn weight_of(self, relay: &LeanEntry, shares: &PositionWeights) -> u64 {
+    #[inline]
+    pub(crate) fn weight_of(self, relay: EntryView<'_>, shares: &PositionWeights) -> u64 {
         let share = match self {
             Self::Guard => shares.share(relay.flags, Position::Guard),
             Self::Middle => shares.share(relay.flags, Position::Middle),
@@ -226,15 +228,15 @@ impl Directory {
         let leads_to = |exit: &LeanEntry, relay: &LeanEntry| {
             suits(Hop::Middle, relay) && self.fits(Hop::Middle, relay, exit)
         };
-        let relays = || self.choices.body().entries.iter();
+        let relays = || self.choices().read_all();
         // With no middle at all, each exit would cost a search of the whole list.
-        let has_middle = relays().any(|relay| suits(Hop::Middle, relay));
+        let has_middle = relays().any(|relay| suits(Hop::Middle, &relay));
         // The exit is scarcer than the middle, so it is chosen first, among those that a middle leads to.
         let is_reached =
-            |exit: &LeanEntry| has_middle && relays().any(|relay| leads_to(exit, relay));
+            |exit: &LeanEntry| has_middle && relays().any(|relay| leads_to(exit, &relay));
         let exit = self.pick(last, |relay| is_exit(relay) && is_reached(relay), rng);
         let lacking = || {
-            if relays().any(is_exit) {
+            if relays().any(|relay| is_exit(&relay)) {
                 Hop::Middle
             } else {
                 last
@@ -256,24 +258,17 @@ impl Directory {
         fits: impl Fn(&LeanEntry) -> bool,
         rng: &mut impl RngExt,
     ) -> Result<&LeanEntry, ChoiceError> {
-        let list = self.choices.body();
-        let lottery = self.lottery.get_or_init(|| Lottery::new(list));
-        let mut draws =
-            (0..MAX_DRAWS.min(list.entries.len())).map_while(|_| lottery.draw(list, hop, rng));
-        if let Some(relay) = draws.find(|relay| fits(relay)) {
-            return Ok(relay);
+        let list = self.choices();
+        let lottery = self.derived.lottery.get_or_init(|| Lottery::new(self));
+        let mut draws = (0..MAX_DRAWS.min(list.len())).map_while(|_| lottery.draw(self, hop, rng));
+        if let Some(index) = draws.find(|index| fits(&list.read(*index))) {
+            return Ok(list.lend(index));
         }
-        let candidates = Vec::from_iter(list.entries.iter().filter(|relay| fits(relay)));
-        (self.lot(hop, &candidates).draw(rng)).ok_or(ChoiceError::NoRelay(hop))
+        (self.lot(hop, fits).draw(rng)).ok_or(ChoiceError::NoRelay(hop))
     }
 
-    /// The relays that can be `hop` in a path with these others.
-    pub(crate) fn candidates(&self, hop: Hop, others: &[&LeanEntry]) -> Vec<&LeanEntry> {
-        let fits = |relay: &&LeanEntry| self.can_be(hop, relay, others);
-        self.choices.body().entries.iter().filter(fits).collect()
-    }
-
-    fn can_be(&self, hop: Hop, relay: &LeanEntry, others: &[&LeanEntry]) -> bool {
+    /// Whether `relay` can be `hop` in a path with these others.
+    pub(crate) fn can_be(&self, hop: Hop, relay: &LeanEntry, others: &[&LeanEntry]) -> bool {
         self.admits(hop, relay) && others.iter().all(|other| self.fits(hop, relay, other))
     }
 
@@ -296,19 +291,24 @@ impl Directory {
             && !self.are_related(relay, other)
     }
 
-    /// A relay that isn't `Fast` would slow the whole path down, so it is drawn only where there is no other.
-    pub(crate) fn lot<'a>(&self, hop: Hop, candidates: &[&'a LeanEntry]) -> Lot<'a> {
-        let is_fast = |relay: &&LeanEntry| relay.flags.contains(Flags::FAST);
-        let fast: Vec<_> = candidates.iter().copied().filter(is_fast).collect();
-        let relays = if fast.is_empty() {
-            candidates.into()
-        } else {
-            fast
-        };
+    /// The relays that fit. One that isn't `Fast` would slow the whole path down, so it is drawn only where there is no other.
+    pub(crate) fn lot(&self, hop: Hop, fits: impl Fn(&LeanEntry) -> bool) -> Lot<'_> {
+        let list = self.choices();
+        let all = 0..list.len() as u32;
+        let mut relays = Vec::from_iter(all.filter(|index| fits(&list.read(*index as usize))));
+        let view = |index: &u32| list.view(*index as usize);
+        let is_fast = |index: &u32| view(index).flags.contains(Flags::FAST);
+        if relays.iter().any(is_fast) {
+            relays.retain(is_fast);
+        }
         let shares = &self.document.body().position_weights;
-        let weight = |relay: &&LeanEntry| hop.weight_of(relay, shares);
+        let weight = |index| hop.weight_of(view(index), shares);
         let weights = WeightedIndex::new(relays.iter().map(weight)).ok();
-        Lot { relays, weights }
+        Lot {
+            list,
+            relays,
+            weights,
+        }
     }
 
     fn are_related(&self, a: &LeanEntry, b: &LeanEntry) -> bool {
@@ -324,17 +324,20 @@ impl Directory {
 
 /// Relays to draw from, any number of times.
 pub(crate) struct Lot<'a> {
-    relays: Vec<&'a LeanEntry>,
+    list: Entries<'a>,
+    /// Their indices there.
+    relays: Vec<u32>,
     weights: Option<WeightedIndex<u64>>,
 }
 
 impl<'a> Lot<'a> {
     pub fn draw(&self, rng: &mut impl RngExt) -> Option<&'a LeanEntry> {
-        match &self.weights {
-            Some(weights) => Some(self.relays[rng.sample(weights)]),
+        let index = match &self.weights {
+            Some(weights) => self.relays[rng.sample(weights)],
             // If none gives any weight to this position, an even choice is better than no path.
-            None => self.relays.choose(rng).copied(),
-        }
+            None => *self.relays.choose(rng)?,
+        };
+        Some(self.list.lend(index as usize))
     }
 }
 

@@ -48,8 +48,8 @@ struct Guard {
 
 impl Guard {
     fn find<'a>(&self, directory: &'a Directory) -> Option<&'a LeanEntry> {
-        match (directory.choices.map(), directory.pins.id_of(self.id)) {
-            (None, Some(id)) => directory.choices.body().find(id),
+        match (directory.map(), directory.pins.id_of(self.id)) {
+            (None, Some(id)) => directory.choices().find(id),
             _ => directory.listed_at(*self.addresses.first()?),
         }
     }
@@ -120,7 +120,7 @@ impl PathGuards {
             let mut first = usable.iter().take(FIRST_GUARDS);
             first.any(|it| *it == relay) && !were_first.contains(&relay)
         };
-        let has_ids = directory.choices.map().is_none();
+        let has_ids = directory.map().is_none();
         for guard in &mut self.0 {
             let listed = guard.find(directory);
             if let Some(relay) = listed {
@@ -144,8 +144,8 @@ impl PathGuards {
         if free == 0 {
             return;
         }
-        let mut candidates = directory.candidates(Hop::Guard, &usable);
-        let (mut lot, mut drawn) = (directory.lot(Hop::Guard, &candidates), Vec::new());
+        let is_free = |relay: &LeanEntry| directory.can_be(Hop::Guard, relay, &usable);
+        let (mut lot, mut drawn) = (directory.lot(Hop::Guard, is_free), Vec::new());
         for _ in 0..free {
             let fits = |relay: &&LeanEntry| {
                 (drawn.iter()).all(|other: &&LeanEntry| directory.fits(Hop::Guard, relay, other))
@@ -153,8 +153,7 @@ impl PathGuards {
             // The chances are those of a lot without the misfits, which is made only if they keep coming up.
             let relay = (0..MAX_TRIED).filter_map(|_| lot.draw(rng)).find(fits);
             let relay = relay.or_else(|| {
-                candidates.retain(fits);
-                lot = directory.lot(Hop::Guard, &candidates);
+                lot = directory.lot(Hop::Guard, |relay| is_free(relay) && fits(&relay));
                 lot.draw(rng)
             });
             let Some(relay) = relay else { break };

@@ -25,7 +25,7 @@ impl Directory {
     ) -> Result<Vec<&LeanEntry>, ChoiceError> {
         Ok(self
             .random()?
-            .responsible(self.relays()?, key)
+            .responsible(self.choices(), key)
             .take(count)
             .collect())
     }

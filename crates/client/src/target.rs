@@ -87,14 +87,14 @@ impl Directory {
     /// The same for one relay, such as [`choose`](Self::choose) gives.
     pub fn target(&self, hop: Hop, relay: &LeanEntry) -> Target {
         let listed = self.listed(relay);
-        let expect = |relay: &LeanEntry| match self.choices.map() {
+        let expect = |relay: &LeanEntry| match self.map() {
             Some(map) => Some(Expected::Proved {
-                root: map.keys_root().0,
+                root: self.derived.keys_root(&self.document)?.0,
                 position: map.position(relay.id)?,
                 entries: map.entries().len(),
             }),
             None => {
-                (!self.proves_keys()).then(|| Expected::Listed(self.choices.body().keys_of(relay)))
+                (!self.proves_keys()).then(|| Expected::Listed(self.document.body().keys_of(relay)))
             }
         };
         let first_hop = listed.filter(|_| hop == Hop::Guard);

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use lanternway_format::{Fingerprint, Flags, LeanEntry, MAX_ENTRIES};
+use lanternway_format::{EntryView, Fingerprint, Flags, LeanEntry, MAX_ENTRIES};
 
 use crate::{
     DecodeError, ENTRY_BYTES,
@@ -24,7 +24,14 @@ pub(crate) fn encode(
     old: &[LeanEntry],
     new: &[LeanEntry],
 ) -> Result<(), DecodeError> {
-    let renaming = Renaming::new(old, new);
+    let mut earlier = LeanEntry::walk(old).peekable();
+    let renaming = Renaming::new(LeanEntry::walk(new).filter_map(|entry| {
+        let family = entry.family?;
+        while earlier.next_if(|old| old.id < entry.id).is_some() {}
+        let listed = earlier.peek().filter(|old| old.id == entry.id);
+        Some((family, listed.and_then(|old| old.family)))
+    }));
+    let renamed = |entry| renaming.apply(Cow::Borrowed(entry));
     let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
     let mut rest = LeanEntry::walk(new).peekable();
     for entry in LeanEntry::walk(old) {
@@ -41,16 +48,13 @@ pub(crate) fn encode(
     let mut newcomers = Newcomers::new(old, joined.len());
     newcomers.rehearse(&mut fields)?;
     let successors = LeanEntry::walk_by(&successors, |successor| *successor);
-    for (entry, successor) in LeanEntry::walk(old).zip(successors) {
-        let successor = successor.map(|successor| renaming.apply(successor));
-        let successor = successor.as_deref();
-        if changes.code_touched(encoder, entry, successor != Some(entry)) {
-            changes.code(encoder, &mut fields, entry, successor)?;
-        }
+    for (index, (entry, successor)) in LeanEntry::walk(old).zip(successors).enumerate() {
+        let fate = successor.map_or(Fate::Gone, |new| Fate::between(entry, renamed(new)));
+        changes.code(encoder, &mut fields, index, fate)?;
     }
     joined
         .into_iter()
-        .try_for_each(|entry| newcomers.code(encoder, &mut fields, Some(&renaming.apply(entry))))
+        .try_for_each(|entry| newcomers.code(encoder, &mut fields, Some(&renamed(entry))))
 }
 
 pub(crate) fn decode(
@@ -72,10 +76,14 @@ pub(crate) fn decode(
     let mut newcomers = Newcomers::new(old, count);
     newcomers.rehearse(&mut fields)?;
     let mut changed = Vec::new();
-    for (index, entry) in LeanEntry::walk(old).enumerate() {
-        if changes.code_touched(decoder, entry, false) {
-            changed.push((index, changes.code(decoder, &mut fields, entry, None)?));
-        }
+    for (index, entry) in old.iter().enumerate() {
+        let successor = match changes.code(decoder, &mut fields, index, Fate::Gone)? {
+            Fate::Kept { weight } if weight == entry.weight => continue,
+            Fate::Kept { weight } => Some(entry.revoted(entry.flags, weight)),
+            Fate::Changed(entry) => Some(entry.into_owned()),
+            Fate::Gone => None,
+        };
+        changed.push((index, successor));
     }
     let total = old.len() - changed.iter().filter(|(_, entry)| entry.is_none()).count() + count;
     if total > MAX_ENTRIES {
@@ -131,6 +139,27 @@ fn apply(
     entries
 }
 
+/// What became of an entry of the base.
+pub(crate) enum Fate<'a> {
+    /// Nothing has changed, or only its weight. Nearly all have this fate, which touches no other field.
+    Kept {
+        weight: u32,
+    },
+    Changed(Cow<'a, LeanEntry>),
+    Gone,
+}
+
+impl<'a> Fate<'a> {
+    /// Their ids aren't compared.
+    #[inline]
+    pub(crate) fn between(old: &LeanEntry, new: Cow<'a, LeanEntry>) -> Self {
+        match changed_parts(old, &new) {
+            0 | WEIGHT => Self::Kept { weight: new.weight },
+            _ => Self::Changed(new),
+        }
+    }
+}
+
 /// The model of what happens to an entry of the base.
 pub(crate) struct Changes {
     touched: [Bit; Self::KINDS],
@@ -154,32 +183,48 @@ impl Changes {
         }
     }
 
-    #[inline]
-    pub(crate) fn code_touched(
+    /// Codes the fate of the base's entry at this index. A decoder passes any, and only a decoder gets it back.
+    #[inline(always)]
+    pub(crate) fn code(
         &mut self,
         coder: &mut impl Coder,
-        old: &LeanEntry,
-        touched: bool,
-    ) -> bool {
+        fields: &mut Fields<'_>,
+        index: usize,
+        fate: Fate<'_>,
+    ) -> Result<Fate<'static>, DecodeError> {
+        let EntryView { flags, weight, .. } = fields.base.view(index);
+        let (parts, new_weight, new) = match &fate {
+            Fate::Kept { weight: new } => (WEIGHT, *new, None),
+            Fate::Changed(new) => {
+                let parts = changed_parts(&fields.base.read(index), new);
+                (parts, new.weight, Some(&**new))
+            }
+            Fate::Gone => (0, weight, None),
+        };
         // Entries of one kind change about as often.
-        let has = |flag| usize::from(old.flags.contains(flag));
+        let has = |flag| usize::from(flags.contains(flag));
         let kind = has(Flags::RUNNING) * (1 + has(Flags::FAST) + 2 * has(Flags::GUARD));
-        self.touched[kind].code(coder, touched)
+        if !self.touched[kind].code(coder, parts != WEIGHT || new_weight != weight) {
+            return Ok(Fate::Kept { weight });
+        }
+        match self.parts[has(Flags::RUNNING)].code(coder, parts) {
+            0 => Ok(Fate::Gone),
+            WEIGHT => {
+                let weight = fields.weight.code_change(coder, weight, new_weight);
+                Ok(Fate::Kept { weight })
+            }
+            parts => self.code_parts(coder, fields, parts, &fields.base.read(index), new),
+        }
     }
 
-    /// Codes what a touched entry became, if it is still listed. Only a decoder gets that back.
-    pub(crate) fn code<C: Coder>(
+    fn code_parts<C: Coder>(
         &mut self,
         coder: &mut C,
         fields: &mut Fields<'_>,
+        parts: usize,
         old: &LeanEntry,
         new: Option<&LeanEntry>,
-    ) -> Result<Option<LeanEntry>, DecodeError> {
-        let parts = self.parts[usize::from(old.flags.contains(Flags::RUNNING))]
-            .code(coder, new.map_or(0, |new| changed_parts(old, new)));
-        if parts == 0 {
-            return Ok(None);
-        }
+    ) -> Result<Fate<'static>, DecodeError> {
         let (new, mut entry) = (new.unwrap_or(old), Cow::Borrowed(old));
         let (mut flags, mut weight, mut onion_key) = (old.flags, old.weight, old.onion_key);
         if parts & FLAGS != 0 {
@@ -196,14 +241,15 @@ impl Changes {
             onion_key = fields.code_onion_key(coder, entry.role, &new.onion_key);
         }
         if C::ENCODING {
-            return Ok(None);
+            return Ok(Fate::Gone);
         }
-        let mut entry = entry.into_owned();
-        let own = &mut *entry;
-        (own.flags, own.weight, own.onion_key) = (flags, weight, onion_key);
+        let mut entry = entry.revoted(flags, weight);
+        if parts & KEY != 0 {
+            entry.onion_key = onion_key;
+        }
         model::check_flags(entry.flags, &entry.extension)?;
         coder.check()?;
-        Ok(Some(entry))
+        Ok(Fate::Changed(Cow::Owned(entry)))
     }
 
     fn code_rest<C: Coder>(

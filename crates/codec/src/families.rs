@@ -20,17 +20,14 @@ pub(crate) fn made_up(number: usize) -> Fingerprint {
 pub(crate) struct Renaming(HashMap<Fingerprint, Fingerprint>);
 
 impl Renaming {
-    /// Names each family of `new` as most deltas want it: as a member's was in the base.
-    pub(crate) fn new(old: &[LeanEntry], new: &[LeanEntry]) -> Self {
+    /// Names each family as most deltas want it: as a member's was in the base. It takes each member of a family in
+    /// turn, as its family's name, and the name of the family that it had in the base.
+    pub(crate) fn new(members: impl Iterator<Item = (Fingerprint, Option<Fingerprint>)>) -> Self {
         let (mut names, mut taken) = (HashMap::default(), HashSet::default());
-        let mut old = LeanEntry::walk(old).peekable();
-        for entry in LeanEntry::walk(new) {
-            let Some(family) = entry.family else { continue };
+        for (family, before) in members {
             let name = names.entry(family).or_insert(None);
             if name.is_none() {
-                while old.next_if(|old| old.id < entry.id).is_some() {}
-                let listed = old.peek().filter(|old| old.id == entry.id);
-                *name = (listed.and_then(|old| old.family)).filter(|before| taken.insert(*before));
+                *name = before.filter(|before| taken.insert(*before));
             }
         }
         let numbered = names.into_iter().enumerate();
@@ -38,10 +35,15 @@ impl Renaming {
         Self(named.filter(|(own, name)| own != name).collect())
     }
 
-    /// The entry, with its family's name on the wire.
+    /// A family's name on the wire.
     #[inline]
-    pub(crate) fn apply<'a>(&self, entry: &'a LeanEntry) -> Cow<'a, LeanEntry> {
-        let mut entry = Cow::Borrowed(entry);
+    pub(crate) fn name(&self, family: Option<Fingerprint>) -> Option<Fingerprint> {
+        family.map(|own| self.0.get(&own).copied().unwrap_or(own))
+    }
+
+    /// The entry, with that name for its family.
+    #[inline]
+    pub(crate) fn apply<'a>(&self, mut entry: Cow<'a, LeanEntry>) -> Cow<'a, LeanEntry> {
         if let Some(name) = entry.family.and_then(|family| self.0.get(&family)) {
             entry.to_mut().family = Some(*name);
         }

@@ -3,6 +3,7 @@
 //! They travel in order of address, which puts an operator's relays side by side. Each is described by how it differs
 //! from its *neighbour*, the entry before it in that order.
 
+use std::borrow::Cow;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use foldhash::{HashMap, HashMapExt as _};
@@ -153,14 +154,16 @@ impl Model {
         let mut likeness = Likeness::of_addresses(ip, like.ipv4);
         let family = fields.code_family(coder, likeness, like.family, wanted.family)?;
         let kin_of = family.filter(|_| fields.form == Form::Map);
+        let is_like = family.is_some() && family == like.family;
+        let kin = kin_of.filter(|_| !is_like).and_then(|name| {
+            // A family of the base is named after its first member.
+            let first = || Some(fields.base.read(fields.base.index_of(name)?));
+            self.kin.get(&name).map(Cow::Borrowed).or_else(first)
+        });
         let (mut like, mut known_ipv6) = (like, [self.last_ipv6; 2]);
-        if family.is_some() && family == like.family {
+        if is_like {
             likeness = likeness.with_one_operator();
-        } else if let Some(kin) = kin_of.and_then(|name| {
-            self.kin
-                .get(&name)
-                .or_else(|| first_member(fields.base, name))
-        }) {
+        } else if let Some(kin) = kin.as_deref() {
             (like, likeness, known_ipv6[1]) =
                 (kin, Likeness::Operator, kin.ipv6.or(self.last_ipv6));
         }
@@ -205,29 +208,22 @@ impl Model {
             fields.code_extension(coder, likeness, flags, &like.extension, &wanted.extension)?
         };
         coder.check()?;
-        let entry = LeanEntry::from(LeanFields {
-            role,
+        let own = LeanFields {
             id,
             onion_key,
             ipv4,
             ipv6,
-            flags,
-            weight,
             version,
             policy,
             family,
             extension,
-        });
+        };
+        let entry = LeanEntry::new(role, flags, weight, own);
         if let Some(name) = kin_of {
             self.kin.insert(name, entry.clone());
         }
         Ok(entry)
     }
-}
-
-/// A family of the base is named after its first member.
-fn first_member(base: &[LeanEntry], family: Fingerprint) -> Option<&LeanEntry> {
-    base.get(base.binary_search_by_key(&family, |entry| entry.id).ok()?)
 }
 
 /// A radix sort, which takes a third of the time of the standard one. It is stable, so the indices
@@ -271,17 +267,15 @@ fn is_usual(form: Form, entry: &LeanEntry) -> bool {
 }
 
 pub(crate) fn blank() -> LeanEntry {
-    LeanEntry::from(LeanFields {
-        role: Role::Relay,
+    let fields = LeanFields {
         id: Fingerprint::default(),
         onion_key: PublicKey::default(),
         ipv4: None,
         ipv6: None,
-        flags: Flags::empty(),
-        weight: 0,
         version: "0".parse().expect("a word"),
         policy: ExitPolicy::reject_all(),
         family: None,
         extension: Extension::default(),
-    })
+    };
+    LeanEntry::new(Role::Relay, Flags::empty(), 0, fields)
 }

@@ -17,39 +17,39 @@ pub type LeanBody = Body<LeanEntry>;
 
 /// One line of the document. An [`Entry`] is this line joined with its line of the annex.
 ///
-/// It dereferences to [its fields](LeanFields), which clones share until one is written to. So a list that follows
-/// another takes memory only for what has changed. See `journal/a-client-holds-one-copy-of-an-entry.md`.
+/// It dereferences to [its other fields](LeanFields), which seldom change, and which clones share until one is written
+/// to. So a list that follows another takes 16 bytes for an entry, even with a new weight. See
+/// `journal/a-client-holds-one-copy-of-an-entry.md` and `journal/a-new-weight-copies-nothing.md`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LeanEntry(Arc<LeanFields>);
+pub struct LeanEntry {
+    /// Relay or cache.
+    pub role: Role,
+    /// As voted.
+    pub flags: Flags,
+    /// A relay's share of paths, or a cache's capacity, in kB/s.
+    pub weight: u32,
+    fields: Arc<LeanFields>,
+}
 
 impl Deref for LeanEntry {
     type Target = LeanFields;
 
     #[inline]
     fn deref(&self) -> &LeanFields {
-        &self.0
+        &self.fields
     }
 }
 
 impl DerefMut for LeanEntry {
     #[inline]
     fn deref_mut(&mut self) -> &mut LeanFields {
-        Arc::make_mut(&mut self.0)
+        Arc::make_mut(&mut self.fields)
     }
 }
 
-impl From<LeanFields> for LeanEntry {
-    #[inline]
-    fn from(fields: LeanFields) -> Self {
-        Self(Arc::new(fields))
-    }
-}
-
-/// The fields of a [`LeanEntry`].
+/// The fields of a [`LeanEntry`] that seldom change.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeanFields {
-    /// Relay or cache.
-    pub role: Role,
     /// Its name, which lasts as long as its identity key.
     pub id: Fingerprint,
     /// The X25519 key that authenticates it. All zeros if a cache has none.
@@ -58,10 +58,6 @@ pub struct LeanFields {
     pub ipv4: Option<SocketAddrV4>,
     /// Beside an IPv4 address, this one is listed only once it has answered.
     pub ipv6: Option<SocketAddrV6>,
-    /// As voted.
-    pub flags: Flags,
-    /// A relay's share of paths, or a cache's capacity, in kB/s.
-    pub weight: u32,
     /// The version of its software.
     pub version: Word,
     /// Where it connects to as an exit.
@@ -74,6 +70,29 @@ pub struct LeanFields {
 }
 
 impl LeanEntry {
+    /// An entry that shares nothing yet.
+    #[inline]
+    pub fn new(role: Role, flags: Flags, weight: u32, fields: LeanFields) -> Self {
+        let fields = Arc::new(fields);
+        Self {
+            role,
+            flags,
+            weight,
+            fields,
+        }
+    }
+
+    /// A clone with these flags and this weight.
+    #[inline]
+    #[must_use]
+    pub fn revoted(&self, flags: Flags, weight: u32) -> Self {
+        Self {
+            flags,
+            weight,
+            ..self.clone()
+        }
+    }
+
     /// Whether clients use it: it is `Running` and `Valid`.
     pub fn is_usable(&self) -> bool {
         self.flags.contains(Flags::RUNNING | Flags::VALID)
@@ -106,13 +125,21 @@ impl LeanEntry {
     #[inline]
     pub fn preload(&self) {
         let policy = self.policy.as_str().as_ptr().addr() as u8;
-        std::hint::black_box(policy ^ self.id.0[0] ^ self.onion_key.0[16] ^ self.flags.bits());
+        std::hint::black_box(
+            policy ^ self.id.0[0] ^ self.onion_key.0[16] ^ u8::from(self.family.is_some()),
+        );
     }
 
-    /// Whether one is a clone of the other. Unlike a comparison, this never waits for memory.
+    /// Whether the two share [their fields](LeanFields). Unlike a comparison, this never waits for memory.
     #[inline]
     pub fn is_shared_with(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.fields, &other.fields)
+    }
+
+    /// Whether the two are alike in all but flags and weight.
+    #[inline]
+    pub fn differs_only_by_votes(&self, other: &Self) -> bool {
+        self.role == other.role && self.fields == other.fields
     }
 
     /// Whether the two are alike in all but id, onion key, flags and weight.
@@ -152,6 +179,10 @@ impl LeanEntry {
         order.sort_unstable_by_key(|(id, _)| u128::from_be_bytes(id.0));
         let mut sources = Vec::from_iter(order.iter().map(|(_, index)| *index));
         drop(order);
+        let own = Vec::from_iter(entries.iter().map(|it| (it.role, it.flags, it.weight)));
+        for (entry, source) in entries.iter_mut().zip(&sources) {
+            (entry.role, entry.flags, entry.weight) = own[*source as usize];
+        }
         let mut fields = Vec::from_iter(entries.iter_mut().map(DerefMut::deref_mut));
         for first in 0..fields.len() {
             let mut place = first;
@@ -201,7 +232,7 @@ impl Families {
 impl Body {
     /// What clients get of it.
     pub fn lean(&self) -> LeanBody {
-        self.with_entries(self.lines().map(LeanEntry::from).collect())
+        self.with_entries(self.lines().collect())
     }
 
     /// Whether that is `lean`.
@@ -213,7 +244,7 @@ impl Body {
     }
 
     /// The entries' lines.
-    pub(crate) fn lines(&self) -> impl ExactSizeIterator<Item = LeanFields> {
+    pub(crate) fn lines(&self) -> impl ExactSizeIterator<Item = LeanEntry> {
         (self.with_families()).map(|(entry, family)| entry.line(family))
     }
 
@@ -226,42 +257,37 @@ impl Body {
 }
 
 impl Entry {
-    fn line(&self, family: Option<Fingerprint>) -> LeanFields {
+    fn line(&self, family: Option<Fingerprint>) -> LeanEntry {
         let profile = &self.profile;
-        LeanFields {
-            role: profile.role,
+        let fields = LeanFields {
             id: self.id(),
             onion_key: profile.onion_key,
             ipv4: profile.ipv4,
             ipv6: self.listed_ipv6(),
-            flags: self.flags,
-            weight: self.weight,
             version: profile.version.clone(),
             policy: profile.policy.clone(),
             family,
             extension: profile.extras.beside(&self.extension),
-        }
+        };
+        LeanEntry::new(profile.role, self.flags, self.weight, fields)
     }
 
     /// Whether that is `line`. It copies no text, which would take most of the time.
-    fn has_line(&self, own_family: Option<Fingerprint>, line: &LeanFields) -> bool {
+    fn has_line(&self, own_family: Option<Fingerprint>, line: &LeanEntry) -> bool {
         let LeanFields {
-            role,
             id,
             onion_key,
             ipv4,
             ipv6,
-            flags,
-            weight,
             version,
             policy,
             family,
             extension,
-        } = line;
+        } = &**line;
         let own = &self.profile;
-        (*role, *id, onion_key) == (own.role, self.id(), &own.onion_key)
+        (line.role, *id, onion_key) == (own.role, self.id(), &own.onion_key)
             && (*ipv4, *ipv6, *family) == (own.ipv4, self.listed_ipv6(), own_family)
-            && (*flags, *weight) == (self.flags, self.weight)
+            && (line.flags, line.weight) == (self.flags, self.weight)
             && *extension == own.extras.beside(&self.extension)
             && (version, policy) == (&own.version, &own.policy)
     }

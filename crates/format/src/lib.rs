@@ -17,6 +17,7 @@ mod counts;
 mod descriptor;
 mod descriptor_v1;
 mod document;
+mod entries;
 mod entry;
 mod extension;
 mod extras;
@@ -59,6 +60,7 @@ pub use committee::{
 pub use counts::{Epoch, Height};
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
 pub use document::{Body, DocumentId, Format, Position, PositionWeights};
+pub use entries::{Entries, EntryView};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use extras::{Capabilities, Extras};

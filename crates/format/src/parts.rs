@@ -17,7 +17,7 @@ pub use self::{
     head::{MapHead, Ties},
     held::{Form, HeldMap},
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
-    map::{CachePlaces, Map, MapError},
+    map::{Map, MapBuilder, MapError},
     midstate::Midstate,
 };
 use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};
@@ -55,10 +55,14 @@ impl Parts {
 
     fn of(list: &LeanBody) -> Self {
         let mut tree = merkle::Frontier::default();
-        let entries = in_map_order(&list.entries).inspect(|entry| tree.push(leaf(entry)));
+        let mut map = MapBuilder::new(list.entries.len());
+        for entry in in_map_order(&list.entries) {
+            tree.push(leaf(&entry));
+            map.push(&entry);
+        }
         Self {
             header: header_hash(&list.map_header()),
-            map: map::hash(entries),
+            map: map.into_table().hash(),
             keys: tree.root(),
         }
     }
@@ -111,6 +115,12 @@ impl LeanBody {
             keys.lines = take_line(&keys.lines).0.into();
         }
         keys
+    }
+
+    /// What key proofs are checked against, given [its map](Map::of). `None` unless it ends with a true `parts` line.
+    pub fn committed_keys_root(&self, map: &Map) -> Option<Hash256> {
+        let (stated, root) = (self.parts_line()?, self.keys_root());
+        (Parts::new(map, root).line() == stated).then_some(root)
     }
 
     /// That tree's root, without the memory for the tree.

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::{Body, Flags, Hash256, LeanEntry, Period};
+use crate::{Body, Entries, Flags, Hash256, LeanEntry, Period, Role};
 
 /// A document's `random` line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -17,23 +17,30 @@ impl Random {
     /// Those of its document's relays that can be responsible for `key`, the first choice first.
     pub fn responsible<'a>(
         &self,
-        relays: impl Iterator<Item = &'a LeanEntry>,
+        entries: Entries<'a>,
         key: &[u8],
     ) -> impl Iterator<Item = &'a LeanEntry> {
         let label = b"lanternway responsible v1\n";
         let seed = Hash256::of_pieces([label, &self.value.0[..], key]);
         // A map has no ids, so a relay's place is its address. It isn't `Stable` in the first list that has it there,
         // and so it had to choose before anyone knew the value.
-        let stable =
-            relays.filter(|relay| relay.is_usable() && relay.flags.contains(Flags::STABLE));
-        let mut ranked = Vec::from_iter(stable.filter_map(|relay| {
+        let is_stable = |it: &LeanEntry| {
+            it.role == Role::Relay && it.is_usable() && it.flags.contains(Flags::STABLE)
+        };
+        let stable = entries
+            .read_all()
+            .zip(0u32..)
+            .filter(|(it, _)| is_stable(it));
+        let mut ranked = Vec::from_iter(stable.filter_map(|(relay, index)| {
             let address = relay.address()?.to_string();
-            Some((Hash256::of_pieces([&seed.0, address.as_bytes()]).0, relay))
+            Some((Hash256::of_pieces([&seed.0, address.as_bytes()]).0, index))
         }));
         // Keys that share an address get one place, or one lucky address would take them all.
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.dedup_by_key(|(rank, _)| *rank);
-        ranked.into_iter().map(|(_, relay)| relay)
+        ranked
+            .into_iter()
+            .map(move |(_, index)| entries.lend(index as usize))
     }
 }
 

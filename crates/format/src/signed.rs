@@ -14,7 +14,8 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    Body, Digest, DocumentId, Endorsement, Entry, Format, LeanBody, LeanEntry, ParseError, Period,
+    Body, Digest, DocumentId, Endorsement, Entries, Entry, Format, LeanBody, LeanEntry, ParseError,
+    Period,
     limits::{self, MAX_ANNEX_BYTES, PastLimit},
     parts::HeldMap,
     text::{self, Hashed},
@@ -46,7 +47,7 @@ impl Document {
 }
 
 impl LeanDocument {
-    /// What was signed.
+    /// What was signed. That of a map has no relays: they are among its [`entries`](UnverifiedLean::entries).
     pub fn body(&self) -> &Arc<LeanBody> {
         &self.0.body
     }
@@ -378,6 +379,11 @@ impl UnverifiedLean {
         }
     }
 
+    /// Its relays and caches. A map's [body](Self::unverified_body) has only the caches.
+    pub fn entries(&self) -> Entries<'_> {
+        (self.map()).map_or(Entries::List(&self.body.entries), |map| map.entries())
+    }
+
     /// Its map, if that is all that is held.
     pub fn map(&self) -> Option<&HeldMap> {
         self.map.as_deref()
@@ -451,7 +457,7 @@ impl UnverifiedLean {
             (Some(text), _) => Box::new(std::iter::once(text.clone())),
             (None, Some(map)) => Box::new(text::pieces(
                 text::map::head(map),
-                map.entries(),
+                map.entries().read_all(),
                 signatures,
             )),
             (None, None) => {

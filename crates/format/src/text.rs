@@ -10,6 +10,7 @@ mod sink;
 pub(crate) mod v1;
 
 use std::{
+    borrow::Borrow,
     iter::Peekable,
     str::{FromStr, Split},
 };
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use self::header::{ANNEX, read_header_line, read_signature};
 use self::sink::PIECE_BYTES;
 pub(crate) use self::{
-    entry_line::write_traits,
+    entry_line::Line,
     header::{render_header, render_signatures},
     sink::{Hashed, Sink},
 };
@@ -77,9 +78,9 @@ pub(crate) fn write_lean(body: &LeanBody, annex: Digest, out: &mut impl Sink) {
 }
 
 /// A whole text, given all that comes before its entries.
-pub(crate) fn pieces<'a>(
+pub(crate) fn pieces(
     head: Vec<u8>,
-    mut entries: impl Iterator<Item = &'a LeanEntry>,
+    mut entries: impl Iterator<Item: Borrow<LeanEntry>>,
     signatures: &[Endorsement],
 ) -> impl Iterator<Item = Bytes> {
     let lines = std::iter::from_fn(move || {
@@ -87,7 +88,7 @@ pub(crate) fn pieces<'a>(
         while piece.len() < PIECE_BYTES
             && let Some(entry) = entries.next()
         {
-            entry_line::write(entry, &mut piece);
+            entry_line::write(entry.borrow(), &mut piece);
         }
         (!piece.is_empty()).then_some(piece)
     });

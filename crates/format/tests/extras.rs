@@ -88,7 +88,7 @@ fn the_map_has_the_capabilities_and_the_proof_has_the_key() {
     body.commit_to_parts();
     let list = body.lean();
     let (map, tree) = (Map::of(&list), list.key_tree());
-    let relay = map.entries().next().unwrap();
+    let relay = map.entries().lend(0);
     assert_eq!(Vec::from_iter(relay.capabilities()), ["flow.2", "udp"]);
     assert_eq!(
         (relay.second_key(), list.entries[0].second_key()),

@@ -55,7 +55,7 @@ impl Sent {
         let list = document.unverified_body();
         Self {
             header: list.map_header(),
-            entries: Map::of(list).entries().cloned().collect(),
+            entries: Map::of(list).entries().lend_all().cloned().collect(),
             keys: list.key_tree().root(),
             midstate: Midstate::of(document).unwrap().to_bytes(),
             signatures: document.signatures().into(),
@@ -177,7 +177,9 @@ fn a_map_passes_neither_for_a_text_nor_for_a_list_with_keys() {
     let map = list.to_map().unwrap();
     assert_eq!([list.form(), map.form()], [Form::List, Form::Map]);
     assert!(UnverifiedLean::parse(map.text()).is_err());
-    for relay in map.unverified_body().relays() {
+    let relays = Vec::from_iter(map.entries().lend_all().filter(|it| it.role == Role::Relay));
+    assert_eq!(relays.len(), 16);
+    for relay in relays {
         assert!(relay.lacks_keys() && relay.id.to_string().starts_with("unknown+"));
     }
     let mut whole = (list.unverified_body().entries.iter()).chain(map.unverified_body().caches());
@@ -196,7 +198,7 @@ fn each_entry_of_a_map_has_the_position_of_its_proof_even_at_a_shared_address() 
     let list = signed(body);
     let (held, list) = (list.to_map().unwrap(), list.unverified_body());
     let (map, tree) = (held.map().unwrap(), list.key_tree());
-    for entry in &held.unverified_body().entries {
+    for entry in held.entries().lend_all() {
         let proof = tree.prove(list.entries[entry.weight as usize].id).unwrap();
         let position = map.position(entry.id).unwrap();
         assert!(proof.verify(map.keys_root(), position, 40).is_ok());
@@ -281,7 +283,7 @@ fn later_words_and_flags_go_in_the_map_and_later_lines_in_the_proof() {
         document.to_map().unwrap(),
         document.unverified_body().key_tree(),
     );
-    let held = &map.unverified_body().entries[0];
+    let held = map.entries().lend(0);
     assert_eq!(held.extension.as_str(), "Running,Valid,Wide can=more");
     assert_eq!(&*keys.keys()[0].lines, "\npq AAAA");
     let proof = keys.prove(keys.keys()[0].id).unwrap();

@@ -162,7 +162,7 @@ impl Wave {
     /// A measured time would make one seed's figures differ from run to run.
     fn typical_work(&self, ending: &Ending) -> Duration {
         let held = self.library.at_or_before(ending.period);
-        let entries = held.map_or(0, |held| held.document.body().entries.len() as u32);
+        let entries = held.map_or(0, |held| held.document.entries().len() as u32);
         match ending.via {
             Via::Delta => DELTA_WORK_AN_ENTRY * entries,
             Via::Snapshot => SNAPSHOT_WORK_AN_ENTRY * entries,

@@ -9,7 +9,7 @@ use std::io::{self, BufRead};
 use std::net::{SocketAddrV4, SocketAddrV6};
 use std::str::FromStr;
 
-use lanternway_format::parts::{HeldMap, Map, Midstate};
+use lanternway_format::parts::{HeldMap, MapBuilder, Midstate};
 use lanternway_format::{
     ExitPolicy, FieldError, Fingerprint, Flags, Hash256, LeanEntry, LeanFields, MAX_ENTRIES,
     PublicKey, Role, UnverifiedLean, binary,
@@ -59,7 +59,7 @@ pub(super) fn head(document: &UnverifiedLean) -> Option<Vec<u8>> {
     let signatures = document.signatures().to_vec();
     let empty = UnverifiedLean::new(body.with_entries(Vec::new()), annex, signatures);
     Some(binary::encode(&Head {
-        entries: body.entries.len(),
+        entries: document.entries().len(),
         text: empty.to_text(),
         map: document.map().map(|map| Ties {
             keys_root: map.keys_root().0,
@@ -73,7 +73,8 @@ pub(super) fn each_record(
     mut take: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut record, no_exit) = (Vec::new(), ExitPolicy::reject_all());
-    keyed(document).try_for_each(|(key, entry)| {
+    document.entries().read_all().try_for_each(|entry| {
+        let key = document.map().map_or(entry.id.0, |_| address_key(&entry));
         let has_keys = !entry.lacks_keys();
         let fields = Fields {
             role: entry.role,
@@ -95,16 +96,6 @@ pub(super) fn each_record(
     })
 }
 
-/// The entries in the order of their records, each with its key.
-fn keyed(
-    document: &UnverifiedLean,
-) -> Box<dyn Iterator<Item = ([u8; KEY_BYTES], &LeanEntry)> + '_> {
-    match document.map() {
-        None => Box::new((document.unverified_body().entries.iter()).map(|it| (it.id.0, it))),
-        Some(map) => Box::new(map.entries().map(|it| (address_key(it), it))),
-    }
-}
-
 /// The IPv4 address and port, and the start of the IPv6 address.
 fn address_key(entry: &LeanEntry) -> [u8; KEY_BYTES] {
     let ipv4 = |it: SocketAddrV4| u128::from(it.ip().to_bits()) << 16 | u128::from(it.port());
@@ -124,41 +115,47 @@ pub(super) fn read(
     let empty = UnverifiedLean::parse(&head.text)?;
     let annex = empty.annex_digest().ok_or("it names no annex")?;
     let count = head.entries.min(MAX_ENTRIES);
-    let (mut entries, mut record) = (Vec::with_capacity(count), Vec::new());
+    let mut map = head.map.map(|ties| (MapBuilder::new(count), ties));
+    let mut entries = Vec::with_capacity(map.as_ref().map_or(count, |_| 0));
+    let mut record = Vec::new();
     let (mut versions, mut policies) = (HashMap::new(), HashMap::new());
-    let mut others = like.into_iter().flat_map(keyed).peekable();
-    while entries.len() < count && read_record(records, &mut record)? {
+    let others = like.map_or(&[][..], |like| &like.unverified_body().entries);
+    let mut others = others.iter().peekable();
+    for _ in 0..count {
+        if !read_record(records, &mut record)? {
+            break;
+        }
         let (key, rest) = record
             .split_at_checked(KEY_BYTES)
             .ok_or("a record has no key")?;
         let fields: Fields<'_> = postcard::from_bytes(rest)?;
         let policy = fields.policy.map(|text| shared(&mut policies, text));
-        let mut entry = LeanFields {
-            role: fields.role,
+        let own = LeanFields {
             id: Fingerprint(fields.id.unwrap_or(key).try_into()?),
             onion_key: PublicKey(fields.onion_key.unwrap_or(&[0; 32]).try_into()?),
             ipv4: fields.ipv4,
             ipv6: fields.ipv6,
-            flags: Flags::from_bits_truncate(fields.flags),
-            weight: u32::from_be_bytes(fields.weight),
             version: shared(&mut versions, fields.version)?,
             policy: policy.transpose()?.unwrap_or_else(ExitPolicy::reject_all),
             family: fields.family.map(Fingerprint),
             extension: fields.extension.parse()?,
         };
         // Beside an unknown flag, the text has only the extension's list.
-        entry.flags = entry.extension.known_flags().unwrap_or(entry.flags);
-        while others.next_if(|other| other.0[..] < *key).is_some() {}
-        let other = others.next_if(|other| other.0 == key).map(|it| it.1);
-        if let Some(other) = other.filter(|_| fields.onion_key.is_none()) {
-            // The map puts these stand-ins right, if they aren't.
-            (entry.id, entry.onion_key) = (other.id, other.onion_key);
+        let flags =
+            (own.extension.known_flags()).unwrap_or(Flags::from_bits_truncate(fields.flags));
+        let (role, weight) = (fields.role, u32::from_be_bytes(fields.weight));
+        while others.next_if(|other| other.id < own.id).is_some() {}
+        let entry = match others.next_if(|other| other.role == role && ***other == own) {
+            Some(other) => other.revoted(flags, weight),
+            None => LeanEntry::new(role, flags, weight, own),
+        };
+        match &mut map {
+            Some((map, _)) => map.push(&entry),
+            None => entries.push(entry),
         }
-        let same = other.filter(|other| ***other == entry).cloned();
-        entries.push(same.unwrap_or_else(|| entry.into()));
     }
     let (header, signatures) = (empty.unverified_body(), empty.signatures().to_vec());
-    let Some(ties) = head.map else {
+    let Some((map, ties)) = map else {
         return Ok(UnverifiedLean::new(
             header.with_entries(entries),
             annex,
@@ -166,7 +163,7 @@ pub(super) fn read(
         ));
     };
     let midstate = Midstate::from_bytes(&ties.midstate).ok_or("its midstate is cut short")?;
-    let map = Map::new(header.with_entries(Vec::new()), entries)?;
+    let map = map.finish(header.with_entries(Vec::new()))?;
     let held = HeldMap::new(map, Hash256(ties.keys_root), midstate);
     Ok(UnverifiedLean::from_map(held, signatures))
 }

@@ -4,13 +4,16 @@
 
 use std::net::{SocketAddrV4, SocketAddrV6};
 
-use lanternway_format::{Form, LeanEntry, MAX_ENTRIES, Role, parts::Map};
+use lanternway_format::{
+    Entries, EntryView, LeanEntry, MAX_ENTRIES, Role,
+    parts::{Map, MapBuilder},
+};
 
 use crate::{
     DecodeError,
     adaptive::Number,
     coder::{Coder, Decoder, Encoder},
-    entries::Changes,
+    entries::{Changes, Fate},
     families::Renaming,
     model::Fields,
     newcomers,
@@ -25,82 +28,118 @@ const REHEARSED: usize = 64;
 const MAX_REHEARSED: usize = 512;
 
 pub(super) fn encode(encoder: &mut Encoder, old: &Map, new: &Map) -> Result<(), DecodeError> {
-    let renaming = Renaming::new(&old.body().entries, &new.body().entries);
-    let renamed = |entry| renaming.apply(entry);
-    let Pairing { successors, joined } = pair(old, new);
-    code_counts(encoder, old, new.entries().len(), joined.len())?;
+    let (old, new) = (old.entries(), new.entries());
+    let Pairing {
+        successors,
+        joined,
+        renaming,
+    } = pair(old, new);
+    let renamed = |position| renaming.apply(new.read(position));
+    let fate = |from: usize, to: usize| {
+        let (before, after) = (old.view(from), new.view(to));
+        let (weight, family) = (after.weight, &renaming.name(*after.family));
+        // A view has all of a relay, but lacks a cache's key.
+        if before.role == Role::Relay
+            && (EntryView { weight, ..before }) == (EntryView { family, ..after })
+        {
+            return Fate::Kept { weight };
+        }
+        Fate::between(&old.read(from), renamed(to))
+    };
+    code_counts(encoder, old, new.len(), joined.len())?;
 
-    let mut models = Models::new(old, joined.len())?;
-    let (mut base, mut passed, mut last) = (old.entries().zip(successors), 0, None);
+    let (mut models, mut passed) = (Models::new(old, joined.len())?, 0);
     for next in joined.into_iter().map(Some).chain([None]) {
-        let skip = next.map_or(base.len(), |(after, _)| {
-            models.code_skip(encoder, base.len(), after - passed)
+        let left = old.len() - passed;
+        let skip = next.map_or(left, |it| {
+            models.code_skip(encoder, left, it.after - passed)
         });
-        for (entry, successor) in base.by_ref().take(skip) {
-            last = successor.or(last);
-            let mut successor = successor.map(renamed);
-            if let Some(successor) = successor.as_mut().filter(|it| it.id != entry.id) {
-                successor.to_mut().id = entry.id;
-            }
-            let (changes, successor) = (&mut models.changes, successor.as_deref());
-            if changes.code_touched(encoder, entry, successor != Some(entry)) {
-                changes.code(encoder, &mut models.fields, entry, successor)?;
-            }
+        for (successor, from) in successors[passed..][..skip].iter().zip(passed..) {
+            let fate = successor.map_or(Fate::Gone, |to| fate(from, to as usize));
+            (models.changes).code(encoder, &mut models.fields, from, fate)?;
         }
         passed += skip;
-        if let Some((_, newcomer)) = next {
-            let like = last.replace(newcomer).map(renamed);
-            models.code_newcomer(encoder, like.as_deref(), Some(&renamed(newcomer)))?;
+        if let Some(Newcomer { position, .. }) = next {
+            let like = position.checked_sub(1).map(renamed);
+            models.code_newcomer(encoder, like.as_deref(), Some(&renamed(position)))?;
         }
     }
     Ok(())
 }
 
-/// The entries in map order, of which there may be `most`.
-pub(super) fn decode(
+/// The entries, of which there may be `most`.
+pub(super) fn decode<'a>(
     decoder: &mut Decoder<'_>,
-    old: &Map,
+    base: &'a Map,
     most: usize,
-) -> Result<Vec<LeanEntry>, DecodeError> {
+) -> Result<MapBuilder<'a>, DecodeError> {
+    let old = base.entries();
     let (total, newcomers) = code_counts(decoder, old, 0, 0)?;
     if total > most {
         return Err(DecodeError::Invalid("number of entries"));
     }
-    let mut models = Models::new(old, newcomers)?;
-    let (mut base, mut entries) = (old.entries(), Vec::with_capacity(total));
+    let (mut models, mut map) = (Models::new(old, newcomers)?, MapBuilder::after(base, total));
+    let (mut rest, mut last, mut gone) = (0..old.len(), None, 0);
     for left in (0..=newcomers).rev() {
         let skip = match left {
-            0 => base.len(),
-            _ => models.code_skip(decoder, base.len(), 0),
+            0 => rest.len(),
+            _ => models.code_skip(decoder, rest.len(), 0),
         };
-        if skip > base.len() {
+        if skip > rest.len() {
             return Err(DecodeError::Invalid("neighbour"));
         }
-        for entry in base.by_ref().take(skip) {
-            if models.changes.code_touched(decoder, entry, false) {
-                entries.extend((models.changes).code(decoder, &mut models.fields, entry, None)?);
-            } else {
-                entries.push(entry.clone());
+        for position in rest.by_ref().take(skip) {
+            match (models.changes).code(decoder, &mut models.fields, position, Fate::Gone)? {
+                Fate::Kept { weight } => {
+                    map.keep(position, weight);
+                    last = Some(Neighbour::Kept { position, weight });
+                }
+                Fate::Changed(entry) => {
+                    map.push(&entry);
+                    last = Some(Neighbour::Whole(entry.into_owned()));
+                }
+                Fate::Gone => gone += 1,
             }
         }
         if left > 0 {
-            entries.push(models.code_newcomer(decoder, entries.last(), None)?);
+            let like = last.map(|it| it.unpack(old));
+            let entry = models.code_newcomer(decoder, like.as_ref(), None)?;
+            map.push(&entry);
+            last = Some(Neighbour::Whole(entry));
         }
     }
-    if entries.len() != total {
+    if old.len() - gone + newcomers != total {
         return Err(DecodeError::Invalid("number of entries"));
     }
-    Ok(entries)
+    Ok(map)
+}
+
+/// The entry that was decoded last. It is unpacked only if a newcomer follows.
+enum Neighbour {
+    Kept { position: usize, weight: u32 },
+    Whole(LeanEntry),
+}
+
+impl Neighbour {
+    fn unpack(self, base: Entries<'_>) -> LeanEntry {
+        match self {
+            Self::Kept { position, weight } => {
+                let entry = base.read(position);
+                entry.revoted(entry.flags, weight)
+            }
+            Self::Whole(entry) => entry,
+        }
+    }
 }
 
 /// Codes how many entries there are, and how many of them are newcomers.
 fn code_counts(
     coder: &mut impl Coder,
-    old: &Map,
+    old: Entries<'_>,
     total: usize,
     newcomers: usize,
 ) -> Result<(usize, usize), DecodeError> {
-    let (mut number, held) = (Number::NEW, old.entries().len() as u64);
+    let (mut number, held) = (Number::NEW, old.len() as u64);
     let joined = number.code(coder, newcomers as u64);
     let left = number.code(coder, held.wrapping_sub((total - newcomers) as u64));
     let stayed = (held.checked_sub(left)).ok_or(DecodeError::Invalid("number of entries"))?;
@@ -112,31 +151,54 @@ fn code_counts(
     Ok(((stayed + joined) as usize, joined as usize))
 }
 
-struct Pairing<'a> {
-    /// What became of each entry of the base.
-    successors: Vec<Option<&'a LeanEntry>>,
-    /// Each newcomer, after so many of the base's entries.
-    joined: Vec<(usize, &'a LeanEntry)>,
+struct Pairing {
+    /// The new position of each entry of the base.
+    successors: Vec<Option<u32>>,
+    joined: Vec<Newcomer>,
+    renaming: Renaming,
 }
 
-fn pair<'a>(old: &Map, new: &'a Map) -> Pairing<'a> {
-    let (mut successors, mut joined) = (Vec::with_capacity(old.entries().len()), Vec::new());
-    let mut rest = new.entries().peekable();
-    for entry in old.entries() {
-        while let Some(next) = rest.next_if(|next| first_address(next) < first_address(entry)) {
-            joined.push((successors.len(), next));
+#[derive(Clone, Copy)]
+struct Newcomer {
+    position: usize,
+    /// How many of the base's entries come before it.
+    after: usize,
+}
+
+fn pair(old: Entries<'_>, new: Entries<'_>) -> Pairing {
+    let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
+    let mut family_before = |position: usize, entry: EntryView<'_>| {
+        while successors.len() < old.len() {
+            let (from, before) = (successors.len(), old.view(successors.len()));
+            if (first_address(before), before.role) == (first_address(entry), entry.role)
+                && (entry.role == Role::Relay || old.read(from).id == new.read(position).id)
+            {
+                successors.push(Some(position as u32));
+                return *before.family;
+            }
+            if first_address(entry) < first_address(before) {
+                break;
+            }
+            successors.push(None);
         }
-        successors.push(rest.next_if(|next| {
-            (first_address(next), next.role) == (first_address(entry), entry.role)
-                && (entry.role == Role::Relay || next.id == entry.id)
-        }));
+        let after = successors.len();
+        joined.push(Newcomer { position, after });
+        None
+    };
+    let renaming = Renaming::new(new.views().enumerate().filter_map(|(position, entry)| {
+        let before = family_before(position, entry);
+        Some(((*entry.family)?, before))
+    }));
+    successors.resize(old.len(), None);
+    Pairing {
+        successors,
+        joined,
+        renaming,
     }
-    joined.extend(rest.map(|next| (successors.len(), next)));
-    Pairing { successors, joined }
 }
 
 /// It ascends in map order, and a relay keeps it as its second address comes and goes.
-fn first_address(entry: &LeanEntry) -> (Option<SocketAddrV4>, Option<SocketAddrV6>) {
+fn first_address(entry: EntryView<'_>) -> (Option<SocketAddrV4>, Option<SocketAddrV6>) {
     (entry.ipv4, entry.ipv6.filter(|_| entry.ipv4.is_none()))
 }
 
@@ -150,18 +212,21 @@ struct Models<'a> {
 
 impl<'a> Models<'a> {
     /// If there are newcomers, the models first learn from an even sample of the base.
-    fn new(base: &'a Map, newcomers: usize) -> Result<Self, DecodeError> {
+    fn new(base: Entries<'a>, newcomers: usize) -> Result<Self, DecodeError> {
         let mut models = Self {
-            fields: Fields::in_form(Form::Map, &base.body().entries),
+            fields: Fields::after(base),
             changes: Changes::new(),
             newcomers: newcomers::Model::new(),
             skip: Number::NEW,
             blank: newcomers::blank(),
         };
         if newcomers > 0 {
-            let step = base.entries().len() / (REHEARSED + newcomers).min(MAX_REHEARSED) + 1;
-            for (like, entry) in base.entries().zip(base.entries().skip(1)).step_by(step) {
-                models.newcomers.rehearse(&mut models.fields, like, entry)?;
+            let step = base.len() / (REHEARSED + newcomers).min(MAX_REHEARSED) + 1;
+            for position in (1..base.len()).step_by(step) {
+                let (like, entry) = (base.read(position - 1), base.read(position));
+                models
+                    .newcomers
+                    .rehearse(&mut models.fields, &like, &entry)?;
             }
         }
         Ok(models)

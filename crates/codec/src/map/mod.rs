@@ -62,7 +62,7 @@ pub fn decode_held_within(
     let entries = entries::decode(&mut start.decoder, &old, start.ties.most_entries())?;
     start.decoder.finish()?;
 
-    let map = Map::new(LeanBody::clone(start.head.unverified_body()), entries)?;
+    let map = entries.finish(LeanBody::clone(start.head.unverified_body()))?;
     let map = HeldMap::new(map, start.ties.keys, start.ties.midstate);
     if map.ties().map != start.ties.map && !frame::IS_FUZZING {
         return Err(DecodeError::Mismatch);
@@ -105,7 +105,10 @@ impl<'a> Start<'a> {
         let body = base.map(|base| &**base.unverified_body());
         let base = crate::named_base(body, frame.summary.base)?.and(base);
         let blank = Body::default().map_header();
-        let old = base.map(|base| base.unverified_body().map_header());
+        let old = base.map(|base| match base.form() {
+            Form::List => base.unverified_body().map_header(),
+            Form::Map => base.unverified_body().with_entries(Vec::new()),
+        });
         let (old, digest) = (
             old.as_ref().unwrap_or(&blank),
             base.map(UnverifiedLean::digest),

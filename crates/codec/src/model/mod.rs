@@ -11,7 +11,7 @@ pub(crate) mod weight;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use lanternway_format::{
-    ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, PublicKey, Role, Word,
+    Entries, ExitPolicy, Extension, Fingerprint, Flags, Form, LeanEntry, PublicKey, Role, Word,
 };
 
 use self::shared::Shared;
@@ -68,7 +68,7 @@ impl Likeness {
 /// The models of all fields, which changed entries and newcomers share.
 pub(crate) struct Fields<'a> {
     pub(crate) form: Form,
-    pub(crate) base: &'a [LeanEntry],
+    pub(crate) base: Entries<'a>,
     pub(crate) flags: flags::Model,
     pub(crate) ipv4: ipv4::Model,
     pub(crate) ipv6: ipv6::Model,
@@ -88,10 +88,14 @@ pub(crate) struct Fields<'a> {
 impl<'a> Fields<'a> {
     /// Models that have seen nothing.
     pub(crate) fn new(base: &'a [LeanEntry]) -> Self {
-        Self::in_form(Form::List, base)
+        Self::after(Entries::List(base))
     }
 
-    pub(crate) fn in_form(form: Form, base: &'a [LeanEntry]) -> Self {
+    pub(crate) fn after(base: Entries<'a>) -> Self {
+        let form = match base {
+            Entries::List(_) => Form::List,
+            Entries::Map(_) => Form::Map,
+        };
         Self {
             form,
             base,
@@ -99,10 +103,10 @@ impl<'a> Fields<'a> {
             ipv4: ipv4::Model::new(),
             ipv6: ipv6::Model::new(),
             weight: weight::Model::new(),
-            version: Shared::with_base(base, |entry| &entry.version),
-            policy: Shared::with_base(base, |entry| &entry.policy),
-            family: Shared::with_base(base, |entry| &entry.family),
-            extension: Shared::with_base(base, |entry| &entry.extension),
+            version: Shared::with_base(base, |base, index| base.view(index).version),
+            policy: Shared::with_base(base, |base, index| base.view(index).policy),
+            family: Shared::with_base(base, |base, index| base.view(index).family),
+            extension: Shared::with_base(base, |base, index| base.view(index).extension),
             policies: policy::Model::new(form),
             has_family: Bit::NEW,
             new_families: 0,

@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use lanternway_format::{LeanEntry, Word};
+use lanternway_format::{Entries, Word};
 
 use super::Likeness;
 use crate::{
@@ -12,12 +12,12 @@ use crate::{
     coder::Coder,
 };
 
-type Field<T> = fn(&LeanEntry) -> &T;
+type Field<T> = for<'a> fn(Entries<'a>, usize) -> &'a T;
 
 /// A value is that of the like entry, one sent before, that of an entry of the base, or new.
 pub(crate) struct Shared<'a, T> {
     /// The base's entries, and which of their fields this is. It is absent if there are none.
-    base: Option<(&'a [LeanEntry], Field<T>)>,
+    base: Option<(Entries<'a>, Field<T>)>,
     sent: Vec<T>,
     /// The encoder's index of `sent`.
     numbers: HashMap<T, usize>,
@@ -33,7 +33,7 @@ pub(crate) struct Shared<'a, T> {
 }
 
 impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
-    pub(crate) fn with_base(base: &'a [LeanEntry], field: Field<T>) -> Self {
+    pub(crate) fn with_base(base: Entries<'a>, field: Field<T>) -> Self {
         Self {
             base: (!base.is_empty()).then_some((base, field)),
             ..Self::new()
@@ -84,9 +84,11 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
         let value = if let Some((base, field)) = self.base
             && self.in_base.code(coder, holder.is_some())
         {
-            let holder =
-                base.get(self.holder_index.code(coder, holder.unwrap_or(0) as u64) as usize);
-            field(holder.ok_or(DecodeError::Invalid("reference to the base"))?).clone()
+            let holder = self.holder_index.code(coder, holder.unwrap_or(0) as u64);
+            if holder >= base.len() as u64 {
+                return Err(DecodeError::Invalid("reference to the base"));
+            }
+            field(base, holder as usize).clone()
         } else {
             spell(coder, new)?
         };
@@ -119,8 +121,8 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
             return Some(*index);
         }
         let ((base, field), mut previous) = (self.base?, None);
-        for entry in LeanEntry::walk(&base[self.indexed..]) {
-            let (held, index) = (field(entry), self.indexed);
+        for index in self.indexed..base.len() {
+            let held = field(base, index);
             self.indexed += 1;
             // Most entries have the commonest value, and comparing is cheaper than hashing.
             if previous.replace(held) != Some(held) {

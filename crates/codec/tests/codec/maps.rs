@@ -143,7 +143,7 @@ fn a_signed_head_gives_only_its_own_entries_and_bounds_the_number_of_false_ones(
         (1001, DecodeError::Mismatch),
         (2000, DecodeError::Invalid("number of entries")),
     ] {
-        let entry = signed.unverified_body().entries[0].clone();
+        let entry = signed.entries().lend(0).clone();
         let others = Map::new(signed.unverified_body().map_header(), vec![entry; entries]);
         let others = HeldMap::new(others.unwrap(), ties.keys, ties.midstate.clone());
         let hash = others.ties().map;

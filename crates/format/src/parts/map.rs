@@ -1,18 +1,19 @@
 //! The map: all that choosing a path or a cache needs, which is every field but relays' ids and keys.
 
+mod builder;
+mod table;
+
 use std::{
-    borrow::Borrow,
+    fmt,
     net::{SocketAddr, SocketAddrV4},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
-use foldhash::{HashMap, HashMapExt as _};
-
-use super::EntryKeys;
+pub use self::builder::MapBuilder;
+use self::table::Table;
 use crate::{
-    ExitPolicy, Extension, Fingerprint, Hash256, LeanBody, LeanEntry, MAX_ENTRIES, PublicKey, Role,
-    Word,
-    text::{self, Hashed, Sink},
+    Entries, EntryView, Fingerprint, Hash256, LeanBody, LeanEntry, LeanFields, MAX_ENTRIES,
+    PublicKey, Role,
 };
 
 /// How every stand-in id starts. It is spelled `unknown+`.
@@ -23,40 +24,28 @@ const STAND_IN: [u8; 6] = [0xba, 0x79, 0x27, 0xa3, 0x09, 0xfe];
 const NO_KEY: PublicKey = PublicKey(*b"no key: ask this relay for proof");
 /// A stand-in ends with a rank of so many bits.
 const RANK_BITS: u32 = 24;
+/// Room for lent entries is made for so many at a time. Until then it takes a byte for each.
+const SHELF_ENTRIES: usize = 16;
 
 /// A document's header and entries, without what relays prove themselves.
 ///
-/// It is a [`LeanBody`], so that one piece of code chooses from a list and from a map. Caches are whole. A relay
-/// [lacks its keys](LeanEntry::lacks_keys), and has a *stand-in* id, made of its address.
+/// Caches are whole. A relay [lacks its keys](LeanEntry::lacks_keys), and has a *stand-in* id, made of its address.
+/// Relays are held packed, and are read through [`entries`](Self::entries). See `journal/a-packed-map.md`.
 ///
 /// *Map order* is by IPv4 address and port, then by IPv6 address and port, then by true id. An absent address comes
 /// first. An entry's index in that order is its *position*. Cloning is cheap.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Map {
-    /// Stand-ins ascend in map order, so the relays are in that order here too.
+#[derive(Clone)]
+pub struct Map(Arc<Packed>);
+
+struct Packed {
     body: Arc<LeanBody>,
-    /// In map order.
-    caches: Arc<[Placed]>,
+    table: Table,
+    /// Each family's name, by its number in the table.
+    families: Vec<Option<Fingerprint>>,
+    lent: Vec<OnceLock<Box<Shelf>>>,
 }
 
-/// All that a [`Map`] has beside its body, for one who keeps bodies in a form of its own.
-#[derive(Clone, Debug)]
-pub struct CachePlaces(Arc<[Placed]>);
-
-impl CachePlaces {
-    /// The map that they came from, given a body that equals its own.
-    pub fn into_map(self, body: Arc<LeanBody>) -> Map {
-        let caches = self.0;
-        Map { body, caches }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Placed {
-    position: usize,
-    /// Among the body's entries.
-    index: usize,
-}
+type Shelf = [OnceLock<LeanEntry>; SHELF_ENTRIES];
 
 /// Why entries are no map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,80 +62,67 @@ pub enum MapError {
 impl Map {
     /// That of a whole list.
     pub fn of(list: &LeanBody) -> Self {
-        let entries = super::in_map_order(&list.entries).map(|entry| entry.into_owned());
-        Self::arrange(list.map_header(), entries.collect())
+        let mut map = MapBuilder::new(list.entries.len());
+        super::in_map_order(&list.entries).for_each(|entry| map.push(&entry));
+        Self::arrange(list.map_header(), map.into_table())
     }
 
-    /// From a [header](crate::Body::map_header) and entries in map order. A family may have any name that only its
-    /// members share. Relays' ids, onion keys and following lines are dropped, since the hash doesn't cover them.
+    /// From a [header](crate::Body::map_header) and entries, as a [`MapBuilder`] takes them.
     pub fn new(header: LeanBody, entries: Vec<LeanEntry>) -> Result<Self, MapError> {
-        if entries.len() > MAX_ENTRIES {
+        let mut map = MapBuilder::new(entries.len());
+        entries.into_iter().for_each(|entry| map.push(&entry));
+        map.finish(header)
+    }
+
+    fn checked(header: LeanBody, table: Table) -> Result<Self, MapError> {
+        if table.rows.len() > MAX_ENTRIES {
             return Err(MapError::TooLarge);
         }
-        if !entries.is_sorted_by_key(|entry| address_number(entry.ipv4)) {
+        if !table.rows.is_sorted_by_key(|row| address_number(row.ipv4)) {
             return Err(MapError::Order);
         }
-        let map = Self::arrange(header, entries);
-        let is_distinct = map.body.entries.is_sorted_by(|a, b| a.id < b.id);
+        let map = Self::arrange(header, table);
+        let caches = &map.body().entries;
+        let is_distinct = caches.is_sorted_by(|a, b| a.id < b.id)
+            && (caches.iter()).all(|cache| map.position_of_relay(cache.id).is_none());
         is_distinct.then_some(map).ok_or(MapError::RepeatedId)
     }
 
-    fn arrange(mut body: LeanBody, mut entries: Vec<LeanEntry>) -> Self {
-        let (mut caches, mut position) = (Vec::new(), 0);
-        for tied in entries.chunk_by_mut(|a, b| a.ipv4 == b.ipv4) {
-            for (entry, rank) in tied.iter_mut().zip(0..) {
-                match entry.role {
-                    Role::Relay => entry.drop_keys(rank),
-                    Role::Cache => caches.push((position, entry.id)),
-                }
-                position += 1;
-            }
-        }
-        // The relays are in order already, which a stable sort makes use of.
-        entries.sort_by_key(|entry| u128::from_be_bytes(entry.id.0));
-        LeanEntry::name_families(&mut entries);
-        let place = |(position, id)| Placed {
-            position,
-            index: entries.partition_point(|entry| entry.id < id),
-        };
-        let caches = caches.into_iter().map(place).collect();
-        body.entries = entries;
-        Self {
+    fn arrange(mut body: LeanBody, mut table: Table) -> Self {
+        let families = table.name_families();
+        body.entries = (table.caches.iter().map(|cache| cache.entry.clone())).collect();
+        body.entries.sort_unstable_by_key(|entry| entry.id);
+        Self(Arc::new(Packed {
             body: Arc::new(body),
-            caches,
-        }
+            lent: vec![OnceLock::new(); table.rows.len().div_ceil(SHELF_ENTRIES)],
+            table,
+            families,
+        }))
     }
 
-    /// Its header, and its entries in order of id.
+    /// Its header, and its caches in order of id. It has no relays.
     pub fn body(&self) -> &Arc<LeanBody> {
-        &self.body
+        &self.0.body
     }
 
-    /// Where its caches are.
-    pub fn cache_places(&self) -> CachePlaces {
-        CachePlaces(self.caches.clone())
-    }
-
-    /// Its entries, in map order.
-    pub fn entries(&self) -> impl ExactSizeIterator<Item = &LeanEntry> {
-        let (mut relays, mut caches) = (self.body.relays(), self.caches.iter().peekable());
-        (0..self.body.entries.len()).map(move |position| {
-            match caches.next_if(|cache| cache.position == position) {
-                Some(cache) => &self.body.entries[cache.index],
-                None => relays.next().expect("an entry is a cache or a relay"),
-            }
-        })
+    /// Its relays and caches, in map order.
+    #[inline]
+    pub fn entries(&self) -> Entries<'_> {
+        Entries::Map(self)
     }
 
     /// The position of the entry that has this id here, where its [`KeyProof`](super::KeyProof) must hold.
     pub fn position(&self, id: Fingerprint) -> Option<usize> {
-        let index = (self.body.entries).binary_search_by_key(&id, |entry| entry.id);
-        let (index, caches) = (index.ok()?, self.caches.iter());
-        if let Some(cache) = caches.clone().find(|cache| cache.index == index) {
-            return Some(cache.position);
-        }
-        let among_relays = index - caches.clone().filter(|it| it.index < index).count();
-        Some(caches.fold(among_relays, |at, it| at + usize::from(it.position <= at)))
+        let mut caches = self.0.table.caches.iter();
+        (self.position_of_relay(id)).or_else(|| Some(caches.find(|it| it.entry.id == id)?.position))
+    }
+
+    fn position_of_relay(&self, id: Fingerprint) -> Option<usize> {
+        let rest = u128::from_be_bytes(id.0) & u128::MAX >> (8 * STAND_IN.len());
+        let first = self.0.table.first_at((rest >> RANK_BITS) as u64);
+        let position = first + (rest % (1 << RANK_BITS)) as usize;
+        let is_relay = position < self.count() && self.view(position).role == Role::Relay;
+        (is_relay && self.0.table.id(position) == id).then_some(position)
     }
 
     /// The relays whose [first address](LeanEntry::address) is this one.
@@ -155,16 +131,83 @@ impl Map {
             SocketAddr::V4(address) => Some(address),
             SocketAddr::V6(_) => None,
         };
-        let (first, last) = (stand_in(ipv4, 0), stand_in(ipv4, (1 << RANK_BITS) - 1));
-        let entries = &self.body.entries;
-        (entries[entries.partition_point(|entry| entry.id < first)..].iter())
-            .take_while(move |entry| entry.id <= last)
-            .filter(move |entry| entry.role == Role::Relay && entry.address() == Some(address))
+        let is_at = move |entry: EntryView<'_>| {
+            entry.role == Role::Relay
+                && (ipv4.is_some() || entry.ipv6.map(SocketAddr::V6) == Some(address))
+        };
+        (self.0.table.first_at(address_number(ipv4))..self.count())
+            .take_while(move |position| self.view(*position).ipv4 == ipv4)
+            .filter(move |position| is_at(self.view(*position)))
+            .map(|position| self.lend(position))
     }
 
     /// The SHA-256 of its bytes.
     pub fn hash(&self) -> Hash256 {
-        hash(self.entries())
+        self.0.table.hash()
+    }
+
+    #[inline]
+    pub(crate) fn count(&self) -> usize {
+        self.0.table.rows.len()
+    }
+
+    #[inline(always)]
+    pub(crate) fn view(&self, position: usize) -> EntryView<'_> {
+        let table = &self.0.table;
+        if let Some(cache) = table.cache_at(position) {
+            return EntryView::of(cache);
+        }
+        let row = &table.rows[position];
+        let traits = table.traits_of(row);
+        EntryView {
+            role: Role::Relay,
+            flags: traits.flags,
+            weight: row.weight,
+            ipv4: row.ipv4,
+            ipv6: table.ipv6_of(row),
+            family: &self.0.families[row.family as usize],
+            version: &traits.version,
+            policy: &traits.policy,
+            extension: &traits.words,
+        }
+    }
+
+    pub(crate) fn unpack(&self, position: usize) -> LeanEntry {
+        if let Some(cache) = self.0.table.cache_at(position) {
+            return cache.clone();
+        }
+        let relay = self.view(position);
+        let fields = LeanFields {
+            id: self.0.table.id(position),
+            onion_key: NO_KEY,
+            ipv4: relay.ipv4,
+            ipv6: relay.ipv6,
+            version: relay.version.clone(),
+            policy: relay.policy.clone(),
+            family: *relay.family,
+            extension: relay.extension.clone(),
+        };
+        LeanEntry::new(relay.role, relay.flags, relay.weight, fields)
+    }
+
+    pub(crate) fn lend(&self, position: usize) -> &LeanEntry {
+        let shelf = self.0.lent[position / SHELF_ENTRIES].get_or_init(Box::default);
+        shelf[position % SHELF_ENTRIES].get_or_init(|| self.unpack(position))
+    }
+}
+
+impl PartialEq for Map {
+    fn eq(&self, other: &Self) -> bool {
+        self.body() == other.body() && self.entries().read_all().eq(other.entries().read_all())
+    }
+}
+
+impl Eq for Map {}
+
+impl fmt::Debug for Map {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let entries = self.entries().read_all();
+        f.debug_list().entry(self.body()).entries(entries).finish()
     }
 }
 
@@ -174,26 +217,11 @@ impl LeanEntry {
     pub fn lacks_keys(&self) -> bool {
         self.role == Role::Relay && self.id.0.starts_with(&STAND_IN) && self.onion_key == NO_KEY
     }
-
-    /// `rank` counts the earlier entries with the same IPv4 address and port, or with none.
-    fn drop_keys(&mut self, rank: u32) {
-        let stand_ins = (stand_in(self.ipv4, rank), NO_KEY);
-        // One that comes from an earlier map stays shared with it.
-        if (self.id, self.onion_key) != stand_ins {
-            let fields = &mut **self;
-            (fields.id, fields.onion_key) = stand_ins;
-        }
-        let (_, lines) = self.extension.words_and_lines();
-        if !lines.is_empty() {
-            let text = self.extension.as_str();
-            self.extension = (text[..text.len() - lines.len()].parse())
-                .expect("an extension stays one without its lines");
-        }
-    }
 }
 
-fn stand_in(ipv4: Option<SocketAddrV4>, rank: u32) -> Fingerprint {
-    let number = u128::from(address_number(ipv4)) << RANK_BITS | u128::from(rank);
+/// `rank` counts the earlier entries with the same IPv4 address and port, or with none.
+fn stand_in(ipv4: Option<SocketAddrV4>, rank: usize) -> Fingerprint {
+    let number = u128::from(address_number(ipv4)) << RANK_BITS | rank as u128;
     let mut id = Fingerprint(number.to_be_bytes());
     id.0[..STAND_IN.len()].copy_from_slice(&STAND_IN);
     id
@@ -219,103 +247,4 @@ pub(super) fn order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = usiz
         });
     }
     order.into_iter().map(|(_, index)| index)
-}
-
-/// The SHA-256 of the map of these entries, which are in map order. Every list and text there has its length, and
-/// every address says whether it is present. Otherwise a cache could pass one map off as another, such as by
-/// giving relays the address `[::]:0`.
-pub(super) fn hash(entries: impl ExactSizeIterator<Item = impl Borrow<LeanEntry>>) -> Hash256 {
-    let (mut traits, mut families) = (HashMap::new(), HashMap::new());
-    // Entries share their policies. A text kept for each would let a short map fill the memory.
-    let (mut first_users, mut caches) = (Vec::new(), Vec::new());
-    let (digest, _) = Hashed::of(|out| {
-        put_length(entries.len(), out.buffer());
-        for entry in entries {
-            let entry = entry.borrow();
-            let traits = *traits.entry(Traits::of(entry)).or_insert_with(|| {
-                first_users.push(entry.clone());
-                first_users.len() as u32 - 1
-            });
-            let next = families.len() as u32 + 1;
-            let family = (entry.family).map_or(0, |name| *families.entry(name).or_insert(next));
-            let out = out.buffer();
-            write_addresses(entry, out);
-            for number in [entry.weight, family, traits] {
-                out.extend(number.to_be_bytes());
-            }
-            if entry.role == Role::Cache {
-                caches.push(entry.clone());
-            }
-        }
-        put_strings(&first_users, text::write_traits, out);
-        put_strings(
-            &caches,
-            |cache, leaf| *leaf = EntryKeys::of(cache).leaf().concat(),
-            out,
-        );
-    });
-    Hash256(digest.0)
-}
-
-/// Two entries have the same text for their traits just if these are equal.
-#[derive(PartialEq, Eq, Hash)]
-struct Traits {
-    is_cache: bool,
-    flags: u8,
-    version: Word,
-    policy: ExitPolicy,
-    words: Extension,
-}
-
-impl Traits {
-    fn of(entry: &LeanEntry) -> Self {
-        Self {
-            is_cache: entry.role == Role::Cache,
-            flags: entry.flags.bits(),
-            version: entry.version.clone(),
-            policy: entry.policy.clone(),
-            words: without_lines(&entry.extension),
-        }
-    }
-}
-
-fn without_lines(extension: &Extension) -> Extension {
-    match extension.as_str().split_once('\n') {
-        Some((words, _)) => words
-            .parse()
-            .expect("an extension stays one without its lines"),
-        None => extension.clone(),
-    }
-}
-
-fn write_addresses(entry: &LeanEntry, out: &mut Vec<u8>) {
-    out.push(entry.ipv4.is_some().into());
-    if let Some(address) = entry.ipv4 {
-        out.extend(address.ip().octets());
-        out.extend(address.port().to_be_bytes());
-    }
-    out.push(entry.ipv6.is_some().into());
-    if let Some(address) = entry.ipv6 {
-        out.extend(address.ip().octets());
-        out.extend(address.port().to_be_bytes());
-    }
-}
-
-/// Writes a list with a string for each entry.
-fn put_strings(
-    entries: &[LeanEntry],
-    spell: impl Fn(&LeanEntry, &mut Vec<u8>),
-    out: &mut impl Sink,
-) {
-    put_length(entries.len(), out.buffer());
-    let mut string = Vec::new();
-    for entry in entries {
-        spell(entry, &mut string);
-        put_length(string.len(), out.buffer());
-        out.buffer().append(&mut string);
-    }
-}
-
-fn put_length(length: usize, out: &mut Vec<u8>) {
-    out.extend((length as u32).to_be_bytes());
 }

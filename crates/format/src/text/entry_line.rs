@@ -16,29 +16,19 @@ use crate::{Extension, FieldError, Flags, Height, LeanEntry, LeanFields, Role};
 static FLAGS: LazyLock<[String; 256]> =
     LazyLock::new(|| std::array::from_fn(|bits| Flags::from_bits_truncate(bits as u8).to_string()));
 
-pub(super) fn write(entry: &LeanFields, out: &mut Vec<u8>) {
+pub(super) fn write(entry: &LeanEntry, out: &mut Vec<u8>) {
     let (_, unknown) = entry.extension.parts();
     let mut line = Line::start(out, entry.role.keyword());
     line.base64(&entry.id.0);
     line.base64(&entry.onion_key.0);
     line.optional(entry.ipv4, Line::ipv4);
     line.optional(entry.ipv6, Line::ipv6);
-    line.all_flags(entry);
+    line.all_flags(entry.flags, &entry.extension);
     line.number(entry.weight);
     line.text(entry.version.as_str().as_bytes());
     line.text(entry.policy.as_str().as_bytes());
     line.optional(entry.family, |line, id| line.base64(&id.0));
     line.end(unknown);
-}
-
-/// Writes the words of an entry's line that many entries share, with no line end.
-pub(crate) fn write_traits(entry: &LeanEntry, out: &mut Vec<u8>) {
-    let mut line = Line::start(out, entry.role.keyword());
-    line.all_flags(entry);
-    line.text(entry.version.as_str().as_bytes());
-    line.text(entry.policy.as_str().as_bytes());
-    let (words, _) = entry.extension.words_and_lines();
-    out.extend_from_slice(words.as_bytes());
 }
 
 pub(super) fn read(role: Role, fields: &mut Fields<'_>) -> Result<LeanEntry, FieldError> {
@@ -55,27 +45,25 @@ pub(super) fn read(role: Role, fields: &mut Fields<'_>) -> Result<LeanEntry, Fie
             (extension.known_flags().unwrap_or_default(), extension)
         }
     };
-    Ok(LeanEntry::from(LeanFields {
-        role,
+    let fields = LeanFields {
         id,
         onion_key,
         ipv4,
         ipv6,
-        flags,
-        weight,
         version,
         policy,
         family,
         extension,
-    }))
+    };
+    Ok(LeanEntry::new(role, flags, weight, fields))
 }
 
 /// Appends a line to a text. Each method but the first and last appends a space and a field.
-pub(super) struct Line<'a>(&'a mut Vec<u8>);
+pub(crate) struct Line<'a>(&'a mut Vec<u8>);
 
 impl<'a> Line<'a> {
     #[inline]
-    pub(super) fn start(out: &'a mut Vec<u8>, keyword: &str) -> Self {
+    pub(crate) fn start(out: &'a mut Vec<u8>, keyword: &str) -> Self {
         out.extend_from_slice(keyword.as_bytes());
         Self(out)
     }
@@ -89,7 +77,7 @@ impl<'a> Line<'a> {
     }
 
     #[inline]
-    pub(super) fn text(&mut self, text: &[u8]) {
+    pub(crate) fn text(&mut self, text: &[u8]) {
         self.0.push(b' ');
         self.0.extend_from_slice(text);
     }
@@ -100,9 +88,9 @@ impl<'a> Line<'a> {
     }
 
     #[inline]
-    fn all_flags(&mut self, entry: &LeanFields) {
-        match entry.extension.parts() {
-            ("", _) => self.flags(entry.flags),
+    pub(crate) fn all_flags(&mut self, flags: Flags, extension: &Extension) {
+        match extension.parts() {
+            ("", _) => self.flags(flags),
             (list, _) => self.text(list.as_bytes()),
         }
     }

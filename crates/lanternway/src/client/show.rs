@@ -114,7 +114,7 @@ impl Shown {
         let random = body.random.ok_or(ChoiceError::NoRandomValue)?;
         let whole = |id| self.whole.as_ref()?.unverified_body().find(id);
         let relays = random
-            .responsible(body.relays(), key.as_bytes())
+            .responsible(self.lean.entries(), key.as_bytes())
             .take(RESPONSIBLE_RELAYS);
         Ok(relays.map(|line| Row::new(line, whole(line.id))).collect())
     }
@@ -122,7 +122,7 @@ impl Shown {
     fn rows(&self, with_annex: bool) -> impl Iterator<Item = Row<'_>> {
         let whole = self.whole.iter().filter(move |_| with_annex);
         let mut whole = whole.flat_map(|whole| &whole.unverified_body().entries);
-        let lines = self.lean.unverified_body().entries.iter();
+        let lines = self.lean.entries().lend_all();
         lines.map(move |line| Row::new(line, whole.next()))
     }
 }

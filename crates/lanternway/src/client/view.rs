@@ -81,7 +81,7 @@ impl Summary {
             period: document.period(),
             digest: document.digest(),
             signatures: document.signatures().len(),
-            relays: document.body().relays().count(),
+            relays: document.entries().relays().count(),
             valid_until: document.body().valid_until.to_string(),
             stale,
             form: document.form(),
@@ -93,7 +93,11 @@ impl<'a> Header<'a> {
     pub fn new(document: &'a UnverifiedLean) -> Self {
         let body = document.unverified_body();
         let mut flags = BTreeMap::new();
-        for name in body.relays().flat_map(|relay| relay.flags.names()) {
+        for name in document
+            .entries()
+            .relays()
+            .flat_map(|relay| relay.flags.names())
+        {
             *flags.entry(name).or_default() += 1;
         }
         let handovers = body.handovers.iter().map(|handover| {
@@ -129,7 +133,7 @@ impl<'a> Header<'a> {
             position_weights: body.position_weights,
             handovers: handovers.collect(),
             signing_keys: body.keys.iter().map(signing_key).collect(),
-            relays: body.relays().count(),
+            relays: document.entries().relays().count(),
             caches: body.caches().count(),
             flags,
         }

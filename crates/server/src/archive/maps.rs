@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use lanternway_codec::encode_map;
 use lanternway_format::parts::Map;
-use lanternway_format::{Digest, Document, Period, STALE_PERIODS, UnverifiedLean};
+use lanternway_format::{Document, Period, STALE_PERIODS, UnverifiedLean};
 
 use super::shared::{DOCUMENTS_IN_MEMORY, Shared};
 use super::{Archive, Form, Item};
@@ -69,24 +69,8 @@ impl Shared {
         let Some(base) = base else {
             return Some(encode_map(None, &map));
         };
-        let (base, digest) = self.base_map(base)?;
-        Some(encode_map(Some((&base, digest)), &map))
-    }
-
-    /// Only the first call for a period sorts its list by address.
-    fn base_map(&self, period: Period) -> Option<(Map, Digest)> {
-        if let Some((body, (places, digest))) = self.past().maps.get(period) {
-            return Some((places.into_map(body), digest));
-        }
-        let (list, digest) = self.read_lean(period)?;
-        let map = Map::of(&list);
-        self.keep_map(&map, digest);
-        Some((map, digest))
-    }
-
-    fn keep_map(&self, map: &Map, digest: Digest) {
-        let note = (map.cache_places(), digest);
-        self.past().maps.add(map.body().clone(), note);
+        let (list, digest) = self.read_lean(base)?;
+        Some(encode_map(Some((&Map::of(&list), digest)), &map))
     }
 
     fn map(&self, period: Period) -> Option<UnverifiedLean> {
@@ -99,8 +83,6 @@ impl Shared {
             // Its `parts` line is false, so clients that ask again get the list.
             None => self.index().maps.0.remove(&period),
         };
-        let map = map?;
-        self.keep_map(map.map()?, map.digest());
-        Some(map)
+        map
     }
 }

@@ -6,24 +6,25 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternway_format::{Flags, LeanBody, LeanEntry, LeanFields, Period};
+use lanternway_format::{Digest, Flags, LeanBody, LeanEntry, Period};
 
 /// A usual week of 80,000 relays keeps a seventh of this. It is about 100 MB.
 const MAX_KEPT_ENTRIES: usize = 500_000;
 
-/// Bodies by period, each with a note of type `N`.
-pub(super) struct Past<N> {
-    newest: Option<(Arc<LeanBody>, N)>,
-    steps: BTreeMap<Period, Step<N>>,
+/// Bodies by period, each with its document's digest.
+#[derive(Default)]
+pub(super) struct Past {
+    newest: Option<(Arc<LeanBody>, Digest)>,
+    steps: BTreeMap<Period, Step>,
     /// Old bodies mostly come latest first, so the next is compared with this one.
     last_added: Option<Arc<LeanBody>>,
 }
 
 /// How to make a body from that of a later period.
-struct Step<N> {
+struct Step {
     from: Period,
     header: LeanBody,
-    note: N,
+    digest: Digest,
     splices: Vec<Splice>,
     /// They apply after the splices.
     tweaks: Vec<Tweak>,
@@ -50,18 +51,8 @@ struct Row<'a> {
     tweak: Option<&'a Tweak>,
 }
 
-impl<N> Default for Past<N> {
-    fn default() -> Self {
-        Self {
-            newest: None,
-            steps: BTreeMap::new(),
-            last_added: None,
-        }
-    }
-}
-
-impl<N: Clone> Past<N> {
-    pub(super) fn get(&self, period: Period) -> Option<(Arc<LeanBody>, N)> {
+impl Past {
+    pub(super) fn get(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
         let newest @ (body, _) = self.newest.as_ref()?;
         if body.period == period {
             return Some(newest.clone());
@@ -76,21 +67,21 @@ impl<N: Clone> Past<N> {
         }
         let rows = LeanEntry::walk_by(&rows, |row| Some(row.entry));
         let entries = rows.map(|row| row.to_entry()).collect();
-        Some((last.header.with_entries(entries).into(), last.note.clone()))
+        Some((last.header.with_entries(entries).into(), last.digest))
     }
 
-    pub(super) fn add(&mut self, body: Arc<LeanBody>, note: N) {
+    pub(super) fn add(&mut self, body: Arc<LeanBody>, digest: Digest) {
         let Some((newest, _)) = self.newest.clone() else {
-            self.newest = Some((body, note));
+            self.newest = Some((body, digest));
             return;
         };
         let last_added = self.last_added.take();
         if body.period > newest.period {
-            let (_, old_note) = self
+            let (_, old_digest) = self
                 .newest
-                .replace((body.clone(), note))
+                .replace((body.clone(), digest))
                 .expect("just seen");
-            let step = Step::between(&body, &newest, old_note);
+            let step = Step::between(&body, &newest, old_digest);
             self.steps.insert(newest.period, step);
         } else if body.period < newest.period {
             let nearest = self.steps.range(body.period.next()..).next();
@@ -98,7 +89,7 @@ impl<N: Clone> Past<N> {
                 let at_hand = last_added.filter(|last| last.period == period);
                 at_hand.or_else(|| Some(self.get(period)?.0))
             });
-            let step = Step::between(&later.unwrap_or(newest), &body, note);
+            let step = Step::between(&later.unwrap_or(newest), &body, digest);
             self.steps.insert(body.period, step);
             self.last_added = Some(body);
         }
@@ -121,8 +112,8 @@ impl<N: Clone> Past<N> {
     }
 }
 
-impl<N> Step<N> {
-    fn between(from: &LeanBody, to: &LeanBody, note: N) -> Self {
+impl Step {
+    fn between(from: &LeanBody, to: &LeanBody, digest: Digest) -> Self {
         let (mut splices, mut tweaks, mut kept) = (Vec::new(), Vec::new(), 0);
         let mut splice = |kept: &mut u32, removes, added: Option<&LeanEntry>| {
             splices.push(Splice {
@@ -133,15 +124,12 @@ impl<N> Step<N> {
         };
         let mut rest = from.entries.iter().peekable();
         for (entry, index) in to.entries.iter().zip(0..) {
-            if rest.next_if(|old| old.is_shared_with(entry)).is_some() {
-                kept += 1;
-                continue;
-            }
-            while rest.next_if(|old| old.id < entry.id).is_some() {
+            let shared = rest.next_if(|old| old.is_shared_with(entry));
+            while shared.is_none() && rest.next_if(|old| old.id < entry.id).is_some() {
                 splice(&mut kept, true, None);
             }
-            match rest.next_if(|old| old.id == entry.id) {
-                Some(old) if old.onion_key == entry.onion_key && old.has_settings_of(entry) => {
+            match shared.or_else(|| rest.next_if(|old| old.id == entry.id)) {
+                Some(old) if old.differs_only_by_votes(entry) => {
                     let (weight, flags) = (entry.weight, entry.flags);
                     if (old.weight, old.flags) != (weight, flags) {
                         tweaks.push(Tweak {
@@ -162,7 +150,7 @@ impl<N> Step<N> {
         Self {
             from: from.period,
             header: to.with_entries(Vec::new()),
-            note,
+            digest,
             splices,
             tweaks,
         }
@@ -190,11 +178,7 @@ impl<'a> Row<'a> {
 
     fn to_entry(self) -> LeanEntry {
         match self.tweak {
-            Some(&Tweak { weight, flags, .. }) => LeanEntry::from(LeanFields {
-                weight,
-                flags,
-                ..LeanFields::clone(self.entry)
-            }),
+            Some(&Tweak { weight, flags, .. }) => self.entry.revoted(flags, weight),
             None => self.entry.clone(),
         }
     }

@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use lanternway_codec::{encode_annex, encode_from, encode_with_lean};
-use lanternway_format::parts::CachePlaces;
 use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
@@ -30,19 +29,12 @@ pub(super) struct Shared {
     pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
-    pub(super) past: Mutex<Pasts>,
+    pub(super) past: Mutex<Past>,
     /// The periods whose write failed. It is held throughout an insertion.
     pub(super) unwritten: Mutex<BTreeSet<Period>>,
     /// Apart from those, whose lock is held for as long as a write takes.
     pub(super) has_write_failed: AtomicBool,
     pub(super) newest: watch::Sender<Option<Period>>,
-}
-
-/// Each body has its document's digest.
-#[derive(Default)]
-pub(super) struct Pasts {
-    pub(super) lists: Past<Digest>,
-    pub(super) maps: Past<(CachePlaces, Digest)>,
 }
 
 #[derive(Default)]
@@ -195,7 +187,7 @@ impl Shared {
 
     /// What a client holds of a document, and its digest. Only the first call for a period is slow.
     pub(super) fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
-        if let Some(known) = self.past().lists.get(period) {
+        if let Some(known) = self.past().get(period) {
             return Some(known);
         }
         let in_memory = self.index().in_memory(period);
@@ -206,7 +198,7 @@ impl Shared {
                 (lean.unverified_body().clone(), lean.digest())
             }
         };
-        self.past().lists.add(body.clone(), digest);
+        self.past().add(body.clone(), digest);
         Some((body, digest))
     }
 
@@ -221,12 +213,10 @@ impl Shared {
 
     /// Comes when a period leaves the archive, and before it is stored again, since it may then have another document.
     pub(super) fn forget_past(&self, period: Period) {
-        let mut past = self.past();
-        past.lists.forget(period);
-        past.maps.forget(period);
+        self.past().forget(period);
     }
 
-    pub(super) fn past(&self) -> MutexGuard<'_, Pasts> {
+    fn past(&self) -> MutexGuard<'_, Past> {
         self.past.lock().expect("no panic under the lock")
     }
 

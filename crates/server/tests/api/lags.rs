@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 
-use lanternway_codec::encode_lean;
+use lanternway_codec::{decode_within, encode_from, encode_lean};
 use lanternway_format::testing::{TestNetwork, prove_keys};
 use lanternway_format::{Document, Form, Period, UnverifiedLean};
 use lanternway_net::{Clock, wire};
@@ -30,7 +30,10 @@ fn churning(test: &TestNetwork, last: u64) -> Vec<Document> {
         population.step(&churn);
         let mut body = test.body(Period(period), documents.last(), population.entries());
         prove_keys(&mut body);
-        documents.push(test.sign(body));
+        // A cache decodes each from the last, so that they share what hasn't changed.
+        let last = documents.last().map(|last: &Document| &**last);
+        let decoded = decode_within(last, &encode_from(last, &test.sign(body)), usize::MAX);
+        documents.push(test.trust().verify(decoded.unwrap()).unwrap());
     }
     documents
 }

@@ -1,0 +1,128 @@
+//! Packs a map's entries as they come, so that they are never all held whole.
+
+use foldhash::HashMap;
+
+use super::{
+    Map, MapError,
+    table::{Cache, Row, Table, Traits},
+};
+use crate::{Fingerprint, LeanBody, LeanEntry};
+
+/// Takes entries in map order. A family may have any name that only its members share.
+#[derive(Default)]
+pub struct MapBuilder<'a> {
+    table: Table,
+    numbers: Numbers,
+    base: Option<Base<'a>>,
+}
+
+/// An earlier map, and what its traits' and families' numbers have become here.
+struct Base<'a> {
+    map: &'a Map,
+    traits: Vec<Option<u32>>,
+    families: Vec<Option<u32>>,
+}
+
+#[derive(Default)]
+struct Numbers {
+    traits: HashMap<Traits, u32>,
+    families: HashMap<Fingerprint, u32>,
+}
+
+impl<'a> MapBuilder<'a> {
+    /// With room for so many entries.
+    pub fn new(entries: usize) -> Self {
+        let mut builder = Self::default();
+        builder.table.rows.reserve_exact(entries);
+        builder
+    }
+
+    /// The same, for a map that [keeps](Self::keep) entries of an earlier one.
+    pub fn after(map: &'a Map, entries: usize) -> Self {
+        let mut builder = Self::new(entries);
+        builder.base = Some(Base {
+            map,
+            traits: vec![None; map.0.table.traits.len()],
+            families: vec![None; map.0.families.len()],
+        });
+        builder
+    }
+
+    /// A relay's id, onion key and following lines are dropped, since the hash doesn't cover them.
+    pub fn push(&mut self, entry: &LeanEntry) {
+        let table = &mut self.table;
+        if entry.role == crate::Role::Cache {
+            let (position, entry) = (table.rows.len(), entry.clone());
+            table.caches.push(Cache { position, entry });
+        }
+        let row = Row {
+            ipv4: entry.ipv4,
+            weight: entry.weight,
+            ipv6: table.add_ipv6(entry.ipv6),
+            family: self.numbers.of_family(entry.family),
+            traits: self.numbers.of_traits(Traits::of(entry)),
+        };
+        table.rows.push(row);
+    }
+
+    /// Adds the earlier map's entry at this position, with this weight. Its family has the name that it had there.
+    ///
+    /// # Panics
+    /// If the builder wasn't made by [`after`](Self::after).
+    pub fn keep(&mut self, position: usize, weight: u32) {
+        let base = self.base.as_mut().expect("it follows a map");
+        let (old, numbers) = (&base.map.0, &mut self.numbers);
+        if let Some(mut cache) = old.table.cache_at(position).cloned() {
+            cache.weight = weight;
+            return self.push(&cache);
+        }
+        let row = &old.table.rows[position];
+        let family = row.family as usize;
+        let row = Row {
+            ipv4: row.ipv4,
+            weight,
+            ipv6: self.table.add_ipv6(old.table.ipv6_of(row)),
+            family: *base.families[family]
+                .get_or_insert_with(|| numbers.of_family(old.families[family])),
+            traits: *base.traits[row.traits as usize]
+                .get_or_insert_with(|| numbers.of_traits(old.table.traits_of(row).clone())),
+        };
+        self.table.rows.push(row);
+    }
+
+    /// The map with this [header](crate::Body::map_header).
+    pub fn finish(self, header: LeanBody) -> Result<Map, MapError> {
+        Map::checked(header, self.into_table())
+    }
+
+    pub(in crate::parts) fn into_table(mut self) -> Table {
+        let mut traits = vec![None; self.numbers.traits.len()];
+        for (each, number) in self.numbers.traits {
+            traits[number as usize] = Some(each);
+        }
+        let traits = traits.into_iter().map(|it| it.expect("numbered in turn"));
+        self.table.traits = traits.collect();
+        self.table.ipv6.shrink_to_fit();
+        self.table
+    }
+}
+
+impl Table {
+    fn add_ipv6(&mut self, address: Option<std::net::SocketAddrV6>) -> u32 {
+        let Some(address) = address else { return 0 };
+        self.ipv6.push((*address.ip(), address.port()));
+        self.ipv6.len() as u32
+    }
+}
+
+impl Numbers {
+    fn of_traits(&mut self, traits: Traits) -> u32 {
+        let next = self.traits.len() as u32;
+        *self.traits.entry(traits).or_insert(next)
+    }
+
+    fn of_family(&mut self, name: Option<Fingerprint>) -> u32 {
+        let next = self.families.len() as u32 + 1;
+        name.map_or(0, |name| *self.families.entry(name).or_insert(next))
+    }
+}
