@@ -24,32 +24,38 @@ pub(crate) fn encode(
     old: &[LeanEntry],
     new: &[LeanEntry],
 ) -> Result<(), DecodeError> {
+    let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
     let mut earlier = LeanEntry::walk(old).peekable();
     let renaming = Renaming::new(LeanEntry::walk(new).filter_map(|entry| {
-        let family = entry.family?;
-        while earlier.next_if(|old| old.id < entry.id).is_some() {}
-        let listed = earlier.peek().filter(|old| old.id == entry.id);
-        Some((family, listed.and_then(|old| old.family)))
-    }));
-    let renamed = |entry| renaming.apply(Cow::Borrowed(entry));
-    let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
-    let mut rest = LeanEntry::walk(new).peekable();
-    for entry in LeanEntry::walk(old) {
-        while let Some(next) = rest.next_if(|next| next.id < entry.id) {
-            joined.push(next);
+        if earlier.next_if(|old| old.is_shared_with(entry)).is_some() {
+            successors.push(Some(entry));
+            // Its family has the same first member in both lists, which keeps the name before any other can take it.
+            return (entry.family == Some(entry.id)).then_some((entry.id, entry.family));
         }
-        successors.push(rest.next_if(|next| next.id == entry.id));
-    }
-    joined.extend(rest);
+        while earlier.next_if(|old| old.id < entry.id).is_some() {
+            successors.push(None);
+        }
+        let listed = earlier.next_if(|old| old.id == entry.id);
+        match listed {
+            Some(_) => successors.push(Some(entry)),
+            None => joined.push(entry),
+        }
+        Some((entry.family?, listed.and_then(|old| old.family)))
+    }));
+    successors.resize(old.len(), None);
+    let renamed = |entry| renaming.apply(Cow::Borrowed(entry));
     joined.sort_by_cached_key(|entry| (newcomers::place(entry.ipv4), entry.address()));
 
     Number::NEW.clone().code(encoder, joined.len() as u64);
     let (mut fields, mut changes) = (Fields::new(old), Changes::new());
     let mut newcomers = Newcomers::new(old, joined.len());
     newcomers.rehearse(&mut fields)?;
-    let successors = LeanEntry::walk_by(&successors, |successor| *successor);
-    for (index, (entry, successor)) in LeanEntry::walk(old).zip(successors).enumerate() {
-        let fate = successor.map_or(Fate::Gone, |new| Fate::between(entry, renamed(new)));
+    for (index, (entry, successor)) in old.iter().zip(successors).enumerate() {
+        let fate = match successor {
+            Some(new) if new.is_shared_with(entry) => Fate::between(entry, Cow::Borrowed(new)),
+            Some(new) => Fate::between(entry, renamed(new)),
+            None => Fate::Gone,
+        };
         changes.code(encoder, &mut fields, index, fate)?;
     }
     joined
@@ -284,10 +290,15 @@ impl Changes {
     }
 }
 
+#[inline]
 fn changed_parts(old: &LeanEntry, new: &LeanEntry) -> usize {
     let part = |part: usize, changed: bool| if changed { part } else { 0 };
-    part(KEY, new.onion_key != old.onion_key)
+    let is_apart = !new.is_shared_with(old);
+    part(KEY, is_apart && new.onion_key != old.onion_key)
         | part(WEIGHT, new.weight != old.weight)
         | part(FLAGS, new.flags != old.flags)
-        | part(REST, !new.has_settings_of(old))
+        | part(
+            REST,
+            new.role != old.role || is_apart && !new.has_settings_of(old),
+        )
 }

@@ -101,20 +101,20 @@ impl LeanEntry {
     /// The entries in order, for a loop that reads each. It [preloads](Self::preload) them in batches.
     #[inline]
     pub fn walk(entries: &[Self]) -> impl ExactSizeIterator<Item = &Self> {
-        Self::walk_by(entries, |entry| Some(entry))
+        Self::walk_by(entries, |entry| entry)
     }
 
-    /// The same, for items that may each lead to an entry.
+    /// The same, for items that each lead to an entry.
     #[inline]
-    pub fn walk_by<T>(
-        items: &[T],
-        entry_of: impl Fn(&T) -> Option<&Self>,
-    ) -> impl ExactSizeIterator<Item = &T> {
+    pub fn walk_by<'a, T>(
+        items: &'a [T],
+        entry_of: impl Fn(&'a T) -> &'a Self,
+    ) -> impl ExactSizeIterator<Item = &'a T> {
         const BATCH: usize = 32;
         items.iter().enumerate().map(move |(index, item)| {
             if index % BATCH == 0 {
                 let batch = items[index..].iter().take(BATCH);
-                batch.filter_map(&entry_of).for_each(Self::preload);
+                batch.map(&entry_of).for_each(Self::preload);
             }
             item
         })

@@ -54,16 +54,10 @@ impl Parts {
     }
 
     fn of(list: &LeanBody) -> Self {
-        let mut tree = merkle::Frontier::default();
-        let mut map = MapBuilder::new(list.entries.len());
-        for entry in in_map_order(&list.entries) {
-            tree.push(leaf(&entry));
-            map.push(&entry);
-        }
         Self {
             header: header_hash(&list.map_header()),
-            map: map.into_table().hash(),
-            keys: tree.root(),
+            map: map::Table::of(&list.entries).hash(),
+            keys: list.keys_root(),
         }
     }
 }
@@ -104,8 +98,9 @@ impl Body {
 impl LeanBody {
     /// The tree of a whole list's keys, which gives each relay its proof.
     pub fn key_tree(&self) -> KeyTree {
-        let keys = in_map_order(&self.entries).map(|entry| EntryKeys::of(&entry));
-        KeyTree::new(keys.collect())
+        let mut keys = Vec::with_capacity(self.entries.len());
+        in_map_order(&self.entries, |entry| keys.push(EntryKeys::of(entry)));
+        KeyTree::new(keys)
     }
 
     /// What that tree has of one of its entries.
@@ -126,7 +121,7 @@ impl LeanBody {
     /// That tree's root, without the memory for the tree.
     fn keys_root(&self) -> Hash256 {
         let mut tree = merkle::Frontier::default();
-        in_map_order(&self.entries).for_each(|entry| tree.push(leaf(&entry)));
+        in_map_order(&self.entries, |entry| tree.push(leaf(entry)));
         tree.root()
     }
 
@@ -165,17 +160,22 @@ impl<E: Listed> Body<E> {
     }
 }
 
-/// A whole list's entries in map order, without its `parts` line.
-fn in_map_order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = Cow<'_, LeanEntry>> {
-    map::order(entries).map(|index| {
-        let mut entry = Cow::Borrowed(&entries[index]);
-        if index + 1 == entries.len() {
-            let (rest, _) = take_line(entries[index].extension.as_str());
-            entry.to_mut().extension =
-                (rest.parse()).expect("an extension stays one without its last line");
-        }
-        entry
-    })
+/// Takes a whole list's entries in map order, without its `parts` line.
+fn in_map_order(entries: &[LeanEntry], mut take: impl FnMut(&LeanEntry)) {
+    for index in LeanEntry::walk_by(&map::order(entries), |index| &entries[*index]) {
+        take(&without_parts_line(entries, *index));
+    }
+}
+
+#[inline]
+fn without_parts_line(entries: &[LeanEntry], index: usize) -> Cow<'_, LeanEntry> {
+    let mut entry = Cow::Borrowed(&entries[index]);
+    if index + 1 == entries.len() {
+        let (rest, _) = take_line(entries[index].extension.as_str());
+        entry.to_mut().extension =
+            (rest.parse()).expect("an extension stays one without its last line");
+    }
+    entry
 }
 
 fn leaf(entry: &LeanEntry) -> Hash256 {

@@ -96,6 +96,8 @@ impl<'a> Fields<'a> {
             Entries::List(_) => Form::List,
             Entries::Map(_) => Form::Map,
         };
+        let mut family = Shared::with_base(base, |base, index| base.view(index).family);
+        family.holders_id = |name| *name;
         Self {
             form,
             base,
@@ -105,7 +107,7 @@ impl<'a> Fields<'a> {
             weight: weight::Model::new(),
             version: Shared::with_base(base, |base, index| base.view(index).version),
             policy: Shared::with_base(base, |base, index| base.view(index).policy),
-            family: Shared::with_base(base, |base, index| base.view(index).family),
+            family,
             extension: Shared::with_base(base, |base, index| base.view(index).extension),
             policies: policy::Model::new(form),
             has_family: Bit::NEW,

@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use lanternway_format::{Entries, Word};
+use lanternway_format::{Entries, Fingerprint, Word};
 
 use super::Likeness;
 use crate::{
@@ -18,6 +18,8 @@ type Field<T> = for<'a> fn(Entries<'a>, usize) -> &'a T;
 pub(crate) struct Shared<'a, T> {
     /// The base's entries, and which of their fields this is. It is absent if there are none.
     base: Option<(Entries<'a>, Field<T>)>,
+    /// The id of a value's first holder, if the value says that. The base then needn't be searched.
+    pub(super) holders_id: fn(&T) -> Option<Fingerprint>,
     sent: Vec<T>,
     /// The encoder's index of `sent`.
     numbers: HashMap<T, usize>,
@@ -43,6 +45,7 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
     pub(crate) fn new() -> Self {
         Self {
             base: None,
+            holders_id: |_| None,
             sent: Vec::new(),
             numbers: HashMap::default(),
             holders: HashMap::default(),
@@ -121,6 +124,9 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
             return Some(*index);
         }
         let ((base, field), mut previous) = (self.base?, None);
+        if let Some(id) = (self.holders_id)(value) {
+            return (base.index_of(id)).filter(|index| field(base, *index) == value);
+        }
         for index in self.indexed..base.len() {
             let held = field(base, index);
             self.indexed += 1;

@@ -10,7 +10,7 @@ use std::{
 };
 
 pub use self::builder::MapBuilder;
-use self::table::Table;
+pub(super) use self::table::Table;
 use crate::{
     Entries, EntryView, Fingerprint, Hash256, LeanBody, LeanEntry, LeanFields, MAX_ENTRIES,
     PublicKey, Role,
@@ -62,9 +62,7 @@ pub enum MapError {
 impl Map {
     /// That of a whole list.
     pub fn of(list: &LeanBody) -> Self {
-        let mut map = MapBuilder::new(list.entries.len());
-        super::in_map_order(&list.entries).for_each(|entry| map.push(&entry));
-        Self::arrange(list.map_header(), map.into_table())
+        Self::arrange(list.map_header(), Table::of(&list.entries))
     }
 
     /// From a [header](crate::Body::map_header) and entries, as a [`MapBuilder`] takes them.
@@ -113,8 +111,10 @@ impl Map {
 
     /// The position of the entry that has this id here, where its [`KeyProof`](super::KeyProof) must hold.
     pub fn position(&self, id: Fingerprint) -> Option<usize> {
-        let mut caches = self.0.table.caches.iter();
-        (self.position_of_relay(id)).or_else(|| Some(caches.find(|it| it.entry.id == id)?.position))
+        self.position_of_relay(id).or_else(|| {
+            let (cache, mut all) = (self.body().find(id)?, self.0.table.caches.iter());
+            Some(all.find(|it| it.entry.is_shared_with(cache))?.position)
+        })
     }
 
     fn position_of_relay(&self, id: Fingerprint) -> Option<usize> {
@@ -235,8 +235,8 @@ fn address_number(ipv4: Option<SocketAddrV4>) -> u64 {
 }
 
 /// The indices of a whole list's entries, in map order.
-pub(super) fn order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = usize> + use<> {
-    let numbers = entries.iter().map(|entry| address_number(entry.ipv4));
+pub(super) fn order(entries: &[LeanEntry]) -> Vec<usize> {
+    let numbers = LeanEntry::walk(entries).map(|entry| address_number(entry.ipv4));
     let mut order: Vec<_> = numbers.zip(0usize..).collect();
     // The IPv4 address and its port nearly always decide.
     order.sort_unstable_by_key(|(ipv4, _)| *ipv4);
@@ -246,5 +246,5 @@ pub(super) fn order(entries: &[LeanEntry]) -> impl ExactSizeIterator<Item = usiz
             (ipv6.map(|it| (it.ip().to_bits(), it.port())), index)
         });
     }
-    order.into_iter().map(|(_, index)| index)
+    order.into_iter().map(|(_, index)| index).collect()
 }

@@ -4,7 +4,7 @@ use base64_simd::STANDARD_NO_PAD as BASE64;
 
 use super::{Fields, Sink, entry_line::Line, is_words, numbered_lines};
 use crate::{
-    Allowance, AnnexEntry, Body, Contact, FieldError, LeanBody, ParseError, Standing,
+    Allowance, AnnexEntry, Body, Contact, Entry, FieldError, LeanBody, ParseError, Standing,
     limits::{MAX_ANNEX_BYTES, MAX_LINE_BYTES, MAX_OTHER_LINES, MAX_RETIRED},
 };
 
@@ -28,32 +28,32 @@ pub(crate) fn write(body: &Body, out: &mut impl Sink) {
         line.end("");
     }
     for entry in &body.entries {
-        write_entry(&AnnexEntry::of(entry), out.buffer());
+        write_entry(entry, out.buffer());
     }
 }
 
-fn write_entry(entry: &AnnexEntry, out: &mut Vec<u8>) {
-    let mut line = Line::start(out, "entry");
-    line.base64(&entry.identity.0);
-    line.text(entry.nickname.as_bytes());
-    line.number(entry.revision);
-    line.text(STANDINGS[entry.standing as usize].1.as_bytes());
-    line.optional(entry.family, |line, key| line.base64(&key.0));
+fn write_entry(entry: &Entry, out: &mut Vec<u8>) {
+    let (profile, mut line) = (&entry.profile, Line::start(out, "entry"));
+    line.base64(&profile.identity.0);
+    line.text(profile.nickname.as_bytes());
+    line.number(profile.revision);
+    line.text(STANDINGS[profile.standing as usize].1.as_bytes());
+    line.optional(profile.family, |line, key| line.base64(&key.0));
     if entry.second_confirmed {
         line.text(CONFIRMED.as_bytes());
     } else {
-        line.optional(entry.unconfirmed_address, Line::ipv6);
+        line.optional(entry.unconfirmed_address(), Line::ipv6);
     }
-    line.optional(entry.probe_port, Line::number);
+    line.optional(profile.probe_port, Line::number);
     line.optional(entry.idle_since, Line::height);
     line.height(entry.listed_since);
     line.number(entry.bandwidth);
     line.number(entry.allowance.spent_bytes);
     line.height(entry.allowance.since);
-    line.optional(entry.contact.as_ref(), |line, contact| {
+    line.optional(profile.contact.as_ref(), |line, contact| {
         line.base64(contact.as_str().as_bytes());
     });
-    line.end(entry.extension.as_str());
+    line.end(entry.annex_extension.as_str());
 }
 
 /// Whether no other body has this one's annex. An unknown part could otherwise swallow known lines,

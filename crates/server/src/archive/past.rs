@@ -16,8 +16,8 @@ const MAX_KEPT_ENTRIES: usize = 500_000;
 pub(super) struct Past {
     newest: Option<(Arc<LeanBody>, Digest)>,
     steps: BTreeMap<Period, Step>,
-    /// Old bodies mostly come latest first, so the next is compared with this one.
-    last_added: Option<Arc<LeanBody>>,
+    /// The old body that was last added or made. Both mostly go latest first, so the next is one step from it.
+    at_hand: Option<Arc<LeanBody>>,
 }
 
 /// How to make a body from that of a later period.
@@ -44,30 +44,31 @@ struct Tweak {
     flags: Flags,
 }
 
-/// An entry, perhaps with those two fields replaced. It is small, so a step takes microseconds.
-#[derive(Clone, Copy)]
-struct Row<'a> {
-    entry: &'a LeanEntry,
-    tweak: Option<&'a Tweak>,
-}
-
 impl Past {
-    pub(super) fn get(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
+    pub(super) fn get(&mut self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
         let newest @ (body, _) = self.newest.as_ref()?;
         if body.period == period {
             return Some(newest.clone());
         }
         let last = self.steps.get(&period)?;
-        let way: Vec<_> =
-            std::iter::successors(Some(last), |it| self.steps.get(&it.from)).collect();
-        let (mut rows, mut spare) = (Vec::from_iter(body.entries.iter().map(Row::of)), Vec::new());
-        for step in way.into_iter().rev() {
-            step.apply(&rows, &mut spare);
-            std::mem::swap(&mut rows, &mut spare);
+        let mut way = Vec::from_iter(std::iter::successors(Some(last), |it| {
+            self.steps.get(&it.from)
+        }));
+        let on_the_way = self.at_hand.take().and_then(|near| {
+            way.truncate(way.iter().position(|it| it.header.period == near.period)?);
+            Some(near)
+        });
+        let mut body = on_the_way.unwrap_or_else(|| body.clone());
+        if !way.is_empty() {
+            let (mut entries, mut spare) = (Arc::unwrap_or_clone(body).entries, Vec::new());
+            for step in way.into_iter().rev() {
+                step.apply(&mut entries, &mut spare);
+                std::mem::swap(&mut entries, &mut spare);
+            }
+            body = last.header.with_entries(entries).into();
         }
-        let rows = LeanEntry::walk_by(&rows, |row| Some(row.entry));
-        let entries = rows.map(|row| row.to_entry()).collect();
-        Some((last.header.with_entries(entries).into(), last.digest))
+        self.at_hand = Some(body.clone());
+        Some((body, last.digest))
     }
 
     pub(super) fn add(&mut self, body: Arc<LeanBody>, digest: Digest) {
@@ -75,7 +76,6 @@ impl Past {
             self.newest = Some((body, digest));
             return;
         };
-        let last_added = self.last_added.take();
         if body.period > newest.period {
             let (_, old_digest) = self
                 .newest
@@ -83,15 +83,14 @@ impl Past {
                 .expect("just seen");
             let step = Step::between(&body, &newest, old_digest);
             self.steps.insert(newest.period, step);
+            // Bodies that are made from the newest share the most with it.
+            self.at_hand = None;
         } else if body.period < newest.period {
             let nearest = self.steps.range(body.period.next()..).next();
-            let later = nearest.and_then(|(&period, _)| {
-                let at_hand = last_added.filter(|last| last.period == period);
-                at_hand.or_else(|| Some(self.get(period)?.0))
-            });
+            let later = (nearest.map(|(period, _)| *period)).and_then(|it| Some(self.get(it)?.0));
             let step = Step::between(&later.unwrap_or(newest), &body, digest);
             self.steps.insert(body.period, step);
-            self.last_added = Some(body);
+            self.at_hand = Some(body);
         }
         while self.kept_entries() > MAX_KEPT_ENTRIES {
             self.steps.pop_first();
@@ -104,6 +103,7 @@ impl Past {
             *self = Self::default();
         } else if self.steps.contains_key(&period) {
             self.steps.retain(|other, _| *other > period);
+            self.at_hand = None;
         }
     }
 
@@ -156,30 +156,20 @@ impl Step {
         }
     }
 
-    fn apply<'a>(&'a self, mut from: &[Row<'a>], to: &mut Vec<Row<'a>>) {
-        to.clear();
+    /// It moves the entries, and so touches the fields of only those that come or go.
+    fn apply(&self, from: &mut Vec<LeanEntry>, to: &mut Vec<LeanEntry>) {
         to.reserve(from.len() + self.splices.len());
+        let mut from = from.drain(..);
         for splice in &self.splices {
-            let (kept, rest) = from.split_at(splice.kept as usize);
-            to.extend_from_slice(kept);
-            to.extend(splice.added.as_ref().map(Row::of));
-            from = &rest[usize::from(splice.removes)..];
+            to.extend(from.by_ref().take(splice.kept as usize));
+            to.extend(splice.added.clone());
+            if splice.removes {
+                from.next();
+            }
         }
         for tweak in &self.tweaks {
-            to[tweak.index as usize].tweak = Some(tweak);
-        }
-    }
-}
-
-impl<'a> Row<'a> {
-    fn of(entry: &'a LeanEntry) -> Self {
-        Self { entry, tweak: None }
-    }
-
-    fn to_entry(self) -> LeanEntry {
-        match self.tweak {
-            Some(&Tweak { weight, flags, .. }) => self.entry.revoted(flags, weight),
-            None => self.entry.clone(),
+            let entry = &mut to[tweak.index as usize];
+            (entry.flags, entry.weight) = (tweak.flags, tweak.weight);
         }
     }
 }

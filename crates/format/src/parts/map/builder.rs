@@ -3,10 +3,10 @@
 use foldhash::HashMap;
 
 use super::{
-    Map, MapError,
+    Map, MapError, order,
     table::{Cache, Row, Table, Traits},
 };
-use crate::{Fingerprint, LeanBody, LeanEntry};
+use crate::{Fingerprint, LeanBody, LeanEntry, Role, parts::without_parts_line};
 
 /// Takes entries in map order. A family may have any name that only its members share.
 #[derive(Default)]
@@ -51,7 +51,7 @@ impl<'a> MapBuilder<'a> {
     /// A relay's id, onion key and following lines are dropped, since the hash doesn't cover them.
     pub fn push(&mut self, entry: &LeanEntry) {
         let table = &mut self.table;
-        if entry.role == crate::Role::Cache {
+        if entry.role == Role::Cache {
             let (position, entry) = (table.rows.len(), entry.clone());
             table.caches.push(Cache { position, entry });
         }
@@ -95,7 +95,7 @@ impl<'a> MapBuilder<'a> {
         Map::checked(header, self.into_table())
     }
 
-    pub(in crate::parts) fn into_table(mut self) -> Table {
+    fn into_table(mut self) -> Table {
         let mut traits = vec![None; self.numbers.traits.len()];
         for (each, number) in self.numbers.traits {
             traits[number as usize] = Some(each);
@@ -108,10 +108,62 @@ impl<'a> MapBuilder<'a> {
 }
 
 impl Table {
+    /// That of a whole list. Its entries are packed as they lie in memory, and only the rows are sorted.
+    pub(in crate::parts) fn of(entries: &[LeanEntry]) -> Self {
+        let mut builder = MapBuilder::new(entries.len());
+        for (index, _) in LeanEntry::walk(entries).enumerate() {
+            builder.push(&without_parts_line(entries, index));
+        }
+        let (mut traits, mut families) = (FirstUses::default(), FirstUses::default());
+        // That of no family stays 0.
+        families.number(0);
+        let (by_id, mut caches) = (builder.into_table(), Vec::new());
+        let place = |(position, index): (usize, usize)| {
+            let (cache, row) = (by_id.cache_at(index).cloned(), by_id.rows[index]);
+            caches.extend(cache.map(|entry| Cache { position, entry }));
+            Row {
+                family: families.number(row.family),
+                traits: traits.number(row.traits),
+                ..row
+            }
+        };
+        let rows = order(entries).into_iter().enumerate().map(place).collect();
+        let used = traits
+            .old
+            .iter()
+            .map(|old| by_id.traits[*old as usize].clone());
+        Self {
+            rows,
+            traits: used.collect(),
+            ipv6: by_id.ipv6,
+            caches,
+        }
+    }
+
     fn add_ipv6(&mut self, address: Option<std::net::SocketAddrV6>) -> u32 {
         let Some(address) = address else { return 0 };
         self.ipv6.push((*address.ip(), address.port()));
         self.ipv6.len() as u32
+    }
+}
+
+/// Renumbers things in order of first use.
+#[derive(Default)]
+struct FirstUses {
+    new: Vec<Option<u32>>,
+    old: Vec<u32>,
+}
+
+impl FirstUses {
+    #[inline]
+    fn number(&mut self, old: u32) -> u32 {
+        if self.new.len() <= old as usize {
+            self.new.resize(old as usize + 1, None);
+        }
+        *self.new[old as usize].get_or_insert_with(|| {
+            self.old.push(old);
+            self.old.len() as u32 - 1
+        })
     }
 }
 

@@ -24,8 +24,9 @@ pub(in crate::parts) struct Table {
 pub(super) struct Row {
     pub ipv4: Option<SocketAddrV4>,
     pub weight: u32,
-    /// This and the next count from 1, in order of first use, and are 0 for none.
+    /// It counts from 1, and is 0 for none.
     pub ipv6: u32,
+    /// Likewise, in order of first use.
     pub family: u32,
     pub traits: u32,
 }
