@@ -18,6 +18,7 @@
 
 mod blocks;
 mod budget;
+mod carriers;
 mod doubts;
 mod fetch;
 mod forecast;

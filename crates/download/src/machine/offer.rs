@@ -13,6 +13,7 @@ use lanternway_net::seal::Hint;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
 use super::blocks::{BlockSet, Blocks};
+use super::carriers::Trial;
 use super::fetch::{Carrier, Fetch};
 use super::message::{Action, Head, LinkId, Subject};
 use super::roster::SourceId;
@@ -56,6 +57,7 @@ pub(super) struct Offer {
     pub survey_ends: Duration,
     /// An update without blocks that has come whole.
     pub whole: Option<Delivery>,
+    pub trial: Trial,
 }
 
 #[derive(Default)]

@@ -309,6 +309,7 @@ impl Offer {
             self.progressed = session.now;
         }
         if let Some(fetch) = fetch.filter(|_| is_checked) {
+            self.trial.judge(fetch, session);
             let holder = self.holders.iter_mut().find(|it| it.source == sender);
             if let Some(holder) = holder {
                 // The last block may be too short to tell a rate.

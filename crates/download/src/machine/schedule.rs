@@ -30,6 +30,7 @@ impl Offer {
         if !session.is_past(self.survey_ends) {
             return;
         }
+        self.race_carriers(session);
         self.ask_for_the_rest(session);
         if self.is_link_full(session) {
             self.gather_pulls(session);
@@ -295,7 +296,13 @@ impl Offer {
     }
 
     /// A stream is asked for the first run of these blocks, and a pull for all of them.
-    fn ask(&mut self, holder: usize, carrier: Carrier, mut set: BlockSet, session: &mut Session) {
+    pub fn ask(
+        &mut self,
+        holder: usize,
+        carrier: Carrier,
+        mut set: BlockSet,
+        session: &mut Session,
+    ) {
         session.report.hedges += u32::from(set & self.unasked() == 0);
         let (mut offset, mut length) = (0, self.bytes_of(set));
         let holder = &mut self.holders[holder];

@@ -55,6 +55,8 @@ pub struct Net {
     pub witnesses: Witnesses,
     /// The client's own link, in bytes a second.
     pub downlink: u32,
+    /// What its router lets through of pulled datagrams.
+    pub datagram_bytes_per_s: u32,
     pub guards: Guards,
     /// From this time on, this cache has this conduct.
     pub change: Option<(Duration, usize, Conduct)>,
@@ -82,6 +84,7 @@ pub struct Run {
     pub requests: Vec<(Duration, usize, Request)>,
     /// How many questions went by datagram, padded or as a knock.
     pub datagrams: usize,
+    pub streamed_ranges: usize,
     /// When each knock was sent, and to whom.
     pub knocks: Vec<(Duration, usize)>,
     /// The caches whose lines were joined.
@@ -117,6 +120,7 @@ impl Net {
             policy: Policy::DIRECT,
             witnesses: Witnesses::ALL,
             downlink: u32::MAX,
+            datagram_bytes_per_s: u32::MAX,
             guards: Guards::default(),
             change: None,
             wanted: WANTED,
@@ -186,6 +190,7 @@ impl Net {
             seen_by,
             requests,
             datagrams,
+            streamed_ranges,
             knocks,
             joins,
             ..
@@ -199,6 +204,7 @@ impl Net {
             seen_by,
             requests,
             datagrams,
+            streamed_ranges,
             knocks,
             joined: joins.into_iter().map(|(_, cache)| cache).collect(),
         }

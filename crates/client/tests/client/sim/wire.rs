@@ -38,6 +38,8 @@ pub(super) struct Wire<'a> {
     /// The links that have a place in their cache's queue.
     pub pumping: HashSet<LinkId>,
     downlink_free: Duration,
+    throttle_free: Duration,
+    pub streamed_ranges: usize,
     pub seen_by: HashSet<usize>,
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
@@ -58,6 +60,8 @@ impl<'a> Wire<'a> {
             pulled: HashMap::new(),
             pumping: HashSet::new(),
             downlink_free: Duration::ZERO,
+            throttle_free: Duration::ZERO,
+            streamed_ranges: 0,
             seen_by: HashSet::new(),
             requests: Vec::new(),
             datagrams: 0,
@@ -87,7 +91,7 @@ impl<'a> Wire<'a> {
                     let pieces = bytes.chunks(1200).filter(|_| !conduct.withholds_pulls());
                     for (offset, piece) in (offset..).step_by(1200).zip(pieces) {
                         let bytes = bytes.slice_ref(piece);
-                        arrival = self.cross_downlink(bytes.len());
+                        arrival = self.cross_throttle(bytes.len());
                         self.tell(arrival, id, Event::Chunk { offset, bytes });
                     }
                     self.tell(arrival, id, Event::Queue(wait));
@@ -101,6 +105,13 @@ impl<'a> Wire<'a> {
 
     pub fn perform(&mut self, action: Action) {
         let reply_at = self.now + self.net.round_trip;
+        self.streamed_ranges += usize::from(matches!(
+            action,
+            Action::Ask {
+                request: Request::Range(..),
+                ..
+            }
+        ));
         match action {
             Action::Join(id) => {
                 self.joins.push((id, self.links[&id].0));
@@ -258,7 +269,7 @@ impl<'a> Wire<'a> {
         }
         let goes_on = conduct != Conduct::Truncated;
         let (offset, bytes) = (range.start, body.slice(range.start as usize..end as usize));
-        let arrival = self.cross_downlink(bytes.len());
+        let arrival = self.cross_throttle(bytes.len());
         self.tell(arrival, id, Event::Chunk { offset, bytes });
         if goes_on {
             let pause = trickle_bytes.map_or(Duration::ZERO, |_| ROUND_TRIP);
@@ -271,6 +282,15 @@ impl<'a> Wire<'a> {
         let time = Duration::from_micros(bytes as u64 * 1_000_000 / u64::from(self.net.downlink));
         self.downlink_free = self.downlink_free.max(self.now) + time;
         self.downlink_free
+    }
+
+    /// The same for a datagram.
+    fn cross_throttle(&mut self, bytes: usize) -> Duration {
+        let time = Duration::from_micros(
+            bytes as u64 * 1_000_000 / u64::from(self.net.datagram_bytes_per_s),
+        );
+        self.throttle_free = self.throttle_free.max(self.now) + time;
+        self.cross_downlink(bytes).max(self.throttle_free)
     }
 
     /// Slow start.

@@ -1,0 +1,42 @@
+//! A router that lets few datagrams through.
+
+use std::time::Duration;
+
+use crate::sim::{Conduct, Net};
+
+#[test]
+fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
+    for seed in 0..20 {
+        for datagram_bytes_per_s in [12_000, 60_000] {
+            let mut net = Net {
+                datagram_bytes_per_s,
+                ..Net::of(&[Conduct::Honest; 12])
+            };
+            let run = net.cold(seed);
+            assert!(
+                run.report.held.is_some() && run.took < Duration::from_secs(4),
+                "{seed}: {:?}",
+                run.took
+            );
+            assert!(run.report.wire_bytes < 600_000, "{}", run.report.wire_bytes);
+        }
+    }
+}
+
+#[test]
+fn a_slow_link_costs_one_stream_and_a_queue_none() {
+    for (conduct, streams) in [
+        (Conduct::Honest, 1),
+        (Conduct::Queued(Duration::from_millis(500)), 0),
+    ] {
+        let run = Net {
+            downlink: 125_000,
+            ..Net::of(&[conduct; 12])
+        }
+        .cold(1);
+        assert_eq!(
+            (run.report.held.is_some(), run.streamed_ranges),
+            (true, streams)
+        );
+    }
+}
