@@ -81,7 +81,8 @@ impl Publisher {
                     steps,
                 }
                 .to_bytes();
-                let is_of_use = oldest <= floor && bytes.len() < snapshot.length + new.len();
+                // Each delta costs the client a pass over the whole list, so they must save much.
+                let is_of_use = oldest <= floor && 2 * bytes.len() < snapshot.length + new.len();
                 add(
                     recipe_path(period, form, Some(reach)),
                     if is_of_use { bytes } else { new.clone() },
