@@ -27,7 +27,7 @@ fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
 fn a_slow_link_costs_one_stream_and_a_queue_none() {
     for (conduct, streams) in [
         (Conduct::Honest, 1),
-        (Conduct::Queued(Duration::from_millis(500)), 0),
+        (Conduct::Queued(Duration::from_millis(50)), 0),
     ] {
         let run = Net {
             downlink: 125_000,

@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Instant;
 
+use lanternway_client::{Client, Roots, Socks5};
 use lanternway_testnet::Process;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _, copy_bidirectional};
 
 use super::*;
 
@@ -177,6 +179,46 @@ fn start_web_servers(folder: &Path) -> ([SocketAddr; 4], [Process; 2]) {
     (addresses, processes)
 }
 
+/// Only the proxy knows where the mirror is.
+fn check_through_socks(site: &Site, mirror: SocketAddr) {
+    Runtime::new().unwrap().block_on(async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy: Socks5 = listener.local_addr().unwrap().to_string().parse().unwrap();
+        tokio::spawn(async move {
+            let (mut near, _) = listener.accept().await?;
+            for (expected, reply) in [
+                (&b"\x05\x01\0"[..], &[5, 0][..]),
+                (
+                    b"\x05\x01\0\x03\x09localhost\0\x01",
+                    &[5, 0, 0, 1, 0, 0, 0, 0, 0, 0],
+                ),
+            ] {
+                let mut said = vec![0; expected.len()];
+                near.read_exact(&mut said).await?;
+                assert_eq!(said, expected);
+                near.write_all(reply).await?;
+            }
+            copy_bidirectional(
+                &mut near,
+                &mut tokio::net::TcpStream::connect(mirror).await?,
+            )
+            .await
+        });
+        let roots = Roots::from_pem(&fs::read(site.folder.path().join("root.pem")).unwrap());
+        let client = Client::builder(site.test.network.clone())
+            .transport(proxy)
+            .tls_roots(roots.unwrap());
+        let client = client
+            .only_from(["https://localhost:1/lists/".parse().unwrap()])
+            .build()
+            .unwrap();
+        assert_eq!(
+            client.refresh().await.unwrap().directory.period(),
+            Period(10)
+        );
+    });
+}
+
 #[test]
 #[ignore = "needs nginx, Varnish and OpenSSL"]
 fn with_no_server_left_a_client_follows_through_nginx_and_a_caching_proxy() {
@@ -219,6 +261,7 @@ fn with_no_server_left_a_client_follows_through_nginx_and_a_caching_proxy() {
             );
         }
     }
+    check_through_socks(&site, direct);
     let log = |name| fs::read_to_string(folder.join(name)).unwrap();
     assert!(log("resumed.log").lines().count() > 4 && !log("resumed.log").contains('r'));
     assert_eq!(log("origin.log").matches("/v1/base/").count(), 1);
