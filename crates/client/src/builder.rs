@@ -49,7 +49,7 @@ impl Builder {
         let settings = Settings {
             network,
             transport: Arc::new(Direct),
-            policy: Policy::DIRECT,
+            policy: Policy::default(),
             clock: Clock::new(Arc::new(system_time)),
             checks_clock: false,
             is_relay: false,

@@ -47,10 +47,21 @@ impl Policy {
 
         ..Self::DIRECT
     };
+
+    /// For JavaScript's `fetch`, and the default there. It shows no handshake, so a silence is of two round trips.
+    pub const FETCHED: Self = Self {
+        datagrams: false,
+        spare_connections: false,
+        patience: Self::DIRECT.patience.saturating_mul(2),
+        ..Self::DIRECT
+    };
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self::DIRECT
+        match cfg!(target_family = "wasm") {
+            true => Self::FETCHED,
+            false => Self::DIRECT,
+        }
     }
 }

@@ -65,7 +65,10 @@ async fn connect(
     let attempts = (0..endpoints.len()).map(connect);
     let connected = race::first(attempts, policy.patience).await;
     let stream = connected.map_err(HttpError::Connect)?;
-    outbox.tell(Event::Connected);
+    // There a stream is a stand-in, which opens at once. Any path would seem short, and its guards dead.
+    if !cfg!(target_family = "wasm") {
+        outbox.tell(Event::Connected);
+    }
     Ok(stream)
 }
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Options } from "lanternway";
 import type { Page } from "playwright-core";
-import { checkText, listen, type Network, newFolder, openTab, startBrowser, startSite } from "./rig.js";
+import { checkText, listen, type Network, newFolder, openTab, startBrowser, startSite, until } from "./rig.js";
 
 /** Opens the page's `client`, and brings it up to date. */
 export function refreshIn(page: Page, options: Options & { network: string }): Promise<import("lanternway").Refresh> {
@@ -73,6 +73,37 @@ export function inChromium({ text: network, cache }: Network): void {
       const told = [headers.cookie, headers.referer, headers["accept-language"], headers["cache-control"]];
       assert.deepEqual(told, [undefined, undefined, "*", "no-cache"]);
     }
+  });
+
+  it("is seen by no more than its guards on a long path", async () => {
+    const tab = await openTab(await startBrowser(), (await startSite(".")).url);
+    await refreshIn(tab, { network });
+    const asked = new Set<string>();
+    await tab.context().route("**/v1/**", (route) => {
+      asked.add(new URL(route.request().url()).host);
+      setTimeout(() => route.continue().catch(() => {}), 3000);
+    });
+    await until(() => tab.evaluate(async () => (await client.refresh()).via !== "unchanged"));
+    assert.ok(asked.size <= 4, `${asked.size} servers were asked`);
+  });
+
+  it("goes on while another tab keeps the database locked", async () => {
+    const [browser, site] = [await startBrowser(), await startSite(".")];
+    const [tab, other] = [await openTab(browser, site.url), await openTab(browser, site.url)];
+    await refreshIn(tab, { network, stateDir: "shared" });
+    const guard = await guardIn(tab);
+    await other.evaluate(async () => {
+      const opening = indexedDB.open("shared");
+      await new Promise((resolve) => opening.addEventListener("success", resolve));
+      const store = opening.result.transaction("files", "readwrite").objectStore("files");
+      const keep = (): void => store.count().addEventListener("success", keep);
+      keep();
+    });
+    await until(() => tab.evaluate(async () => (await client.refresh()).via !== "unchanged"));
+    assert.match(`${await tab.evaluate(async () => (await client.status()).unsaved)}`, /over 4 s/);
+    await other.close();
+    await tab.evaluate(() => client.flush().then(client.refresh));
+    assert.equal(await guardIn(tab), guard);
   });
 
   it("follows no redirection, and says what a browser's silence may mean", async () => {

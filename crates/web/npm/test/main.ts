@@ -5,7 +5,7 @@ import { withoutCaches } from "./mirrors.js";
 import { inNode } from "./node.js";
 import { endAll, startNetwork, until } from "./rig.js";
 
-const network = await startNetwork("--relays", "400");
+const network = await startNetwork("--relays", "400", "--caches", "6");
 const first = await open({ network: network.text, stateDir: null });
 await until(() => first.path({ port: 443 }).catch(() => null));
 await first.close();

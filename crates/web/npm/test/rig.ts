@@ -18,6 +18,7 @@ declare global {
 
 export const LANTERNWAY = process.env.LANTERNWAY ?? "lanternway";
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
+const POLICY = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src *";
 const endings: (() => unknown)[] = [];
 
 export async function endAll(): Promise<void> {
@@ -89,6 +90,7 @@ export async function startSite(folder: string, more: { cache?: string; pem?: Bu
     }
     const file = join(folder, path === "/" ? "index.html" : path);
     reply.setHeader("access-control-allow-origin", "*");
+    if (file.includes("worker")) reply.setHeader("content-security-policy", POLICY);
     reply.setHeader("content-type", TYPES[extname(file)] ?? "application/octet-stream");
     if (existsSync(file)) reply.end(readFileSync(file));
     else reply.writeHead(404).end();
