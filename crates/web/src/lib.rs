@@ -131,6 +131,22 @@ impl Core {
         give(self.0.int_params()?)
     }
 
+    /// The list's shared random value.
+    #[wasm_bindgen(unchecked_return_type = "SharedRandom")]
+    pub fn random(&self) -> Answer {
+        give(self.0.random()?)
+    }
+
+    /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
+    #[wasm_bindgen(js_name = responsibleFor, unchecked_return_type = "Relay[]")]
+    pub fn responsible_for(
+        &self,
+        #[wasm_bindgen(unchecked_param_type = "Uint8Array")] key: JsValue,
+        #[wasm_bindgen(unchecked_param_type = "number")] count: JsValue,
+    ) -> Answer {
+        give((self.0).responsible_for(&bytes("key", &key)?, take("count", &count)?)?)
+    }
+
     /// Fetches the annex, which has each relay's nickname. A client that holds only the map can't.
     #[wasm_bindgen(unchecked_return_type = "Details[]")]
     pub async fn details(&self) -> Answer {

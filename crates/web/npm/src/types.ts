@@ -13,6 +13,7 @@ export type {
   Refresh,
   Relay,
   Route,
+  SharedRandom,
   Split,
   Status,
   WrongClock,

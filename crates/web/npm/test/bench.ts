@@ -52,13 +52,16 @@ async function measure({ network, only, cold, warm }: Job): Promise<Times> {
   await time("refresh", () => client.refresh());
   await time("path", () => client.path({ port: 443 }), 1000);
   clearInterval(ticks);
+  await time("1,000 paths at once", () => Promise.all(Array.from({ length: 1000 }, () => client.path({ port: 443 }))));
   return { ...times, "longest block": block };
 }
 
 function measureNative({ only, cold, warm }: Job): Times {
   const time = (state: string): number => {
     const began = performance.now();
-    execFileSync(LANTERNWAY, ["fetch", "--network", file, "--from", only, "--state", state, "--map"]);
+    execFileSync(LANTERNWAY, ["fetch", "--network", file, "--from", only, "--state", state, "--map"], {
+      stdio: "pipe",
+    });
     return performance.now() - began;
   };
   return { "cold start": time(cold), restart: time(cold), refresh: time(warm) };

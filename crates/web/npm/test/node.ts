@@ -21,7 +21,7 @@ export function inNode({ text: network, file, cache }: Network): void {
     await client.close();
   });
 
-  it("gives paths, relays, nicknames and parameters", async () => {
+  it("gives paths, relays, nicknames, the random value and parameters", async () => {
     const client = await open({ network, stateDir: null, dormant: true });
     assert.equal((await client.refresh()).via, "snapshot");
     const { guard, middle, exit } = await client.path({ port: 443 });
@@ -30,6 +30,8 @@ export function inNode({ text: network, file, cache }: Network): void {
     assert.notEqual((await client.path({ port: 443, avoiding: [guard.id] })).guard.id, guard.id);
     assert.ok((await client.details()).find((relay) => relay.id === guard.id)?.nickname);
     const text = await client.document();
+    assert.equal((await client.random()).value, /^random \d+ (\S+)$/m.exec(text)?.[1]);
+    assert.equal((await client.responsibleFor(Buffer.from("a key"), 3)).length, 3);
     const params = [...text.matchAll(/^param (\S+) (\d+)$/gm)].map(([, name, value]) => [name, Number(value)]);
     assert.deepEqual(await client.params(), Object.fromEntries(params));
     await client.close();
