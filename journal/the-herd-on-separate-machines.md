@@ -53,7 +53,7 @@ Release 0.4 has that fault too. That it shows more now, because popular caches a
 | Promises that count the unproved, and other side lines by their length | 1.58, 1.95 |
 | That with a shorter debt | 1.78, 1.70 |
 
-Those gains are near the noise, and each needs more rules, so none was kept.
+Those gains are near the noise, and each needs more rules, so none was kept. [A later one was](a-promise-that-forgot-the-pool.md).
 
 **With failures,** the live caches' machines were 84 to 100% busy, and over half overflowed their receive buffers. Goodput was 71% of the links on 5c159dcd. The limit there is packets, and no longer bytes or key agreements.
 
@@ -69,3 +69,8 @@ This was `late-list-catching-up` with forty caches, of which thirteen came back 
 | Until 99% of clients had the late list | 10.7 s | 7.3 s (void: the generator was 1.2 s late) |
 
 The clients' side is far from the simulation's 1.5 s. They made about 30 requests each, and every authority was sent over 400,000 datagrams and had both cores full. Swamped fallbacks look dead, and that sends clients to the authorities. Nothing was tried for this yet.
+
+## The second question, written before machines were borrowed again
+
+Both faults above showed only on separate machines, and their cures were fitted to simulations of them. Do cold starts now beat release 0.4's there, and does a late list's herd still swamp the authorities?
+Only the same forty caches and the same loads give figures that can be compared.

@@ -193,6 +193,15 @@ fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
 }
 
 #[test]
+fn a_place_is_kept_past_its_promise_while_every_other_line_is_longer() {
+    let mut net = net(Queued(40 * SECOND), &[Queued(40 * SECOND)]);
+    (net.conducts[0], net.pulls) = (Rushed(20 * SECOND), true);
+    let run = net.cold(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert!(run.took < 25 * SECOND, "{:?}", run.took);
+}
+
+#[test]
 fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
     by_both_carriers(|| {
         let mut net = Net::without_guards(&[Full; 4]);

@@ -71,7 +71,15 @@ impl Offer {
         }
         // A silent request isn't given up while others fill our link, since they may be crowding it out.
         let (now, busy_until) = (session.now, session.inflow.busy_until);
-        while let Some(fetch) = (self.fetches.iter()).find(|it| now >= it.lost.max(busy_until)) {
+        // Nor is a place in a line while a later promise is waited for. Deltas that come later pass a snapshot, so in
+        // a herd the first promises are all broken, and their clients would end up last.
+        let answered = self.fetches.iter().filter(|it| it.is_answered);
+        let last = answered.map(|it| it.lost).max().unwrap_or_default();
+        let lost = |it: &Fetch| match it.is_answered && it.received_bytes == 0 {
+            true => last,
+            false => it.lost,
+        };
+        while let Some(fetch) = (self.fetches.iter()).find(|it| now >= lost(it).max(busy_until)) {
             let offence = Offence::Slow(now - fetch.asked);
             self.handle_failure(fetch.link, fetch.source, offence, session);
         }

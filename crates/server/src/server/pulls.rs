@@ -199,6 +199,7 @@ impl<'a> Pulls<'a> {
         place
             .ticket
             .give_way(Duration::from_millis(pull.round_trip_ms.into()));
+        (place.ticket).start_early(body.bytes.len(), pull.bytes_per_s);
         let mut starts = Instant::now() + place.ticket.expected_wait;
         let mut sender = Sender::new(self.started.elapsed(), &pull);
         let mut spent_bytes = 0;

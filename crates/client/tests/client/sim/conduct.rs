@@ -42,6 +42,8 @@ pub enum Conduct {
     Endless,
     /// Promises this wait for a long body, and keeps to it.
     Queued(Duration),
+    /// Says that it has no queue, but deltas then pass each pull for this long.
+    Rushed(Duration),
     /// Promises this wait for a long body, and never starts on it.
     Overdue(Duration),
     /// The same, but says by datagram that it has no queue.

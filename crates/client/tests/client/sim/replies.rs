@@ -184,6 +184,9 @@ impl Wire<'_> {
         pulled.insert(pulled.partition_point(|it| it.start < range.start), range);
         if self.pumping.insert(id) {
             self.tell(at, id, Event::Queue(wait));
+            if let Conduct::Rushed(slip) = conduct {
+                wait += slip;
+            }
             if !conduct.withholds_pulls() {
                 // A queue that clears lets those who wait in it through.
                 let cleared = self.net.change.filter(|it| it.1 == number && it.0 > at);

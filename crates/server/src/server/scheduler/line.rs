@@ -18,7 +18,7 @@ const MAX_RUSH_S: f64 = 20.0;
 /// Bursts pass, so a promise assumes that earlier classes keep their present rate only this long.
 const EXPECTED_BURST_S: f64 = 1.5;
 /// The times over which rates are averaged: for promises, and for refusals.
-const RECENT_S: f64 = 0.25;
+pub(super) const RECENT_S: f64 = 0.25;
 const LASTING_S: f64 = 10.0;
 
 pub(super) struct Line<T> {
@@ -167,10 +167,11 @@ impl<T> Line<T> {
 
     fn kept_shares(&self) -> [f64; Class::COUNT] {
         let queue = |class: Class| &self.queues[class as usize];
-        let is_recent = |(since, _): &Order| self.decayed_s - since.as_secs_f64() < MAX_RUSH_S;
+        let is_recent =
+            |it: &Waiter<T>| self.decayed_s - it.ticket.joined.as_secs_f64() < MAX_RUSH_S;
         let mut shares = [KEPT_SHARE; _];
         if queue(Class::Datagram).bytes + queue(Class::Medium).bytes > self.rush_bytes
-            && (queue(Class::Large).waiters.keys().next()).is_none_or(is_recent)
+            && (queue(Class::Large).waiters.values().next()).is_none_or(is_recent)
         {
             shares[Class::Large as usize] = RUSH_SHARE;
         }

@@ -18,6 +18,7 @@ mod kinds;
 mod line;
 mod processor;
 mod shares;
+mod ticket;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +34,8 @@ use line::{Line, Waiter};
 use processor::Processor;
 pub(super) use shares::Range;
 use shares::Shares;
+use ticket::Order;
+pub(super) use ticket::Ticket;
 
 /// How often [`Scheduler::poll`] is called while anything waits.
 pub(super) const TICK: Duration = Duration::from_millis(1);
@@ -50,30 +53,9 @@ const SLACK_S: f64 = 0.010;
 pub(super) const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
 /// All followers ask at the same moment, and thousands of clients wait behind each.
 const MAX_FOLLOW_WAIT: Duration = Duration::from_secs(2);
-/// A client with this round trip or a longer one gives way to nobody.
-const FAR: Duration = Duration::from_millis(250);
-/// The round trips that a pulled download takes besides its wait.
-const ROUND_TRIPS: u32 = 3;
 /// The most of the link that each kind of [`Unqueued`] is counted for.
 const UNQUEUED_SHARES: [f64; 3] = [0.5, 0.25, 0.05];
 const UNQUEUED_BURST_BYTES: f64 = 64.0 * 1024.0;
-
-/// An admitted reply's place in line, which it keeps from turn to turn.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Ticket {
-    /// How long the link will be busy with earlier replies.
-    pub(super) expected_wait: Duration,
-    /// The most that one turn is worth.
-    pub(super) turn_bytes: usize,
-    pub(super) class: Class,
-    /// Whether its turn also pays for a key agreement.
-    pub(super) opens_question: bool,
-    party: Party,
-    order: Order,
-    /// What it has sent since it last came to the common line, and the turn that it last asked for.
-    own_bytes: usize,
-    asked_bytes: usize,
-}
 
 /// Decides when each reply is sent. Times count from any fixed instant.
 ///
@@ -94,24 +76,8 @@ pub(super) struct Scheduler<T> {
     aside: BTreeMap<Range, Line<T>>,
 }
 
-/// From when a reply counts as waiting, and a number that no other of its class has.
-type Order = (Duration, u64);
-
 /// The side line of a range, or with `None` the common line.
 type Place = Option<Range>;
-
-impl Ticket {
-    /// Lets farther clients pass a long reply, by as much as their round trips cost them more. All
-    /// then wait about as long in the end. It must not have asked for a turn yet.
-    pub(super) fn give_way(&mut self, round_trip: Duration) {
-        if !self.class.goes_whole() {
-            let time = FAR.saturating_sub(round_trip) * ROUND_TRIPS;
-            self.order.0 += time;
-            // About half of those who come in that time will pass it.
-            self.expected_wait += time.min(self.expected_wait) / 2;
-        }
-    }
-}
 
 /// What datagrams that are `bytes` long in all take of the link, in a stream's bytes.
 pub(super) fn datagram_cost(bytes: usize) -> usize {
@@ -167,7 +133,7 @@ impl<T> Scheduler<T> {
     ) -> Result<Duration, Refusal> {
         self.advance(now);
         let place = self.place(party, class, 0, None);
-        let [bytes_per_s, lasting_bytes_per_s] = self.speeds(place);
+        let [bytes_per_s, lasting_bytes_per_s] = self.speeds(place, class);
         let line = place.map_or(Some(&self.common), |range| self.aside.get(&range));
         // A moment's burst, which may be the range's own, says little about the next minute.
         let draining = if class.goes_whole() {
@@ -211,7 +177,7 @@ impl<T> Scheduler<T> {
     pub(super) fn wait_left(&mut self, now: Duration, ticket: &Ticket) -> Option<Duration> {
         self.advance(now);
         let place = self.find(ticket)?;
-        let [bytes_per_s, _] = self.speeds(place);
+        let [bytes_per_s, _] = self.speeds(place, ticket.class);
         let line = self.line(place)?;
         let wait_s = line.wait_s(ticket.class, bytes_per_s) * line.part_ahead(ticket);
         Some(Duration::from_secs_f64(wait_s))
@@ -234,7 +200,7 @@ impl<T> Scheduler<T> {
     pub(super) fn join(&mut self, now: Duration, party: Party, class: Class) -> Ticket {
         self.issued_tickets[class as usize] += 1;
         // A proved question has spent round trips on refusals, so it passes the unproved ones.
-        let now = match (class, party) {
+        let since = match (class, party) {
             (Class::Datagram, Party::Unproved) => now + 2 * MAX_SMALL_WAIT,
             _ => now,
         };
@@ -247,7 +213,8 @@ impl<T> Scheduler<T> {
             party,
             class,
             opens_question: false,
-            order: (now, self.issued_tickets[class as usize]),
+            joined: now,
+            order: (since, self.issued_tickets[class as usize]),
             own_bytes: 0,
             asked_bytes: 0,
         }
@@ -398,12 +365,17 @@ impl<T> Scheduler<T> {
     }
 
     /// How fast a line moves: just now, and over the last several seconds.
-    fn speeds(&self, place: Place) -> [f64; 2] {
+    fn speeds(&self, place: Place, class: Class) -> [f64; 2] {
         let Some(range) = place else {
             return [self.bytes_per_s; 2];
         };
         let sharers = self.aside.len() + usize::from(!self.aside.contains_key(&range));
-        self.common.bytes_per_s().map(|taken| {
+        let mut taken = self.common.bytes_per_s();
+        // The pool comes first for what is unused. Its line comes and goes, so a short reply may pass between.
+        if !class.goes_whole() && self.shares.is_pool_pressing(self.now_s) {
+            taken[0] = self.bytes_per_s;
+        }
+        taken.map(|taken| {
             let unused = (self.bytes_per_s - taken).max(0.0) / sharers as f64;
             (self.shares.bytes_per_s(range) + unused).min(self.bytes_per_s)
         })

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use lanternway_format::admission::{Prefix, Width};
 
+use super::line::RECENT_S;
 use super::{Class, Party};
 
 /// The part of the link that a host, a narrow range and a wide one are sure of. A wider range has
@@ -107,6 +108,11 @@ impl Shares {
     /// The later this is, the heavier the range.
     pub(super) fn settled_s(&self, range: Range) -> f64 {
         (self.accounts.get(&range)).map_or(0.0, |account| account.settled_s)
+    }
+
+    /// Whether unproved datagrams have been taking more than their share, and by more than chance explains.
+    pub(super) fn is_pool_pressing(&self, now_s: f64) -> bool {
+        self.settled_s(Range::Unproved) > now_s + RECENT_S
     }
 
     /// How long a reply of this class waits for what its range has taken from others.

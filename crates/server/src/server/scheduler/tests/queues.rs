@@ -187,6 +187,53 @@ fn a_near_client_lets_a_far_one_pass_only_by_what_its_round_trips_cost() {
 }
 
 #[test]
+fn a_slow_line_passes_a_fast_one_by_what_the_snapshot_takes_it_and_a_liar_by_little_more() {
+    let mut link = Link::new();
+    let mut ask = |at_ms: u64, line_bytes_per_s| {
+        let (now, party) = (Duration::from_millis(60_000 + at_ms), link.stranger());
+        let mut ticket = link.scheduler.admit(now, party, Class::Large).unwrap();
+        ticket.start_early(SNAPSHOT_BYTES, line_bytes_per_s);
+        ticket.order
+    };
+    let fast = ask(0, u32::MAX);
+    assert!(ask(1900, 230_000) < fast && fast < ask(2100, 230_000) && fast < ask(3700, 0));
+}
+
+#[test]
+fn a_head_start_does_not_end_a_rush() {
+    let mut link = Link::new();
+    link.now = Duration::from_secs(60);
+    (0..200).for_each(|_| _ = link.ask_as_stranger(Class::Medium, 130_000).unwrap());
+    let index = link.ask_as_stranger(Class::Large, 3_000_000).unwrap();
+    let ticket = &mut link.replies[index].ticket;
+    link.scheduler.cancel(ticket).unwrap();
+    ticket.start_early(3_000_000, 0);
+    link.request(index);
+    link.idle(1000);
+    assert!(link.sent_s(|ticket| ticket.class == Class::Large) < 0.04);
+}
+
+#[test]
+fn one_range_gets_true_promises_while_unproved_questions_fill_the_link() {
+    let mut link = Link::new();
+    let mut asked = Vec::new();
+    link.run(14_000, |link, tick| {
+        (0..3).for_each(|_| _ = link.ask(Party::Unproved, Class::Datagram, DELTA_BYTES));
+        if (3000..6000).contains(&tick) && tick % 10 == 0 {
+            let host = client([10, 0, 0, (tick / 10 % 32) as u8]);
+            asked.push(link.ask(host, Class::Large, 15_000).unwrap());
+        }
+    });
+    let last = *asked.last().unwrap();
+    let promised_s = link.replies[last].ticket.expected_wait.as_secs_f64();
+    assert!(
+        promised_s > 1.0 && (link.took_s(last) / promised_s - 1.0).abs() < 0.1,
+        "{promised_s}, {}",
+        link.took_s(last)
+    );
+}
+
+#[test]
 fn a_flood_of_probes_leaves_room_to_refuse_three_times_what_the_link_serves() {
     Link::new().run(1000, |link, _| {
         while (link.scheduler).charge(link.now, Unqueued::Wait, datagram_cost(11)) {}
