@@ -6,7 +6,7 @@ use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use lanternway_format::{
     Body, Digest, Endorsement, Entry, Flags, Form, Hash256, LeanBody, LeanEntry, Period, Role,
     Timestamp, UnknownLine, UnverifiedDocument, UnverifiedLean,
-    parts::{HeldMap, KeyProof, KeyProofError, Map, Midstate, Parts},
+    parts::{HeldMap, KeyProof, KeyProofError, Map, MapError, Midstate, Parts},
     testing::{self, TestNetwork},
 };
 
@@ -204,6 +204,29 @@ fn each_entry_of_a_map_has_the_position_of_its_proof_even_at_a_shared_address() 
         assert!(proof.verify(map.keys_root(), position, 40).is_ok());
     }
     assert_eq!(map.position(list.relays().next().unwrap().id), None);
+}
+
+#[test]
+fn a_cache_may_have_neither_another_caches_id_nor_a_relays_stand_in() {
+    let sent = Sent::of(&signed(body(20)));
+    let relay = sent.entries.iter().find(|it| it.lacks_keys()).unwrap();
+    for taken in [relay.id, sent.clone().caches()[1].id] {
+        let mut sent = sent.clone();
+        sent.caches()[0].id = taken;
+        assert_eq!(
+            Map::new(sent.header, sent.entries),
+            Err(MapError::RepeatedId)
+        );
+    }
+}
+
+#[test]
+fn a_list_gives_the_root_of_its_keys_only_if_its_line_is_true() {
+    let mut list = LeanBody::clone(signed(body(20)).unverified_body());
+    let root = |list: &LeanBody| list.committed_keys_root(&Map::of(list));
+    assert_eq!(root(&list), Some(list.key_tree().root()));
+    list.entries[0].weight += 1;
+    assert_eq!(root(&list), None);
 }
 
 #[test]

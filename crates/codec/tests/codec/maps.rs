@@ -50,6 +50,15 @@ proptest! {
     }
 
     #[test]
+    fn lists_that_share_their_entries_give_the_same_deltas((old, new) in arbitrary::pair()) {
+        let (old, new) = (committed(&old), committed(&new));
+        let delta = encode_lean(Some(&old), &new);
+        let shared = held(Some(&old), &delta)?;
+        prop_assert_eq!(encode_lean(Some(&old), &shared), delta);
+        prop_assert_eq!(encode_lean(Some(&shared), &old), encode_lean(Some(&new), &old));
+    }
+
+    #[test]
     fn damage_gives_an_error_or_the_same_map(
         (old, new) in arbitrary::pair(),
         damages in vec(any::<(Index, u8)>(), 20),
