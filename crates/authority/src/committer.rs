@@ -202,8 +202,10 @@ impl Dispatcher<'_> {
         let Committer { links, uploads, .. } = self.writing.committer;
         let publish = |publication| self.to_archive.send(publication).map_err(|_| Closed);
         match action {
-            Action::Send { to, lane, bytes } => links.send(to, lane, bytes),
-            Action::Reply { ticket, result } => uploads.answer(ticket, result),
+            Action::Send {
+                to, lane, bytes, ..
+            } => links.send(to, lane, bytes),
+            Action::Reply { ticket, result, .. } => uploads.answer(ticket, result),
             Action::Publish(document) => publish(Publication::Document(document))?,
             Action::Event(event) => publish(Publication::Event(event))?,
             _ => unreachable!("taken by the driver or the store"),

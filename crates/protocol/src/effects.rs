@@ -3,14 +3,26 @@
 //!
 //! Actions reach the driver in the order in which they are added here, and the driver makes each
 //! store durable before any later send. So a `store` followed by a `send` is safe across a crash.
+//! While relays upload some store is always under way, so what rests only on older ones says so with a [`Mark`].
 
 use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{Committee, Period, PublicKey, binary};
+use lanternway_format::{Committee, Period, PublicKey, Receipt, binary};
 use serde::Serialize;
 
-use crate::{Action, Event, Judge, Lane, Message, Offence, Work, records::Record};
+use crate::{
+    Action, Event, Judge, Lane, Message, Offence, StoragePlace, UploadError, Work, records::Record,
+};
+
+/// The stores up to some moment of this run.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Mark(u64);
+
+impl Mark {
+    /// For what promises nothing.
+    pub const NONE: Self = Self(0);
+}
 
 pub(crate) struct Effects {
     pub judge: Box<dyn Judge>,
@@ -19,6 +31,7 @@ pub(crate) struct Effects {
     now: Duration,
     wakeup: Duration,
     actions: VecDeque<Action>,
+    stored: Mark,
     /// This authority's messages to itself, so that it needs no special case among its peers.
     loopback: VecDeque<Message>,
     /// Whether this tick is to end before its next step.
@@ -34,6 +47,7 @@ impl Effects {
             now,
             wakeup: now,
             actions: VecDeque::new(),
+            stored: Mark::NONE,
             loopback: VecDeque::new(),
             is_cut_short: false,
             stopwatch: None,
@@ -121,9 +135,13 @@ impl Effects {
 
     /// Sends to every member of a committee, this authority included.
     pub fn broadcast(&mut self, committee: &Committee, message: Message) {
+        self.broadcast_after(self.stored, committee, message);
+    }
+
+    pub fn broadcast_after(&mut self, mark: Mark, committee: &Committee, message: Message) {
         let members = committee.members().iter();
         let identities: Vec<_> = members.map(|member| member.identity).collect();
-        self.send_to(&identities, message);
+        self.send_after(mark, &identities, message);
     }
 
     pub fn send_to(&mut self, receivers: &[PublicKey], message: Message) {
@@ -131,13 +149,41 @@ impl Effects {
     }
 
     pub fn send_on(&mut self, lane: Lane, receivers: &[PublicKey], message: Message) {
-        let mut bytes = None;
+        self.post(self.stored, lane, receivers, message);
+    }
+
+    /// Sends what rests on no store after the mark.
+    pub fn send_after(&mut self, mark: Mark, receivers: &[PublicKey], message: Message) {
+        self.post(mark, message.lane(), receivers, message);
+    }
+
+    pub fn reply_after(&mut self, mark: Mark, ticket: u64, result: Result<Receipt, UploadError>) {
+        let passes = self.stores_since(mark);
+        self.act(Action::Reply {
+            ticket,
+            result,
+            passes,
+        });
+    }
+
+    /// All the stores so far.
+    pub fn mark(&self) -> Mark {
+        self.stored
+    }
+
+    fn stores_since(&self, mark: Mark) -> usize {
+        (self.stored.0 - mark.0).try_into().unwrap_or(usize::MAX)
+    }
+
+    fn post(&mut self, mark: Mark, lane: Lane, receivers: &[PublicKey], message: Message) {
+        let (mut bytes, passes) = (None, self.stores_since(mark));
         for to in receivers.iter().filter(|to| **to != self.identity) {
             let bytes = bytes.get_or_insert_with(|| message.encode()).clone();
             self.actions.push_back(Action::Send {
                 to: *to,
                 lane,
                 bytes,
+                passes,
             });
         }
         if receivers.contains(&self.identity) {
@@ -169,6 +215,9 @@ impl Effects {
     }
 
     pub fn act(&mut self, action: Action) {
+        if matches!(action, Action::Store { place, .. } if place != StoragePlace::Journal) {
+            self.stored.0 += 1;
+        }
         self.actions.push_back(action);
     }
 }

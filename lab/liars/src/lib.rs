@@ -191,12 +191,20 @@ impl Liar {
                 }
                 Err(_) => self.actions.push_back(action),
             },
-            Action::Reply { ticket, mut result } => {
+            Action::Reply {
+                ticket,
+                mut result,
+                passes,
+            } => {
                 let upload = self.uploads.remove(&ticket).unwrap_or_default();
                 for behaviour in &mut self.behaviours {
                     result = behaviour.reply(&mut self.cabal, &upload, result);
                 }
-                self.actions.push_back(Action::Reply { ticket, result });
+                self.actions.push_back(Action::Reply {
+                    ticket,
+                    result,
+                    passes,
+                });
             }
             action => {
                 self.cabal.learn(&action);
@@ -235,6 +243,7 @@ impl Liar {
             to: letter.to,
             lane,
             bytes,
+            passes: 0,
         };
         if letter.delay.is_zero() {
             self.actions.push_back(action);

@@ -116,8 +116,10 @@ impl World<'_> {
             Action::Store {
                 place, key, value, ..
             } => storage.write(place, key, value),
-            Action::Send { to, lane, bytes } => return self.send(host, to, lane, bytes),
-            Action::Reply { ticket, result } => {
+            Action::Send {
+                to, lane, bytes, ..
+            } => return self.send(host, to, lane, bytes),
+            Action::Reply { ticket, result, .. } => {
                 self.log(host, || {
                     format!(
                         "answers upload {ticket}: {:?}",

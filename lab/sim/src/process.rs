@@ -2,7 +2,8 @@
 //!
 //! This follows the real driver. The next input comes from the source that has had the least of the
 //! thread's time, and what a turn says leaves once the turn is over and its writes are durable. What is
-//! prompt waits only for the writes that hold the round. The second core is left to TLS and the disk, so
+//! prompt waits only for the writes that hold the round, and nothing for those that it passes.
+//! The second core is left to TLS and the disk, so
 //! they cost no time here. A liar's work is free.
 
 use std::{
@@ -48,6 +49,8 @@ pub(crate) struct Process {
     all_out: Duration,
     /// When the last write that holds the round is durable.
     round_out: Duration,
+    /// When each of the latest stores outside the journal is, oldest first.
+    stores_out: VecDeque<Duration>,
 }
 
 pub(crate) enum Role {
@@ -95,6 +98,7 @@ impl Process {
             sync_begins: Duration::ZERO,
             all_out: Duration::ZERO,
             round_out: Duration::ZERO,
+            stores_out: VecDeque::new(),
         }
     }
 
@@ -138,19 +142,20 @@ impl Process {
         turn
     }
 
-    /// Spends the time of a turn. Returns its prompt actions and then the rest, each with when they take effect.
+    /// Spends the time of a turn. Returns its actions in groups, each with when it takes effect.
     pub fn spend(
         &mut self,
         turn: &mut Turn,
         during: Range<Duration>,
         slower_sync: Duration,
-    ) -> [(Duration, Vec<Action>); 2] {
+    ) -> Vec<(Duration, Vec<Action>)> {
         let mut rest = std::mem::take(&mut turn.actions);
         if let Role::Liar(_) = self.role {
-            return [Vec::new(), rest].map(|actions| (during.start, actions));
+            return vec![(during.start, rest)];
         }
         self.held_bytes += turn.bill.kept_bytes;
         self.busy_until = during.end;
+        let mut groups = self.take_passing(&mut rest);
         let mut is_held = false;
         let passes = |action: &mut Action| {
             let is_prompt = action.is_prompt();
@@ -172,7 +177,36 @@ impl Process {
         if is_held {
             self.round_out = self.all_out;
         }
-        [prompt, (self.all_out, rest)]
+        let stores = rest.iter().filter(|it| is_lasting_store(it));
+        self.stores_out.extend(stores.map(|_| self.all_out));
+        groups.extend([prompt, (self.all_out, rest)]);
+        groups
+    }
+
+    /// Takes out the actions that rest only on the stores of earlier turns.
+    fn take_passing(&mut self, actions: &mut Vec<Action>) -> Vec<(Duration, Vec<Action>)> {
+        while self
+            .stores_out
+            .pop_front_if(|out| *out < self.busy_until)
+            .is_some()
+        {}
+        let (mut groups, mut stores) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for action in std::mem::take(actions) {
+            stores += usize::from(is_lasting_store(&action));
+            match action
+                .passes()
+                .checked_sub(stores)
+                .filter(|_| action.passes() > 0)
+            {
+                Some(earlier) => {
+                    let needed = self.stores_out.iter().nth_back(earlier).copied();
+                    let out = needed.unwrap_or_default().max(self.busy_until);
+                    groups.entry(out).or_default().push(action);
+                }
+                None => actions.push(action),
+            }
+        }
+        groups.into_iter().collect()
     }
 
     fn write<'a>(&mut self, actions: impl Iterator<Item = &'a Action>, sync: Duration) {
@@ -219,6 +253,10 @@ impl Process {
         };
         Bill::of(work).1
     }
+}
+
+fn is_lasting_store(action: &Action) -> bool {
+    matches!(action, Action::Store { place, .. } if *place != StoragePlace::Journal)
 }
 
 fn copy(action: &Action, last: Option<&Action>) -> Action {

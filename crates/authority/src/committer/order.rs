@@ -18,6 +18,10 @@ pub struct Order {
     /// Those that the round waits for.
     holding: Writes,
     durable: Writes,
+    /// What had been asked for before each store that isn't durable yet, oldest first.
+    before_stores: VecDeque<Writes>,
+    /// What had been asked for when a write last failed.
+    failed: Writes,
     /// Each with the writes that it waits for. `None` is the end of a turn.
     waiting: VecDeque<(Writes, Option<Action>)>,
     due: Due,
@@ -44,6 +48,13 @@ impl Order {
         self.durable.records += more.records;
         self.durable.markers += more.markers;
         self.durable.documents += more.documents;
+        while self
+            .before_stores
+            .get(1)
+            .is_some_and(|it| self.durable.covers(*it))
+        {
+            self.before_stores.pop_front();
+        }
         for (needs, action) in mem::take(&mut self.waiting) {
             self.queue(needs, action);
         }
@@ -51,7 +62,7 @@ impl Order {
 
     /// A write has failed. Peers should see that the authority is down before they need its vote.
     pub fn handle_failure(&mut self) {
-        self.holding = self.asked;
+        (self.holding, self.failed) = (self.asked, self.asked);
     }
 
     pub fn take_due(&mut self) -> Due {
@@ -82,6 +93,7 @@ impl Order {
                 holds_round,
                 ..
             } => {
+                self.before_stores.push_back(self.asked);
                 self.asked.add(*place, key);
                 if *holds_round {
                     self.holding.records = self.asked.records;
@@ -99,6 +111,11 @@ impl Order {
             _ if action.is_prompt() => {}
             _ if action.is_unstamped() => needs.records = self.asked.records,
             _ => (needs.records, needs.markers) = (self.asked.records, self.asked.markers),
+        }
+        let first_passed = self.before_stores.len().saturating_sub(action.passes());
+        if let Some(before) = self.before_stores.get(first_passed) {
+            needs.records = needs.records.min(before.records).max(self.failed.records);
+            needs.markers = needs.markers.min(before.markers).max(self.failed.markers);
         }
         needs
     }

@@ -14,7 +14,13 @@ use std::{
 
 use lanternway_format::{Digest, Period, PublicKey};
 
-use crate::{Message, certified::Date, context::Context, effects::Effects, message::Question};
+use crate::{
+    Message,
+    certified::Date,
+    context::Context,
+    effects::{Effects, Mark},
+    message::Question,
+};
 
 /// How many of one origin's certificates are remembered. An honest one has far fewer under way.
 const MAX_REMEMBERED: usize = 256;
@@ -27,14 +33,22 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// One origin's certificates that we have lately stored, oldest first.
 #[derive(Default)]
 pub(super) struct Backing {
-    /// Each with the period from which our votes name it.
-    stored: VecDeque<(Digest, Period)>,
+    /// Each with the period from which our votes name it, and the stores that say so.
+    stored: VecDeque<(Digest, Period, Mark)>,
     held_back: VecDeque<HeldBack>,
+}
+
+/// A stamp that is yet to be signed.
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    pub selection: Digest,
+    pub date: Date,
+    pub stored: Mark,
 }
 
 struct HeldBack {
     question: Question,
-    date: Date,
+    due: Due,
     give_up: Duration,
     /// The peers that have it, each with the period from which its votes name it.
     backers: BTreeMap<PublicKey, Period>,
@@ -44,23 +58,24 @@ struct HeldBack {
 }
 
 impl Backing {
-    pub fn note_stored(&mut self, selection: Digest, from: Period) {
-        push(&mut self.stored, (selection, from));
+    pub fn note_stored(&mut self, due: Due, from: Period) {
+        push(&mut self.stored, (due.selection, from, due.stored));
     }
 
-    pub fn stored_from(&self, selection: Digest) -> Option<Period> {
-        let found = self.stored.iter().find(|(it, _)| *it == selection);
-        found.map(|(_, from)| *from)
+    pub fn stored_from(&self, selection: Digest) -> Option<(Period, Mark)> {
+        let found = self.stored.iter().find(|(it, ..)| *it == selection);
+        found.map(|(_, from, mark)| (*from, *mark))
     }
 
-    pub fn hold_back(&mut self, cx: &Context, selection: Digest, date: Date) {
+    pub fn hold_back(&mut self, cx: &Context, due: Due) {
+        let selection = due.selection;
         if (self.held_back.iter()).any(|it| it.question.selection == selection) {
             return;
         }
         let asked = cx.now.wall;
         let held_back = HeldBack {
             question: Question { selection, asked },
-            date,
+            due,
             give_up: cx.after(cx.timing.upload),
             backers: BTreeMap::new(),
             // On full links, peers get the certificate up to this much later.
@@ -79,12 +94,7 @@ impl Backing {
     }
 
     /// Returns those that may now be stamped for `next`.
-    pub fn tick(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        next: Option<Period>,
-    ) -> Vec<(Digest, Date)> {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, next: Option<Period>) -> Vec<Due> {
         let mut backed = Vec::new();
         let needed = match cx.is_founded() {
             true => cx.enough_peers(),
@@ -97,14 +107,14 @@ impl Backing {
             }
             let timely = each.backers.values().filter(|from| Some(**from) <= next);
             if next.is_some() && timely.count() >= needed {
-                backed.push((each.question.selection, each.date));
+                backed.push(each.due);
                 return false;
             }
             if effects.every(&mut each.ask_again, each.wait + 2 * cx.link_wait) {
                 each.wait = (2 * each.wait).min(LONGEST_WAIT);
                 let mut others = cx.peers();
                 others.retain(|peer| !each.backers.contains_key(peer));
-                effects.send_to(&others, Message::AskBacking(each.question));
+                effects.send_after(Mark::NONE, &others, Message::AskBacking(each.question));
             }
             true
         });

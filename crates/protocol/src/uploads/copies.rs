@@ -1,4 +1,4 @@
-//! On full links, an upload that another origin is passing on waits for that origin.
+//! While batches are slow, an upload that another origin is passing on waits for that origin.
 //!
 //! A relay that gets no prompt receipt asks a further origin every 2 s. If each passed its copy on, a short delay
 //! would multiply the load by nine, and so would never end. The relay hangs up once any origin has answered it.
@@ -34,9 +34,8 @@ impl Carried {
         }
     }
 
-    /// Whether our own copy is to wait.
-    pub(super) fn holds_back(&self, cx: &Context, descriptor: &Digest) -> bool {
-        !cx.link_wait.is_zero()
-            && (self.0.get(descriptor)).is_some_and(|it| cx.now.monotonic < it.until)
+    /// Whether another origin may yet give it a receipt.
+    pub(super) fn is_under_way(&self, cx: &Context, descriptor: &Digest) -> bool {
+        (self.0.get(descriptor)).is_some_and(|it| cx.now.monotonic < it.until)
     }
 }

@@ -326,7 +326,9 @@ impl Origin {
             *turn = cx.now.monotonic.max(*turn) + STEADY_BATCH_INTERVAL;
         }
         *last_batch = cx.now.monotonic;
-        let is_held_back = |it: &Queued| self.carried.holds_back(cx, &it.descriptor.digest());
+        let are_slow = self.receipts.are_slow(cx);
+        let is_held_back =
+            |it: &Queued| are_slow && self.carried.is_under_way(cx, &it.descriptor.digest());
         let batch = queue.take(room_bytes, is_held_back, |upload| {
             self.tickets.leave_queue(effects, upload)
         });

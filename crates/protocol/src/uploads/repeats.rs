@@ -12,7 +12,11 @@ use std::{
 use lanternway_format::{Fingerprint, PublicKey, Timestamp};
 
 use super::origin::Upload;
-use crate::{Message, UploadError, context::Context, effects::Effects};
+use crate::{
+    Message, UploadError,
+    context::Context,
+    effects::{Effects, Mark},
+};
 
 /// Anyone can replay descriptors, so we ask about at most so many at a time, and this far apart. That still
 /// gets through all the uploads that can be open, within their time.
@@ -87,7 +91,7 @@ impl Repeats {
                 let mut silent = cx.peers();
                 silent.retain(|peer| !inquiry.answers.contains_key(peer));
                 let (asked, keys) = (inquiry.asked, inquiry.uploads.iter().map(key).collect());
-                effects.send_to(&silent, Message::AskRetired { asked, keys });
+                effects.send_after(Mark::NONE, &silent, Message::AskRetired { asked, keys });
             }
             true
         });

@@ -19,7 +19,10 @@ use super::{
     queue::Queued,
     senders::{Held, Sender},
 };
-use crate::{Action, UploadError, effects::Effects};
+use crate::{
+    UploadError,
+    effects::{Effects, Mark},
+};
 
 /// The most uploads that are open at once.
 pub(super) const MAX_OPEN_UPLOADS: usize = 16_384;
@@ -45,6 +48,13 @@ enum Probed {
     AsEntry(Fingerprint, Sender),
 }
 
+/// A receipt, and the stores that it rests on.
+#[derive(Clone)]
+pub(super) struct Made {
+    pub receipt: Arc<Receipt>,
+    pub mark: Mark,
+}
+
 #[derive(Default)]
 pub(super) struct Tickets {
     open: BTreeMap<u64, (Sender, Probed)>,
@@ -61,7 +71,7 @@ pub(super) struct Tickets {
     /// The descriptors of those tickets, by when each ticket's time is up. Some have been answered.
     due: BTreeMap<(Duration, u64), Digest>,
     /// Receipts made since the newest document, and since the one before.
-    made: [BTreeMap<Digest, Arc<Receipt>>; 2],
+    made: [BTreeMap<Digest, Made>; 2],
 }
 
 impl Tickets {
@@ -171,8 +181,8 @@ impl Tickets {
     /// Returns whether there is a receipt to give it, or a batch for it to wait for.
     fn join(&mut self, effects: &mut Effects, upload: &Queued) -> bool {
         let (descriptor, ticket) = (upload.descriptor.digest(), upload.ticket);
-        if let Some(receipt) = self.made.iter().find_map(|made| made.get(&descriptor)) {
-            self.reply(effects, ticket, Ok(Receipt::clone(receipt)));
+        if let Some(made) = self.made.iter().find_map(|made| made.get(&descriptor)) {
+            self.reply(effects, ticket, Ok(made.clone()));
         } else if let Some(tickets) = self.waiting.get_mut(&descriptor) {
             tickets.push(ticket);
             self.due.insert((upload.until, ticket), descriptor);
@@ -182,15 +192,10 @@ impl Tickets {
         true
     }
 
-    pub fn acknowledge(
-        &mut self,
-        effects: &mut Effects,
-        descriptor: Digest,
-        receipt: &Arc<Receipt>,
-    ) {
-        self.made[0].insert(descriptor, receipt.clone());
+    pub fn acknowledge(&mut self, effects: &mut Effects, descriptor: Digest, made: &Made) {
+        self.made[0].insert(descriptor, made.clone());
         for ticket in self.take(descriptor) {
-            self.reply(effects, ticket, Ok(Receipt::clone(receipt)));
+            self.reply(effects, ticket, Ok(made.clone()));
         }
     }
 
@@ -204,7 +209,7 @@ impl Tickets {
         self.reply(effects, ticket, Err(error));
     }
 
-    fn reply(&mut self, effects: &mut Effects, ticket: u64, result: Result<Receipt, UploadError>) {
+    fn reply(&mut self, effects: &mut Effects, ticket: u64, result: Result<Made, UploadError>) {
         if let Some((sender, probed)) = self.open.remove(&ticket) {
             self.abandoned.remove(&ticket);
             self.places.release(sender);
@@ -217,7 +222,13 @@ impl Tickets {
                 }
             }
         }
-        effects.act(Action::Reply { ticket, result });
+        let mark = match &result {
+            Ok(made) => made.mark,
+            // Relays act on these as on a promise.
+            Err(UploadError::Retired | UploadError::Revision { .. }) => effects.mark(),
+            Err(_) => Mark::NONE,
+        };
+        effects.reply_after(mark, ticket, result.map(|it| Receipt::clone(&it.receipt)));
     }
 
     /// Whether an upload of it would now get a receipt for which peers were asked before it came.

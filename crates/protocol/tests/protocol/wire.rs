@@ -92,7 +92,12 @@ fn no_word_of_a_stored_upload_passes_a_record_or_a_marker() {
     for message in of_release_0_4() {
         let (to, lane, bytes) = (key(0), message.lane(), message.encode());
         let (sending, kind) = (
-            Action::Send { to, lane, bytes },
+            Action::Send {
+                to,
+                lane,
+                bytes,
+                passes: 0,
+            },
             MessageKind::from(&message),
         );
         let needs_marker = matches!(kind, Stamp | Backing | Holdings | HasDocument);

@@ -234,7 +234,9 @@ impl Node for Tap {
     fn poll_action(&mut self) -> Option<Action> {
         let action = self.node.poll_action()?;
         match &action {
-            Action::Send { to, lane, bytes } => {
+            Action::Send {
+                to, lane, bytes, ..
+            } => {
                 *self.round.sent_bytes.entry((*to, *lane)).or_default() += bytes.len() as u64;
                 if *lane != Lane::Uploads && *bytes != self.last_sent {
                     self.last_sent = bytes.clone();

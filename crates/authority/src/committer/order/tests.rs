@@ -22,10 +22,15 @@ fn store(place: StoragePlace, key: &str, holds_round: bool) -> Action {
 }
 
 fn send(message: &Message) -> Action {
+    send_past(0, message)
+}
+
+fn send_past(passes: usize, message: &Message) -> Action {
     Action::Send {
         to: PublicKey::default(),
         lane: message.lane(),
         bytes: message.encode(),
+        passes,
     }
 }
 
@@ -149,5 +154,33 @@ fn an_acceptance_waits_for_its_record_and_for_no_marker() {
     ];
     assert_eq!(order.after_turn(accepting), "accepted");
     assert_eq!(order.after_writes([1, 0, 0]), "stamp");
+    assert_eq!(order.after_writes([1, 0, 0]), "Uploads");
+}
+
+#[test]
+fn a_message_that_passes_the_latest_stores_waits_for_all_before_them() {
+    let outcomes = [0, 1, 2, 3, 4, 99].map(|passes| {
+        let mut order = Order::default();
+        let count = |holds| [store(Disk, "memory", holds), store(Keys, MARKER_KEY, holds)];
+        order.after_turn([count(STAMP), count(VOTE)].concat());
+        let at_once = order.after_turn(vec![send_past(passes, &Message::Dropped(Vec::new()))]);
+        let later = [[1, 0, 0], [0, 1, 0], [1, 0, 0], [0, 1, 0]].map(|it| order.after_writes(it));
+        [at_once]
+            .into_iter()
+            .chain(later)
+            .position(|it| it == "Uploads")
+    });
+    assert_eq!(outcomes, [4, 3, 2, 1, 0, 0].map(Some));
+}
+
+#[test]
+fn nothing_passes_a_store_that_has_failed() {
+    let mut order = Order::default();
+    order.after_turn(vec![store(Disk, "memory", STAMP)]);
+    order.handle_failure();
+    assert_eq!(
+        order.after_turn(vec![send_past(1, &Message::Dropped(Vec::new()))]),
+        ""
+    );
     assert_eq!(order.after_writes([1, 0, 0]), "Uploads");
 }

@@ -135,6 +135,7 @@ impl World {
             Action::Reply {
                 ticket,
                 result: Ok(receipt),
+                ..
             } => {
                 let (upload, from) = (self.uploads[&ticket].clone(), receipt.listed_from());
                 self.trace(|| format!("{host} gives a receipt from period {from}"));
