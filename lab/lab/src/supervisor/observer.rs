@@ -62,7 +62,8 @@ impl Observer {
         // Also in the warm-up, and after the last round while clients may still be asking.
         for period in (first.0 + 1..).map(Period) {
             sleep_until(schedule.cut(period)).await;
-            let left = schedule.cut(period.next()).since(system_time());
+            // A round goes on until the next cut, and its document must then still be stored and fetched.
+            let left = (schedule.cut(period.next()) + schedule.length / 12).since(system_time());
             let both = async {
                 tokio::try_join!(self.watch(period, &mut newest), self.ask_in_use(period))
             };
