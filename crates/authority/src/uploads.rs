@@ -139,3 +139,29 @@ impl Drop for Posted<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt as _;
+    use lanternway_format::{Timestamp, testing::TestNetwork};
+    use lanternway_net::Clock;
+
+    use super::*;
+    use crate::Config;
+
+    #[tokio::test]
+    async fn the_protocol_is_told_of_a_request_that_ends_unanswered() {
+        let net = TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(60));
+        let port = "127.0.0.1:1".parse().unwrap();
+        let config = Config::new("n".into(), "k".into(), "d".into(), port, port);
+        let state = State::new(net.network, net.signers[0].clone(), config, Clock::system());
+        let uploads = Uploads::new(state.clone());
+        assert!(uploads.submit(None, Bytes::new()).now_or_never().is_none());
+        let items = std::iter::from_fn(|| state.inbox.pop(Duration::ZERO).unwrap());
+        let inputs = Vec::from_iter(items.flat_map(|it| it.inputs));
+        assert!(matches!(
+            inputs[..],
+            [Input::Upload { ticket: 0, .. }, Input::HungUp { ticket: 0 }]
+        ));
+    }
+}

@@ -22,6 +22,11 @@ pub struct Timing {
 }
 
 impl Timing {
+    /// How long a message that had to queue isn't repeated. A fixed time could outlast a short period's whole round.
+    pub fn repeat_pause(&self) -> Duration {
+        3 * self.resend
+    }
+
     /// The waits for this schedule.
     pub fn new(schedule: &Schedule) -> Self {
         let share = |divisor: u32, least_ms: u64, most_ms: u64| {

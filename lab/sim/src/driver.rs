@@ -31,6 +31,9 @@ impl World<'_> {
     /// Lets a process take a turn, unless it is still busy with the last.
     pub fn step(&mut self, host: usize) -> Verdict {
         let now = self.facts.now;
+        let is_due =
+            (self.facts.hosts[host].process.as_ref()).is_some_and(|it| it.next_pace <= now);
+        let pace = (is_due && self.facts.is_honest(host)).then(|| self.pace(host));
         let machine = &mut self.facts.hosts[host];
         let clocks = machine.clocks(now);
         let Some(process) = machine
@@ -45,8 +48,13 @@ impl World<'_> {
             self.wake(host, free);
             return Ok(());
         }
+        if pace.is_some_and(|it| !it.wait.is_zero()) {
+            self.checks
+                .counts
+                .add(crate::Counter::ReportsOfFullLinks, 1);
+        }
         let began = self.calibration.is_some().then(thread_time);
-        let mut turn = process.take_turn(clocks);
+        let mut turn = process.take_turn(clocks, pace);
         let real = began.map_or(Duration::ZERO, |began| thread_time() - began);
         let time = turn.bill.time().max(real);
         self.gauges.effort += turn.bill.effort().max(real);

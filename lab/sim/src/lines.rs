@@ -1,5 +1,7 @@
 //! Bandwidth. Each lane to each peer is a connection, and a host's connections take turns on its
 //! line. A liar's own line has no limit, so it is held back only by its victim's.
+//!
+//! An honest host has the real [`Outbox`] before each connection, and so paces its uploads as a real one does.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -7,13 +9,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_protocol::{Input, Lane};
+use lanternway_protocol::{
+    Input, Lane, Pace, Timing,
+    link::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, Outbox},
+};
 
 use crate::{
     Hosts,
     costs::LINK_BYTES_A_SECOND,
     plan::HOSTS,
     process::Source,
+    schedule,
     world::{Happening, World},
 };
 
@@ -24,11 +30,11 @@ const TURN_BYTES: usize = 4096;
 const MESSAGE_OVERHEAD_BYTES: usize = 80;
 const PACKET_OVERHEAD: f64 = 1.04;
 
-/// As in the real links: the outbox drops its oldest messages past this size, a message is dropped if
-/// it repeats one of so many that wait, and a receiver stops reading while so much is unhandled.
-const MAX_WAITING_BYTES: usize = 4 << 20;
-const REPEAT_WINDOW: usize = 32;
+/// As in the real links, a receiver stops reading while so much is unhandled.
 const MAX_UNREAD_BYTES: usize = 512 << 10;
+
+/// A thin line has 100 kbit/s.
+const THIN_LINE_FACTOR: u32 = 100;
 
 /// A liar's outbox. It is more than a line carries in a round.
 const MAX_LIARS_WAITING_BYTES: usize = 48 << 20;
@@ -38,7 +44,7 @@ pub(crate) type Channel = (usize, usize, Lane);
 
 #[derive(Default)]
 pub(crate) struct Lines {
-    outboxes: BTreeMap<Channel, Outbox>,
+    connections: BTreeMap<Channel, Connection>,
     /// By host, when its line is next free: outwards, then inwards.
     free_at: [[Duration; HOSTS]; 2],
     /// By host, the peers from which it has stopped reading.
@@ -46,13 +52,21 @@ pub(crate) struct Lines {
 }
 
 #[derive(Default)]
-struct Outbox {
+struct Connection {
+    /// A liar has none.
+    outbox: Option<Outbox>,
+    /// With those that the outbox has dropped, until a later one starts.
     waiting: VecDeque<Parcel>,
     waiting_bytes: usize,
     /// The message that is on its way, and how much of it has yet to go.
     started: Option<(Parcel, usize)>,
     busy_until: Duration,
     has_turn_scheduled: bool,
+    /// The bytes of the frames that have started.
+    framed_bytes: u64,
+    /// The acknowledgements to come: when, and of how much.
+    acknowledgements: VecDeque<(Duration, u64)>,
+    last_acknowledgement: (Duration, u64),
 }
 
 /// A message, and how long each of its copies takes once it has been sent.
@@ -67,48 +81,127 @@ impl Parcel {
     }
 }
 
-impl Outbox {
-    fn start_next(&mut self) -> Option<(Parcel, usize)> {
-        let parcel = self.waiting.pop_front()?;
+impl Connection {
+    fn start_next(&mut self, now: Duration, urgent_bytes: usize) -> Option<(Parcel, usize)> {
+        let chosen = match &mut self.outbox {
+            Some(outbox) => Some(outbox.start_next(now, urgent_bytes)?),
+            None => None,
+        };
+        let is_chosen = |it: &Parcel| chosen.as_ref().is_none_or(|bytes| *bytes == it.bytes);
+        let parcel = std::iter::from_fn(|| self.pop()).find(is_chosen)?;
+        self.framed_bytes += (FRAME_HEADER_BYTES + parcel.bytes.len()) as u64;
         let length = parcel.length();
-        self.waiting_bytes -= length;
         Some((parcel, length))
+    }
+
+    fn pop(&mut self) -> Option<Parcel> {
+        let parcel = self.waiting.pop_front()?;
+        self.waiting_bytes -= parcel.length();
+        Some(parcel)
+    }
+
+    /// All that has been sent could be acknowledged at this time. Returns when it will be, if that is news.
+    fn expect_acknowledgement(&mut self, earliest: Duration) -> Option<Duration> {
+        let unsent = (self.started.as_ref()).map_or(0, |(it, left)| it.bytes.len().min(*left));
+        let read = self.framed_bytes - unsent as u64;
+        if let Some((_, bytes)) = self
+            .acknowledgements
+            .back_mut()
+            .filter(|it| it.0 >= earliest)
+        {
+            *bytes = read;
+            return None;
+        }
+        let (last, bytes) = *self
+            .acknowledgements
+            .back()
+            .unwrap_or(&self.last_acknowledgement);
+        let at = match read >= bytes + ACKNOWLEDGEMENT_BYTES {
+            true => earliest,
+            false => earliest.max(last + ACKNOWLEDGEMENT_INTERVAL),
+        };
+        self.acknowledgements.push_back((at, read));
+        Some(at)
     }
 }
 
 impl Lines {
+    fn outbox(&self, channel: Channel) -> Option<&Outbox> {
+        self.connections.get(&channel)?.outbox.as_ref()
+    }
+
+    fn lanes(&self, from: usize, to: usize) -> impl Iterator<Item = &Outbox> {
+        let all = self
+            .connections
+            .range((from, to, Lane::Round)..=(from, to, Lane::Bulk));
+        all.filter_map(|(_, it)| it.outbox.as_ref())
+    }
+
     /// The host has died with all its connections.
     pub fn close(&mut self, host: usize) {
-        (self.outboxes).retain(|(from, to, _), _| host != *from && host != *to);
+        (self.connections).retain(|(from, to, _), _| host != *from && host != *to);
     }
 }
 
 impl World<'_> {
     /// Queues a message. Returns whether it was taken, which a repeat of one that waits is not.
     pub fn post(&mut self, channel: Channel, parcel: Parcel) -> bool {
-        let outbox = self.lines.outboxes.entry(channel).or_default();
-        let mut most = MAX_LIARS_WAITING_BYTES;
+        let (connection, now) = (
+            self.lines.connections.entry(channel).or_default(),
+            self.facts.now,
+        );
         if self.facts.is_honest(channel.0) {
-            let queued = (outbox.started.iter().map(|(parcel, _)| parcel)).chain(&outbox.waiting);
-            let mut latest = queued.rev().take(REPEAT_WINDOW);
-            if latest.any(|queued| queued.bytes == parcel.bytes) {
+            let outbox = connection
+                .outbox
+                .get_or_insert_with(|| Outbox::new(channel.2));
+            if !outbox.push(parcel.bytes.clone(), now) {
                 return false;
             }
-            most = MAX_WAITING_BYTES;
         }
-        while outbox.waiting_bytes > most {
-            outbox.start_next();
+        while connection.waiting_bytes > MAX_LIARS_WAITING_BYTES {
+            connection.pop();
         }
-        outbox.waiting_bytes += parcel.length();
-        outbox.waiting.push_back(parcel);
+        connection.waiting_bytes += parcel.length();
+        connection.waiting.push_back(parcel);
         self.pump(channel);
         true
     }
 
+    /// What an honest host's driver reports of its links.
+    pub fn pace(&self, host: usize) -> Pace {
+        let (now, idle) = (self.facts.now, Outbox::default());
+        let peers = Hosts::ALL.filter(|peer| peer != host && self.is_linked(host, peer));
+        let of_link = |peer| {
+            let outbox = |lane| self.lines.outbox((host, peer, lane)).unwrap_or(&idle);
+            Pace::of_link(outbox(Lane::Round), outbox(Lane::Uploads), now)
+        };
+        let lanes = peers.iter().flat_map(|peer| self.lines.lanes(host, peer));
+        let proven_wait = lanes
+            .map(|it| it.proven_wait(now))
+            .max()
+            .unwrap_or_default();
+        let needed = self.facts.trust.committee().quorum() - 1;
+        Pace::of(peers.iter().map(of_link).collect(), needed, proven_wait)
+    }
+
+    pub fn take_acknowledgement(&mut self, channel @ (from, to, _): Channel) {
+        let now = self.facts.now;
+        if let Some(connection) = self.lines.connections.get_mut(&channel)
+            && let Some(outbox) = &mut connection.outbox
+            && let Some((at, read)) = connection.acknowledgements.pop_front_if(|it| it.0 <= now)
+        {
+            connection.last_acknowledgement = (at, read);
+            outbox.acknowledge(read, now, Timing::new(&schedule()).repeat_pause());
+            for lane in [Lane::Round, Lane::Uploads, Lane::Bulk] {
+                self.pump((from, to, lane));
+            }
+        }
+    }
+
     /// The connection's scheduled turn has come.
     pub fn take_line_turn(&mut self, channel: Channel) {
-        if let Some(outbox) = self.lines.outboxes.get_mut(&channel) {
-            outbox.has_turn_scheduled = false;
+        if let Some(connection) = self.lines.connections.get_mut(&channel) {
+            connection.has_turn_scheduled = false;
             self.pump(channel);
         }
     }
@@ -119,33 +212,57 @@ impl World<'_> {
         let receiver = self.facts.hosts[to].process.as_ref();
         let is_read = !self.lines.stalled[to].contains(from)
             && receiver.is_some_and(|process| process.unread_bytes(source) <= MAX_UNREAD_BYTES);
-        let Some(outbox) = self.lines.outboxes.get_mut(&channel).filter(|_| is_read) else {
+        let urgent_bytes =
+            (self.lines.outbox((from, to, Lane::Round))).map_or(0, Outbox::backlog_bytes);
+        let is_thin = lane == Lane::Bulk && self.lines.lanes(from, to).any(|it| it.is_thin(now));
+        let Some(connection) = self.lines.connections.get_mut(&channel).filter(|_| is_read) else {
             return;
         };
+        if let Some(outbox) = &mut connection.outbox {
+            outbox.set_thin_link(is_thin);
+        }
         let (mut sent, mut complete) = (0, Vec::new());
-        while outbox.busy_until <= now
+        while connection.busy_until <= now
             && sent < TURN_BYTES
-            && let Some((parcel, left)) = outbox.started.take().or_else(|| outbox.start_next())
+            && let Some((parcel, left)) = connection
+                .started
+                .take()
+                .or_else(|| connection.start_next(now, urgent_bytes))
         {
             let taken = left.min(TURN_BYTES - sent);
             sent += taken;
             match left - taken {
                 0 => complete.push(parcel),
-                left => outbox.started = Some((parcel, left)),
+                left => connection.started = Some((parcel, left)),
             }
         }
         let time = Duration::from_secs_f64(sent as f64 * PACKET_OVERHEAD / LINK_BYTES_A_SECOND);
         for (free_at, host) in self.lines.free_at.iter_mut().zip([from, to]) {
             if sent > 0 && self.facts.is_honest(host) {
-                free_at[host] = free_at[host].max(now) + time;
-                outbox.busy_until = outbox.busy_until.max(free_at[host]);
+                let slower = if self.facts.plan.thin_lines.contains(host) {
+                    THIN_LINE_FACTOR
+                } else {
+                    1
+                };
+                free_at[host] = free_at[host].max(now) + time * slower;
+                connection.busy_until = connection.busy_until.max(free_at[host]);
             }
         }
         let (done, has_more) = (
-            outbox.busy_until.max(now),
-            outbox.started.is_some() || !outbox.waiting.is_empty(),
+            connection.busy_until.max(now),
+            connection.started.is_some() || !connection.waiting.is_empty(),
         );
-        if has_more && !std::mem::replace(&mut outbox.has_turn_scheduled, true) {
+        // One that its outbox holds back goes on at an acknowledgement.
+        let needs_turn = has_more
+            && (sent > 0 || done > now)
+            && !std::mem::replace(&mut connection.has_turn_scheduled, true);
+        if sent > 0
+            && connection.outbox.is_some()
+            && let Some(at) = connection.expect_acknowledgement(done + 2 * self.facts.plan.latency)
+        {
+            self.schedule(at, Happening::Acknowledgement(channel));
+        }
+        if needs_turn {
             self.schedule(done, Happening::LineTurn(channel));
         }
         let sender = self.facts.hosts[from].signer.identity;
@@ -180,8 +297,10 @@ impl World<'_> {
             .iter()
         {
             for channel in self.channels(peer, host) {
-                let outbox = self.lines.outboxes.get_mut(&channel);
-                if let Some((parcel, left)) = outbox.and_then(|outbox| outbox.started.as_mut()) {
+                let connection = self.lines.connections.get_mut(&channel);
+                if let Some((parcel, left)) =
+                    connection.and_then(|connection| connection.started.as_mut())
+                {
                     *left = parcel.length();
                 }
             }
@@ -190,7 +309,7 @@ impl World<'_> {
     }
 
     fn channels(&self, from: usize, to: usize) -> Vec<Channel> {
-        let all = self.lines.outboxes.keys().copied();
+        let all = self.lines.connections.keys().copied();
         all.filter(|(a, b, _)| (*a, *b) == (from, to)).collect()
     }
 }

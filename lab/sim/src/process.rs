@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_liars::Liar;
-use lanternway_protocol::{Action, Authority, Input, Lane, Node, Now, StoragePlace};
+use lanternway_protocol::{Action, Authority, Input, Lane, Node, Now, Pace, StoragePlace};
 
 use crate::{
     Hosts,
@@ -37,6 +37,7 @@ pub(crate) struct Process {
     /// With whom it keeps links.
     pub peers: Hosts,
     pub busy_until: Duration,
+    pub next_pace: Duration,
     /// The memory that the protocol holds.
     pub held_bytes: i64,
     /// The sources that have something waiting, and the time that each source has had.
@@ -91,6 +92,7 @@ impl Process {
             restless_ticks: 0,
             peers: Hosts::default(),
             busy_until: started,
+            next_pace: started,
             held_bytes: start.kept_bytes,
             queues: BTreeMap::new(),
             spent: BTreeMap::new(),
@@ -125,7 +127,7 @@ impl Process {
         self.queues.get(&source).map_or(0, |queue| queue.bytes)
     }
 
-    pub fn take_turn(&mut self, clocks: Now) -> Turn {
+    pub fn take_turn(&mut self, clocks: Now, pace: Option<Pace>) -> Turn {
         let (mut turn, mut uploads) = (Turn::default(), 0);
         while turn.bill.time() < TURN
             && uploads < MAX_UPLOADS_A_TURN
@@ -136,6 +138,11 @@ impl Process {
             turn.bill.add(&bill);
             turn.sources.push(source);
             uploads += usize::from(source == Source::Uploads);
+        }
+        if let Some(pace) = pace {
+            self.next_pace = self.started + clocks.monotonic + Pace::INTERVAL;
+            let bill = self.handle(&Input::Pace(pace), clocks, &mut turn.actions);
+            turn.bill.add(&bill);
         }
         let bill = self.handle(&Input::Tick, clocks, &mut turn.actions);
         turn.bill.add(&bill);

@@ -136,6 +136,7 @@ pub(crate) enum Happening {
     /// What that process did in a turn takes effect.
     Actions(usize, Duration, Vec<Action>),
     LineTurn(Channel),
+    Acknowledgement(Channel),
     Tick(usize),
     Start(usize, Restart),
     /// The plan's fault with this index begins.
@@ -308,6 +309,10 @@ impl<'a> World<'a> {
                         self.perform(host, action)?;
                     }
                 }
+                Ok(())
+            }
+            Happening::Acknowledgement(channel) => {
+                self.take_acknowledgement(channel);
                 Ok(())
             }
             Happening::LineTurn(channel) => {

@@ -61,6 +61,13 @@ fn liars_neither_steer_the_random_value_nor_stop_it() {
 }
 
 #[test]
+fn bursts_that_fill_thin_links_delay_no_period() {
+    let counts = run(Family::ThinLinks, [0]);
+    assert_every_period_on_time(&counts);
+    assert!(counts.get(Counter::ReportsOfFullLinks) > 0);
+}
+
+#[test]
 fn a_two_faced_vote_leaves_a_proof() {
     let counts = run(Family::OneLie, [Lie::TwoFacedVote as u64]);
     assert!(counts.get(Counter::ProofsOfEquivocation) > 0);

@@ -22,8 +22,8 @@ use tracing::debug;
 use super::{
     credential::Credential,
     frame::{
-        ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES,
-        MESSAGE_OVERHEAD_BYTES, OUTRANKED,
+        ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL,
+        LANES, MESSAGE_OVERHEAD_BYTES, OUTRANKED,
     },
     shared::{Channel, INBOUND_BUDGET_BYTES, Inbound, Shared},
 };
@@ -32,9 +32,6 @@ use crate::inbox::Source;
 /// Connections that have not proved a key yet. One more closes the oldest from the busiest address.
 const MAX_HANDSHAKES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// Having read this much more, the listener acknowledges at once, to keep a fast link full.
-const ACKNOWLEDGEMENT_BYTES: u64 = 256 << 10;
 
 type Connection = tokio_rustls::server::TlsStream<TcpStream>;
 

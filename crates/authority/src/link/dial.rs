@@ -326,7 +326,7 @@ async fn send_on(
     let Some(version) = agreed_version(connection.get_ref().1) else {
         return io::Error::other("it names no version of the peer protocol");
     };
-    channel.outbox().restart(Instant::now(), version);
+    channel.outbox().restart(shared.now(), version);
     channel.traffic.connections.fetch_add(1, Relaxed);
     if channel.lane == Lane::Round {
         let connected = Input::Connected(channel.peer);
@@ -366,12 +366,18 @@ async fn write_frames(
     writer.write_u128(number).await?;
     loop {
         let urgent_bytes = shared.urgent_bytes(channel.peer);
-        let next = channel.outbox().start_next(Instant::now(), urgent_bytes);
+        if channel.lane == Lane::Bulk {
+            let is_thin = shared.is_thin(channel.peer);
+            channel.outbox().set_thin_link(is_thin);
+        }
+        let next = channel.outbox().start_next(shared.now(), urgent_bytes);
         let Some(message) = next else {
             writer.flush().await?;
             tokio::select! {
                 () = channel.outbox_changed.notified() => {}
-                () = sleep(KEEPALIVE_INTERVAL) => channel.outbox().push(Bytes::new(), Instant::now()),
+                () = sleep(KEEPALIVE_INTERVAL) => {
+                    channel.outbox().push(Bytes::new(), shared.now());
+                }
             }
             continue;
         };
@@ -405,18 +411,20 @@ async fn read_acknowledgements(
         }
         {
             let mut outbox = channel.outbox();
-            let delivered = outbox.acknowledge(stream_bytes, Instant::now(), shared.repeat_pause);
+            let delivered = outbox.acknowledge(stream_bytes, shared.now(), shared.repeat_pause);
             progress.send_modify(|progress| {
                 progress.delivered |= delivered;
                 progress.waiting_since = outbox.awaits_acknowledgement().then(Instant::now);
             });
         }
         channel.outbox_changed.notify_one();
-        if channel.lane == Lane::Round
-            && let Some(uploads) = shared.channel(channel.peer, Lane::Uploads)
-            && uploads.outbox().backlog_bytes() > 0
-        {
-            uploads.outbox_changed.notify_one();
+        for lane in [Lane::Uploads, Lane::Bulk] {
+            if channel.lane == Lane::Round
+                && let Some(other) = shared.channel(channel.peer, lane)
+                && other.outbox().backlog_bytes() > 0
+            {
+                other.outbox_changed.notify_one();
+            }
         }
         // A flood of acknowledgements must not keep the thread from other peers.
         tokio::task::yield_now().await;

@@ -17,9 +17,7 @@ mod accept;
 mod credential;
 mod dial;
 mod frame;
-mod gauge;
 mod held;
-mod outbox;
 mod roster;
 mod shared;
 #[cfg(test)]
@@ -73,13 +71,14 @@ impl Links {
             Trust::new(network.clone()),
             signer.borrow().identity,
         ));
-        let repeat_pause = 3 * Timing::new(network.schedule()).resend;
+        let repeat_pause = Timing::new(network.schedule()).repeat_pause();
         let (connector, acceptor) = tls::endpoints(network, signer, roster.subscribe(), clock);
         let shared = Arc::new(Shared {
             connector,
             acceptor,
             roster: roster.subscribe(),
             repeat_pause,
+            started: Instant::now(),
             inbox,
             channels: Mutex::default(),
             number: Mutex::default(),
@@ -149,31 +148,25 @@ impl Links {
     /// Queues a message without waiting. It may be lost or delivered twice.
     pub fn send(&self, to: PublicKey, lane: Lane, bytes: Bytes) {
         if let Some(channel) = self.shared.channel(to, lane) {
-            channel.outbox().push(bytes, Instant::now());
+            channel.outbox().push(bytes, self.shared.now());
             channel.outbox_changed.notify_one();
         }
     }
 
     /// What the best links can take that make a quorum. The others must not hold it up.
     pub fn pace(&self) -> Pace {
-        let (now, mut rooms, mut waits) = (Instant::now(), Vec::new(), Vec::new());
-        for peer in self.peers_where(|_| true) {
-            let lanes = [Lane::Round, Lane::Uploads].map(|lane| self.shared.channel(peer, lane));
-            if let [Some(round), Some(uploads)] = lanes {
-                let (round, uploads) = (round.outbox(), uploads.outbox());
-                rooms.push(uploads.room_bytes(round.backlog_bytes()));
-                waits.push(uploads.wait(now).max(round.wait(now)));
-            }
-        }
-        rooms.sort_unstable_by(|a, b| b.cmp(a));
-        waits.sort_unstable();
+        let of_link = |peer| {
+            let [round, uploads] =
+                [Lane::Round, Lane::Uploads].map(|it| self.shared.channel(peer, it));
+            Some(Pace::of_link(
+                &round?.outbox(),
+                &uploads?.outbox(),
+                self.shared.now(),
+            ))
+        };
+        let links = self.peers_where(|_| true).into_iter().filter_map(of_link);
         let needed = self.roster.borrow().trust.committee().quorum() - 1;
-        let wait = waits.into_iter().take(needed).max().unwrap_or_default();
-        Pace {
-            room_bytes: rooms.into_iter().take(needed).min().unwrap_or(usize::MAX),
-            // Links on which nothing arrives are dead, and not full.
-            wait: wait.min(self.shared.proven_wait()),
-        }
+        Pace::of(links.collect(), needed, self.shared.proven_wait())
     }
 
     /// What has been sent to the present peers on one lane.

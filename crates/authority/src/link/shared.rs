@@ -10,7 +10,7 @@ use std::{
 };
 
 use lanternway_format::{PublicKey, Word};
-use lanternway_protocol::Lane;
+use lanternway_protocol::{Lane, link::Outbox};
 use tokio::{
     sync::{Notify, Semaphore, watch},
     time::Instant,
@@ -18,7 +18,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::DropGuard;
 
-use super::{credential::Credential, outbox::Outbox, roster::Roster};
+use super::{credential::Credential, frame::LANES, roster::Roster};
 use crate::inbox::Inbox;
 
 /// What one peer's lane may have waiting for the protocol, or else one larger message.
@@ -41,8 +41,8 @@ pub struct Shared {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
     pub roster: watch::Receiver<Roster>,
-    /// Three of the protocol's repeats. A fixed time could outlast a short period's whole round.
     pub repeat_pause: Duration,
+    pub started: Instant,
     pub inbox: Arc<Inbox>,
     pub channels: Mutex<HashMap<(PublicKey, Lane), Arc<Channel>>>,
     /// This host's number, or 0 if it has none.
@@ -87,6 +87,17 @@ impl Shared {
         self.channels().get(&(peer, lane)).cloned()
     }
 
+    /// The time, as outboxes take it.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Whether any lane to this peer has found its link thin.
+    pub fn is_thin(&self, peer: PublicKey) -> bool {
+        let mut channels = LANES.into_iter().filter_map(|it| self.channel(peer, it));
+        channels.any(|it| it.outbox().is_thin(self.now()))
+    }
+
     /// What this peer has yet to read of the round's messages.
     pub fn urgent_bytes(&self, peer: PublicKey) -> usize {
         (self.channel(peer, Lane::Round)).map_or(0, |it| it.outbox().backlog_bytes())
@@ -94,7 +105,7 @@ impl Shared {
 
     /// The longest that data has lately queued and then arrived, on any connection.
     pub fn proven_wait(&self) -> Duration {
-        let (channels, now) = (self.channels(), Instant::now());
+        let (channels, now) = (self.channels(), self.now());
         let waits = channels.values().map(|it| it.outbox().proven_wait(now));
         waits.max().unwrap_or_default()
     }

@@ -18,6 +18,7 @@ use tokio::{
 
 use super::{shared::INBOUND_BUDGET_BYTES, *};
 
+mod thin;
 mod versions;
 
 /// Long enough for a busy machine. A test that passes never waits it out.

@@ -5,9 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tokio::time::Instant;
-
-use super::frame::ACKNOWLEDGEMENT_INTERVAL;
+use super::ACKNOWLEDGEMENT_INTERVAL;
 
 /// How long a window's bytes may queue. Much less couldn't be told from the listener's own pauses.
 const TARGET_WAIT: Duration = ACKNOWLEDGEMENT_INTERVAL.saturating_mul(2);
@@ -30,30 +28,35 @@ const WAIT_MEMORY: Duration = Duration::from_secs(2);
 /// A longer one is reported as this. It may have been an outage, and timers that go by it must not outlast the heal.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
+/// Each connection of the links that the bound on a round assumes has twice this window, whatever liars send.
+const THIN_WINDOW_BYTES: usize = 20_000;
+
 #[derive(Default)]
 pub struct Gauge {
     /// Newest first.
     samples: VecDeque<Sample>,
     round_trip: Duration,
     /// When the present span began, and its quickest acknowledgement.
-    span: Option<(Instant, Duration)>,
+    span: Option<(Duration, Duration)>,
     window_bytes: usize,
+    /// Until when it counts as thin. While it keeps to its window, it shows its limit only now and then.
+    thin_until: Duration,
 }
 
 struct Sample {
-    at: Instant,
+    at: Duration,
     took: Duration,
     bytes: u64,
 }
 
 impl Gauge {
     /// So many bytes have been acknowledged since the last of them was sent, which is this long ago.
-    pub fn add(&mut self, at: Instant, took: Duration, bytes: u64) {
+    pub fn add(&mut self, at: Duration, took: Duration, bytes: u64) {
         let took = took.max(Duration::from_millis(1));
         self.samples.truncate(SAMPLES - 1);
         self.samples.push_front(Sample { at, took, bytes });
         let (began, quickest) = self.span.unwrap_or((at, took));
-        if self.span.is_none() || at - began >= ROUND_TRIP_SPAN {
+        if self.span.is_none() || at.saturating_sub(began) >= ROUND_TRIP_SPAN {
             (self.round_trip, self.span) = (quickest, Some((at, took)));
         } else {
             self.span = Some((began, quickest.min(took)));
@@ -69,6 +72,15 @@ impl Gauge {
                 break;
             }
         }
+        if self.window_bytes >= THIN_WINDOW_BYTES {
+            self.thin_until = Duration::ZERO;
+        } else if took > allowed {
+            self.thin_until = at + ROUND_TRIP_SPAN;
+        }
+    }
+
+    pub fn is_thin(&self, now: Duration) -> bool {
+        now < self.thin_until
     }
 
     pub fn window_bytes(&self) -> usize {
@@ -77,8 +89,9 @@ impl Gauge {
 
     /// The longest that data has lately queued, or zero if that is within the target. Some has been
     /// `unacknowledged` for so long.
-    pub fn wait(&self, now: Instant, unacknowledged: Duration) -> Duration {
-        let recent = (self.samples.iter()).take_while(|it| now - it.at <= WAIT_MEMORY);
+    pub fn wait(&self, now: Duration, unacknowledged: Duration) -> Duration {
+        let recent =
+            (self.samples.iter()).take_while(|it| now.saturating_sub(it.at) <= WAIT_MEMORY);
         let longest = recent.fold(unacknowledged, |longest, it| longest.max(it.took));
         let wait = longest.checked_sub(self.round_trip);
         wait.filter(|it| *it > TARGET_WAIT)

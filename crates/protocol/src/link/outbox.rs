@@ -3,13 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use lanternway_protocol::{Lane, PeerVersion};
-use tokio::time::Instant;
+use lanternway_format::binary;
 
-use super::{
-    frame::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES},
-    gauge::Gauge,
-};
+use super::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES, gauge::Gauge};
+use crate::{Lane, PeerVersion, message::MessageKind};
 
 /// Above this, the oldest waiting messages are dropped. The newest always stays.
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -27,17 +24,20 @@ const REPEAT_WINDOW: usize = 32;
 /// On an idle lane a repeat this short always goes, since peers count only on a leader that they hear each second.
 const SIGN_OF_LIFE_BYTES: usize = 400;
 
+/// One lane's queue, and what it has shown of its path.
 #[derive(Default)]
 pub struct Outbox {
     /// Whether its messages have no deadline, and so give way.
     is_paced: bool,
+    /// Whether they are answers, which give way only while the peer's link is thin.
+    is_on_thin_link: bool,
     /// The present connection's. A message may wait for the next, and the peer may have another release by then.
     version: PeerVersion,
     waiting: VecDeque<Queued>,
     waiting_bytes: usize,
     in_flight: VecDeque<Flight>,
     /// The latest that arrived after queueing, each with when it may be repeated.
-    delivered: VecDeque<(Bytes, Instant)>,
+    delivered: VecDeque<(Bytes, Duration)>,
     started_bytes: u64,
     acknowledged_bytes: u64,
     gauge: Gauge,
@@ -45,20 +45,21 @@ pub struct Outbox {
 
 struct Queued {
     bytes: Bytes,
-    queued_at: Instant,
+    queued_at: Duration,
     /// When it was last repeated.
-    offered_at: Instant,
+    offered_at: Duration,
 }
 
 struct Flight {
     message: Queued,
     /// The offset of its end in the connection's stream.
     end: u64,
-    started_at: Instant,
+    started_at: Duration,
     acknowledged_before: u64,
 }
 
 impl Outbox {
+    /// An empty one for this lane.
     pub fn new(lane: Lane) -> Self {
         Self {
             is_paced: lane == Lane::Uploads,
@@ -66,20 +67,31 @@ impl Outbox {
         }
     }
 
+    /// For the lane of answers. A peer that falls behind asks everyone for the same uploads. On a thin link those
+    /// copies would keep it behind, so they wait here, where they go stale once it stops asking.
+    pub fn set_thin_link(&mut self, is_thin: bool) {
+        self.is_on_thin_link = is_thin;
+    }
+
+    /// Whether its path has lately been full, at far less than the bound on a round assumes.
+    pub fn is_thin(&self, now: Duration) -> bool {
+        self.gauge.is_thin(now)
+    }
+
     /// Queues a message, unless the same bytes are still on their way, or have just crossed a full link. The
-    /// protocol's repeats would otherwise crowd out its news.
-    pub fn push(&mut self, bytes: Bytes, now: Instant) {
+    /// protocol's repeats would otherwise crowd out its news. Returns whether it was queued.
+    pub fn push(&mut self, bytes: Bytes, now: Duration) -> bool {
         self.delivered.retain(|(_, until)| now < *until);
         if self.backlog_bytes() + bytes.len() > SIGN_OF_LIFE_BYTES
             && self.delivered.iter().any(|(same, _)| *same == bytes)
         {
-            return;
+            return false;
         }
         let in_flight = self.in_flight.iter_mut().map(|it| &mut it.message);
         let mut latest = in_flight.chain(&mut self.waiting).rev().take(REPEAT_WINDOW);
         if let Some(same) = latest.find(|queued| queued.bytes == bytes) {
             same.offered_at = now;
-            return;
+            return false;
         }
         while self.waiting_bytes + self.waiting.len() * MESSAGE_OVERHEAD_BYTES > MAX_WAITING_BYTES {
             self.pop_waiting();
@@ -90,19 +102,23 @@ impl Outbox {
             queued_at: now,
             offered_at: now,
         });
+        true
     }
 
     /// The next message to write, which is in flight from now on. The round has `urgent_bytes` for the same peer.
-    pub fn start_next(&mut self, now: Instant, urgent_bytes: usize) -> Option<Bytes> {
+    pub fn start_next(&mut self, now: Duration, urgent_bytes: usize) -> Option<Bytes> {
         let overhead = self.in_flight.len() * MESSAGE_OVERHEAD_BYTES;
         if self.in_flight_bytes() + overhead >= MAX_IN_FLIGHT_BYTES
-            || self.is_paced && self.in_flight_bytes() + urgent_bytes >= self.gauge.window_bytes()
+            || (self.is_paced || self.is_on_thin_link)
+                && self.in_flight_bytes() + urgent_bytes >= self.gauge.window_bytes()
         {
             return None;
         }
         let (bytes, message) = loop {
             let queued = self.pop_waiting()?;
-            if !(self.is_paced && queued.is_stale(now))
+            let is_certificate = binary::peek(&queued.bytes) == Some(MessageKind::Certificate);
+            let may_drop = self.is_paced || self.is_on_thin_link && is_certificate;
+            if !(may_drop && queued.is_stale(now))
                 && let Some(bytes) = self.version.translate(&queued.bytes)
             {
                 break (bytes, queued);
@@ -120,18 +136,22 @@ impl Outbox {
 
     /// The peer has read this much of the stream. Returns whether that completed a message. One that had to queue
     /// isn't repeated for a `pause`.
-    pub fn acknowledge(&mut self, stream_bytes: u64, now: Instant, pause: Duration) -> bool {
+    pub fn acknowledge(&mut self, stream_bytes: u64, now: Duration, pause: Duration) -> bool {
         let read = stream_bytes.min(self.started_bytes);
         if read <= self.acknowledged_bytes {
             return false;
         }
         self.acknowledged_bytes = read;
         if let Some(last) = self.in_flight.iter().find(|it| it.end >= read) {
-            (self.gauge).add(now, now - last.started_at, read - last.acknowledged_before);
+            (self.gauge).add(
+                now,
+                now.saturating_sub(last.started_at),
+                read - last.acknowledged_before,
+            );
         }
         let done = self.in_flight.partition_point(|it| it.end <= read);
         for flight in self.in_flight.drain(..done) {
-            let wait = self.gauge.wait(now, now - flight.started_at);
+            let wait = self.gauge.wait(now, now.saturating_sub(flight.started_at));
             if !wait.is_zero() && !flight.message.bytes.is_empty() {
                 self.delivered.truncate(REPEAT_WINDOW - 1);
                 let until = now + pause;
@@ -142,7 +162,7 @@ impl Outbox {
     }
 
     /// Starts a new connection's stream, with the recent messages that the last didn't deliver.
-    pub fn restart(&mut self, now: Instant, version: PeerVersion) {
+    pub fn restart(&mut self, now: Duration, version: PeerVersion) {
         let old = std::mem::take(self);
         (self.is_paced, self.version) = (old.is_paced, version);
         let in_flight = old.in_flight.into_iter().map(|it| it.message);
@@ -153,6 +173,7 @@ impl Outbox {
         }
     }
 
+    /// Whether a message is in flight.
     pub fn awaits_acknowledgement(&self) -> bool {
         !self.in_flight.is_empty()
     }
@@ -169,16 +190,16 @@ impl Outbox {
     }
 
     /// How long its messages have lately queued on the way, if the link is full.
-    pub fn wait(&self, now: Instant) -> Duration {
+    pub fn wait(&self, now: Duration) -> Duration {
         let oldest = self
             .in_flight
             .front()
             .map_or(now, |it| it.message.queued_at);
-        self.gauge.wait(now, now - oldest)
+        self.gauge.wait(now, now.saturating_sub(oldest))
     }
 
     /// The same, going only by what has arrived. A path that is dead shows none.
-    pub fn proven_wait(&self, now: Instant) -> Duration {
+    pub fn proven_wait(&self, now: Duration) -> Duration {
         self.gauge.wait(now, Duration::ZERO)
     }
 
@@ -194,8 +215,8 @@ impl Outbox {
 }
 
 impl Queued {
-    fn is_stale(&self, now: Instant) -> bool {
-        now - self.offered_at > MAX_AGE
+    fn is_stale(&self, now: Duration) -> bool {
+        now.saturating_sub(self.offered_at) > MAX_AGE
     }
 }
 

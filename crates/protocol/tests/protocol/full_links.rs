@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use lanternway_protocol::{Input, Pace, UploadError};
+use lanternway_protocol::{Action, Input, Lane, Message, Pace, UploadError, message::Report};
 
 use crate::{rig::*, senders::unanswered};
 
@@ -164,4 +164,63 @@ fn a_leader_that_has_voted_gets_a_view_more_only_on_links_too_thin_for_the_bound
         rig.hear_votes(first_voter..=8);
         rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
     }
+}
+
+#[test]
+fn on_full_links_backing_is_asked_for_later_and_less_often() {
+    let mut rig = unanswered(1);
+    rig.script(1..=8, |peer| peer.stamps = false);
+    let (nonce, tenure, is_lost) = (1, None, true);
+    rig.hear(
+        8,
+        Message::CatchUp {
+            nonce,
+            tenure,
+            is_lost,
+        },
+    )
+    .unwrap();
+    report(&mut rig, 0, FULL);
+    rig.hold(&rig.certificate(rig.revision(0, 2))).unwrap();
+    for (wait, times) in [(FULL, 1), (millis(125) + 2 * FULL, 2)] {
+        rig.assert_after(wait, |rig| {
+            count!(rig.sent(2), Message::AskBacking(_)) == times
+        });
+    }
+}
+
+#[test]
+fn on_full_links_stamps_gather_for_longer_before_peers_are_told() {
+    for (wait, gathering_ms) in [(CALM, 100), (FULL, 900)] {
+        let mut rig = unanswered(1);
+        rig.wait_until(rig.next_cut() - 4 * PING);
+        report(&mut rig, 0, wait);
+        rig.hold(&rig.certificate(rig.revision(0, 2))).unwrap();
+        rig.assert_after(millis(gathering_ms), |rig| {
+            count!(rig.sent(2), Message::Told(_)) == 1
+        });
+    }
+}
+
+#[test]
+fn a_report_for_peers_status_gives_way_to_the_round() {
+    let mut rig = Rig::new();
+    rig.forget();
+    let report = Report {
+        reaches: Vec::new(),
+        answered_by: Vec::new(),
+        can_vote: true,
+        newest: rig.round(),
+    };
+    rig.give(Input::Report(report)).unwrap();
+    assert_eq!(
+        count!(
+            &rig.actions,
+            Action::Send {
+                lane: Lane::Uploads,
+                ..
+            }
+        ),
+        8
+    );
 }

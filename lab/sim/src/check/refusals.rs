@@ -45,6 +45,8 @@ impl Checks {
             Some(UploadError::Gaps) => has_gaps(),
             Some(_) => false,
         };
+        // On thin links receipts give way.
+        let is_excused = is_excused || facts.plan.thin_lines != Hosts::default();
         let steady = six.filter(|host| !is_excused && !is_changing(host));
         facts.connected(steady, &(since..facts.now))
     }

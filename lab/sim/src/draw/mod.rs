@@ -46,6 +46,8 @@ pub enum Family {
     Restarts,
     /// Syncs are slow, so that crashes fall between what the round has said and what uploads have stored.
     SlowDisks,
+    /// Two to five lines have 100 kbit/s, and bursts of uploads fill them. Nobody lies.
+    ThinLinks,
     /// Clock steps, with reboots.
     Clocks,
     /// Most clocks jump together, as from one bad time server.
@@ -106,6 +108,9 @@ impl Family {
         draw.background();
         if self == Self::SlowDisks {
             draw.plan.slower_sync = Duration::from_millis(draw.pick(&[100, 250]));
+        }
+        if self == Self::ThinLinks {
+            draw.fill_thin_links();
         }
         if self == Self::Budgets {
             draw.budgets();
@@ -189,7 +194,7 @@ impl Draw {
             placements[seed % placements.len()]
         };
         (self.plan.liars, self.plan.down) = match family {
-            Family::Calm | Family::Upgrades => placement(0, 0),
+            Family::Calm | Family::Upgrades | Family::ThinLinks => placement(0, 0),
             Family::TwoLiarsOneDown => placement(2, 1),
             Family::ThreeDown => placement(0, 3),
             Family::TwoLiarsThreeDown => placement(2, 3),
@@ -234,6 +239,15 @@ impl Draw {
                 let span = cut(period)..cut(period.next());
                 (self.plan.faults).push((span, Fault::HangUp { host, peers, every }));
             }
+        }
+    }
+
+    fn fill_thin_links(&mut self) {
+        let count = self.rng.random_range(2..=5);
+        self.plan.thin_lines = self.some((0..SEATS).collect(), count);
+        for period in (2..=PERIODS - CALM_PERIODS).step_by(2).map(Period) {
+            let at = self.moment(period);
+            (0..100).for_each(|it| self.upload(at + Duration::from_millis(20 * it)));
         }
     }
 

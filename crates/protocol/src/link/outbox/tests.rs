@@ -1,12 +1,14 @@
 use super::*;
 
+const START: Duration = Duration::from_secs(100);
+
 fn drain(outbox: &mut Outbox) -> Vec<Bytes> {
-    std::iter::from_fn(|| outbox.start_next(Instant::now(), 0)).collect()
+    std::iter::from_fn(|| outbox.start_next(START, 0)).collect()
 }
 
 #[test]
 fn a_repeat_is_sent_only_after_the_first_was_acknowledged() {
-    let (mut outbox, now) = (Outbox::default(), Instant::now());
+    let (mut outbox, now) = (Outbox::default(), START);
     outbox.push("vote".into(), now);
     assert_eq!(drain(&mut outbox), ["vote"]);
     outbox.push("vote".into(), now);
@@ -19,7 +21,7 @@ fn a_repeat_is_sent_only_after_the_first_was_acknowledged() {
 
 #[test]
 fn a_new_connection_carries_only_recent_undelivered_messages() {
-    let (mut outbox, start) = (Outbox::default(), Instant::now());
+    let (mut outbox, start) = (Outbox::default(), START);
     let later = start + Duration::from_secs(10);
     for (message, at) in [("read", later), ("old", start), ("lost", later)] {
         outbox.push(message.into(), at);
@@ -33,7 +35,7 @@ fn a_new_connection_carries_only_recent_undelivered_messages() {
 
 #[test]
 fn a_peer_that_never_acknowledges_holds_bounded_memory() {
-    let (mut outbox, now) = (Outbox::default(), Instant::now());
+    let (mut outbox, now) = (Outbox::default(), START);
     for number in 0..200_000_u32 {
         outbox.push(number.to_be_bytes().to_vec().into(), now);
         drain(&mut outbox);
@@ -50,9 +52,9 @@ const STEP: Duration = Duration::from_millis(10);
 /// The uploads' lane with messages without end, behind a buffer without end.
 struct Path {
     outbox: Outbox,
-    now: Instant,
+    now: Duration,
     carried: u64,
-    acknowledgements: VecDeque<(Instant, u64)>,
+    acknowledgements: VecDeque<(Duration, u64)>,
     messages: u32,
 }
 
@@ -83,7 +85,7 @@ fn uploads_fill_a_link_of_any_speed_and_not_its_buffers() {
     for bytes_a_second in [2000, 20_000, 500_000] {
         let mut path = Path {
             outbox: Outbox::new(Lane::Uploads),
-            now: Instant::now(),
+            now: START,
             carried: 0,
             acknowledgements: VecDeque::new(),
             messages: 0,
@@ -98,7 +100,7 @@ fn uploads_fill_a_link_of_any_speed_and_not_its_buffers() {
 
 #[test]
 fn uploads_wait_for_the_round_and_are_dropped_unless_they_are_repeated() {
-    let (mut outbox, start) = (Outbox::new(Lane::Uploads), Instant::now());
+    let (mut outbox, start) = (Outbox::new(Lane::Uploads), START);
     let late = start + MAX_AGE + STEP;
     for (message, at) in [("stale", start), ("wanted", start), ("wanted", late)] {
         outbox.push(message.into(), at);
@@ -110,8 +112,8 @@ fn uploads_wait_for_the_round_and_are_dropped_unless_they_are_repeated() {
 
 #[test]
 fn the_rounds_messages_wait_for_nothing_and_never_expire() {
-    let (mut outbox, start) = (Outbox::new(Lane::Round), Instant::now());
-    (0..2).for_each(|it| outbox.push(vec![it; 100_000].into(), start));
+    let (mut outbox, start) = (Outbox::new(Lane::Round), START);
+    (0..2).for_each(|it| _ = outbox.push(vec![it; 100_000].into(), start));
     assert!((0..2).all(|_| outbox.start_next(start + 2 * MAX_AGE, 200_000).is_some()));
 }
 
@@ -119,14 +121,55 @@ fn the_rounds_messages_wait_for_nothing_and_never_expire() {
 fn what_has_just_crossed_a_full_link_is_repeated_only_as_a_sign_of_life() {
     let messages = [1, 2, 3].map(|it| Bytes::from(vec![it; 250]));
     for (wait_ms, pause, repeated) in [(400, STEP, 3), (401, STEP, 1), (401, MAX_AGE, 3)] {
-        let (mut outbox, mut now) = (Outbox::new(Lane::Round), Instant::now());
+        let (mut outbox, mut now) = (Outbox::new(Lane::Round), START);
         for took in [ROUND_TRIP, ROUND_TRIP + Duration::from_millis(wait_ms)] {
-            messages.iter().for_each(|it| outbox.push(it.clone(), now));
+            messages
+                .iter()
+                .for_each(|it| _ = outbox.push(it.clone(), now));
             while outbox.start_next(now, 0).is_some() {}
             now += took;
             outbox.acknowledge(outbox.started_bytes, now, MAX_AGE);
         }
-        (messages.iter()).for_each(|it| outbox.push(it.clone(), now + pause));
+        (messages.iter()).for_each(|it| _ = outbox.push(it.clone(), now + pause));
         assert_eq!(drain(&mut outbox).len(), repeated);
+    }
+}
+
+#[test]
+fn a_link_is_thin_for_20_s_after_it_was_full_at_a_small_window() {
+    for (bytes, took_ms, is_thin) in [
+        (30_000, 1000, true),
+        (100_000, 1000, false),
+        (100, 100, false),
+    ] {
+        let mut outbox = Outbox::new(Lane::Round);
+        let (mut now, mut read) = (START, 0);
+        for (bytes, took_ms) in [(1, 100), (bytes, took_ms)] {
+            outbox.push(vec![0; bytes].into(), now);
+            outbox.start_next(now, 0).unwrap();
+            now += Duration::from_millis(took_ms);
+            read += (FRAME_HEADER_BYTES + bytes) as u64;
+            outbox.acknowledge(read, now, MAX_AGE);
+        }
+        let after = |seconds| outbox.is_thin(now + Duration::from_secs(seconds));
+        assert_eq!([19, 20].map(after), [is_thin, false]);
+    }
+}
+
+#[test]
+fn only_on_a_thin_link_do_answers_give_way_to_the_round_and_certificates_go_stale() {
+    let answers = [MessageKind::Certificate, MessageKind::Body]
+        .map(|it| Bytes::from(binary::seal(&(it as u8))));
+    for is_thin in [false, true] {
+        let mut outbox = Outbox::new(Lane::Bulk);
+        outbox.set_thin_link(is_thin);
+        for answer in &answers {
+            outbox.push(answer.clone(), START);
+        }
+        assert_eq!(outbox.start_next(START, 5000).is_none(), is_thin);
+        assert_eq!(
+            outbox.start_next(START + 2 * MAX_AGE, 0).as_ref(),
+            Some(&answers[1])
+        );
     }
 }

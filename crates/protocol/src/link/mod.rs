@@ -1,0 +1,73 @@
+//! The sending end of the links between authorities, without sockets or clock, for every driver.
+//!
+//! Times are from any fixed instant.
+
+mod gauge;
+mod outbox;
+
+use std::time::Duration;
+
+use crate::Pace;
+pub use outbox::Outbox;
+
+/// A message's length comes before it.
+pub const FRAME_HEADER_BYTES: usize = 4;
+
+/// What a queued message is counted to cost beyond its length, so that tiny ones are bounded too.
+pub const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+/// Acknowledgements are at least this far apart, and this close while the protocol is behind.
+pub const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Having read this much more, the listener acknowledges at once, to keep a fast link full.
+pub const ACKNOWLEDGEMENT_BYTES: u64 = 256 << 10;
+
+impl Pace {
+    /// What the `needed` best of these links can take. The others must not hold a quorum up.
+    ///
+    /// On no lane has data queued for longer than `proven_wait` and then arrived.
+    pub fn of(mut links: Vec<Self>, needed: usize, proven_wait: Duration) -> Self {
+        links.sort_unstable_by_key(|it| it.wait);
+        let wait = links.iter().take(needed).map(|it| it.wait).max();
+        links.sort_unstable_by_key(|it| it.room_bytes);
+        let room_bytes = links
+            .iter()
+            .rev()
+            .take(needed)
+            .map(|it| it.room_bytes)
+            .min();
+        Self {
+            room_bytes: room_bytes.unwrap_or(usize::MAX),
+            // Links on which nothing arrives are dead, and not full.
+            wait: wait.unwrap_or_default().min(proven_wait),
+        }
+    }
+
+    /// What the link to one peer can take.
+    pub fn of_link(round: &Outbox, uploads: &Outbox, now: Duration) -> Self {
+        Self {
+            room_bytes: uploads.room_bytes(round.backlog_bytes()),
+            wait: uploads.wait(now).max(round.wait(now)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_is_the_fifth_best_links_and_a_wait_counts_only_once_something_has_arrived() {
+        let pace = |room_bytes, seconds| Pace {
+            room_bytes,
+            wait: Duration::from_secs(seconds),
+        };
+        let links = Vec::from_iter([3, 8, 1, 6, 2, 7, 4, 5].map(|it| pace(it as usize, it)));
+        for (proven, expected) in [(9, 5), (2, 2), (0, 0)] {
+            assert_eq!(
+                Pace::of(links.clone(), 5, Duration::from_secs(proven)),
+                pace(4, expected)
+            );
+        }
+    }
+}
