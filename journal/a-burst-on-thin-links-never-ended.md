@@ -1,5 +1,7 @@
 # A burst on thin links never ended
 
+Since then, [slower authorities keep up](copies-kept-thin-links-behind.md), the simulator has the pacing, and [slow disks give receipts](receipts-waited-for-later-syncs.md).
+
 ## The problem
 
 Five authorities have 0.5 Mbit/s, and 800 relays upload once. The median receipt took 171 s, and the burst ended only with the throttle. At 250 and 100 kbit/s, with no burst, two lists of three were missed and the third was late.

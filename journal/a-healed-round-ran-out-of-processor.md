@@ -1,5 +1,7 @@
 # A healed round ran out of processor
 
+Most of the failures that remained were [false alarms](two-false-alarms-on-a-healed-round.md).
+
 ## The problem
 
 `scenarios/quick.toml` failed in about half of its runs on two cores. Its partition heals 2.5 s after a cut, and that period then got no list, or the next was late.

@@ -42,3 +42,7 @@ A sound form would have the leader gather four vouches before it proposes. No pr
 ## Test
 
 `a_newcomer_among_the_last_six_costs_no_deadline`, `a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers`, `one_that_lost_its_disk_shortly_before_the_cut_costs_no_deadline` and `a_peer_whose_answers_are_slow_is_asked_for_a_copy_only_after_twice_their_time` pass. `one_that_was_cut_off_until_shortly_before_the_cut_costs_no_deadline` is expected to fail.
+
+## A further option, only reasoned
+
+A leader could gather four vouches for a set that five hold, before it proposes. Each liar among the five then costs it a merge and a round trip, and three tries don't fit a view of 2 s.

@@ -1,5 +1,7 @@
 # Four slow disks stopped the list
 
+Receipts [no longer starve](receipts-waited-for-later-syncs.md), and that entry explains the late round.
+
 With syncs of 1.5 s at four authorities, and every relay uploading, one period in three had no list and the others were 28 and 12 s late. All nine were connected. The load is `scenarios/slow-disks.toml`.
 
 ## Cause
