@@ -6,7 +6,7 @@ mod visit;
 use std::fmt;
 use std::str::FromStr;
 
-use lanternway_format::{DocumentId, FieldError, Network, Period};
+use lanternway_format::{DocumentId, FieldError, Network};
 use lanternway_net::{Endpoint, EndpointError};
 use rand::seq::SliceRandom as _;
 
@@ -41,8 +41,6 @@ pub(crate) struct Mirrors {
     spare: Vec<Mirror>,
     /// Whether no server has answered since a mirror last had to stand in.
     are_servers_blocked: bool,
-    /// The list that witnesses have said there is none of. Later polls for it ask only a few others, who may be down.
-    denied: Option<Period>,
     /// The mirrors whose deltas didn't fit the base, which is given with each.
     misfits: Vec<(Mirror, DocumentId)>,
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lanternway_download::pace::Try;
 use lanternway_download::{Offence, Outcome, Report, Watches};
-use lanternway_format::{LeanDocument, Period};
+use lanternway_format::LeanDocument;
 use lanternway_net::time::{Instant, sleep_until};
 
 use super::distinct;
@@ -87,7 +87,7 @@ impl Client {
     }
 
     async fn race(&self, attempt: Try, watches: Option<&Watches>) -> Haul {
-        let (mut waiting, mut haul) = (self.parties(attempt.wanted), Haul::default());
+        let (mut waiting, mut haul) = (self.parties(), Haul::default());
         let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
         let mut has_news = false;
         loop {
@@ -123,7 +123,7 @@ impl Client {
                 biased;
                 () = self.0.new_sources.notified() => {
                     let is_new = |it: &Party| !waiting.contains(it) && started.iter().all(|(old, _)| old != it);
-                    let new = Vec::from_iter(self.parties(attempt.wanted).into_iter().filter(|it| matches!(it, Party::Named(_))).filter(is_new));
+                    let new = Vec::from_iter(self.parties().into_iter().filter(|it| matches!(it, Party::Named(_))).filter(is_new));
                     has_news = !new.is_empty();
                     waiting = new.into_iter().chain(waiting).collect();
                     continue;
@@ -135,7 +135,7 @@ impl Client {
                 return haul;
             };
             match party {
-                Party::Servers => self.handle_servers(attempt, &brought.report, &mut waiting),
+                Party::Servers => self.handle_servers(&brought.report, &mut waiting),
                 mirror => self.handle_mirror(mirror, &brought, &mut haul.report),
             }
             let is_settled = brought.report.outcome == Outcome::Current;
@@ -165,12 +165,11 @@ impl Client {
         }
     }
 
-    fn parties(&self, wanted: Period) -> VecDeque<Party> {
+    fn parties(&self) -> VecDeque<Party> {
         let mirrors = &self.held().mirrors;
         let has_servers = (self.0.settings.only.as_ref()).is_none_or(|it| !it.is_empty());
         let named = mirrors.named.iter().cloned().map(Party::Named);
         let spare = mirrors.spare().into_iter().map(Party::Spare);
-        let spare = spare.filter(|_| mirrors.denied != Some(wanted));
         named
             .chain(has_servers.then_some(Party::Servers))
             .chain(spare)
@@ -212,7 +211,7 @@ impl Client {
     }
 
     /// Decides who is still to be asked after the servers.
-    fn handle_servers(&self, attempt: Try, report: &Report, waiting: &mut VecDeque<Party>) {
+    fn handle_servers(&self, report: &Report, waiting: &mut VecDeque<Party>) {
         // A censor may let a few stale caches through, and block the witnesses.
         let most_stale = report
             .failed_witnesses
@@ -221,11 +220,7 @@ impl Client {
             || report.other_base.is_some()
             || report.stale_answers() > most_stale;
         if got_through {
-            let mirrors = &mut self.held().mirrors;
-            mirrors.are_servers_blocked = false;
-            if attempt.witnesses.count > 0 && report.failed_witnesses == 0 {
-                mirrors.denied = Some(attempt.wanted);
-            }
+            self.held().mirrors.are_servers_blocked = false;
             waiting.retain(|it| !matches!(it, Party::Spare(_)));
         }
         // A mirror at the root of a plain web server is written just like a cache.
