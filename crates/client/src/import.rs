@@ -81,6 +81,6 @@ impl Client {
 fn as_signed(text: &[u8]) -> Vec<u8> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     let lines = text.trim_ascii().split(|byte| *byte == b'\n');
-    let ended = lines.flat_map(|line| [line.strip_suffix(b"\r").unwrap_or(line), b"\n"]);
+    let ended = lines.flat_map(|line| [line.trim_ascii_end(), b"\n"]);
     Vec::from_iter(ended).concat()
 }

@@ -53,6 +53,7 @@ async fn a_list_is_read_as_an_editor_or_a_mail_program_leaves_it() {
     for saved in [
         format!("\u{feff}{}", text.replace('\n', "\r\n")),
         text.trim_end().into(),
+        text.replace('\n', "  \n"),
         format!("\n{text}\n\n"),
     ] {
         let client = scene.from(&[A]).build().unwrap();
