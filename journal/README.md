@@ -25,6 +25,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An authority's CPU at 80,000 relays: 12 s is missed](an-authoritys-cpu-is-mostly-probes.md).
 - [Every signed list is final: a path not taken](every-signed-list-is-final.md).
 - [Four slow disks stopped the list](slow-disks.md).
+- [Two false alarms on a healed round](two-false-alarms-on-a-healed-round.md).
 
 ## Keys and hand-overs
 
@@ -48,6 +49,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Running beside a real relay](running-beside-a-real-relay.md). The agent answers probes on a port of its own.
 - [An agent beside Tor](an-agent-beside-tor.md). The agent runs as Tor's user, since Tor resets its keys' permissions.
 - [Two lists of versions](two-lists-of-versions.md). Relay software has its own list of recommended versions.
+- [Room in descriptors for capabilities and a second key](room-in-descriptors.md).
 
 ## Weights
 
@@ -80,6 +82,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The bytes of a map, and of long lags](the-bytes-of-a-map.md).
 - [The grown network with maps](the-grown-network-with-maps.md).
 - [The signed header decides whether a client holds the map](the-map-client.md).
+- [A packed map](a-packed-map.md).
 
 ## Caches
 
@@ -123,6 +126,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client in a long line hears every guard](hearing-every-guard.md).
 - [A question is padded to the fragment](padding-to-the-fragment.md).
 - [Streams back off under load](streams-back-off.md).
+- [A new weight copies nothing](a-new-weight-copies-nothing.md).
+- [A promise that forgot the pool](a-promise-that-forgot-the-pool.md).
+- [Long lags are near their entropy](long-lags-are-near-their-entropy.md).
+- [One block on a stream tells a throttle from a slow link](racing-a-stream-against-pulls.md).
+- [Slow lines start first](slow-lines-start-first.md).
+- [Three holders outlive their keys](three-holders-outlive-their-keys.md).
 
 ## The client
 
@@ -131,6 +140,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Paths that can be built](paths-that-can-be-built.md). A client draws 16 path guards at once, among those that its app can reach.
 - [A client's CPU, from bytes to a usable list](client-cpu.md). The steps that made decoding and verifying faster.
 - [The crates that an app links](the-crates-that-an-app-links.md). How the library was cut to under 90 crates, and why it has a C header.
+- [A mirror serves one file to each bucket of lags](mirrors.md).
+- [The client in a browser](the-client-in-a-browser.md).
+- [The client in other languages](the-client-in-other-languages.md).
 
 ## Checking the promises
 
@@ -142,6 +154,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A receipt that seemed to come before its vote](a-receipt-before-its-vote.md). The checker compared two machines' clocks, and now uses the origin's own record.
 - [Fuzzing past the signatures](fuzzing-past-the-signatures.md). The fuzzing build lets the fuzzer sign as one authority.
 - [Which tests need processes](which-tests-need-processes.md). Tests of a command's verdict or of one rule run without a network. The rest keep theirs.
+- [An archive of deltas](an-archive-of-deltas.md).
+- [Naming those who signed two lists](naming-those-who-signed-two-lists.md).
+- [Publishing the log](publishing-the-log.md).
 
 ## Measuring
 
@@ -160,6 +175,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A lab that tells the truth](a-lab-that-tells-the-truth.md).
 - [The line on real sockets](the-line-on-real-sockets.md).
 - [The herd on separate machines](the-herd-on-separate-machines.md).
+- [Two tests raced the disk](two-tests-raced-the-disk.md).
 
 ## Bugs
 
@@ -317,6 +333,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One authority is enough for a receipt](one-authority-is-enough-for-a-receipt.md).
 - [A burst on thin links never ended](a-burst-on-thin-links-never-ended.md).
 - [A list that was dated ahead passed through the origin](a-list-dated-ahead-passed-through-the-origin.md).
+- [Copies kept the authorities on thin links behind](copies-kept-thin-links-behind.md).
+- [Receipts waited for syncs that they didn't rest on](receipts-waited-for-later-syncs.md).
 
 ### Keys and committees
 
@@ -673,6 +691,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Health kept a second list of reasons not to vote](health-kept-a-second-list.md).
 - [The pages gave old knowledge as present fact](old-knowledge-passed-for-the-present.md).
 - [One broken link went unsaid, and a safe reboot stopped the list](one-broken-link-went-unsaid.md).
+- [A saved chain had no votes](a-saved-chain-had-no-votes.md).
 
 ### The checks
 
