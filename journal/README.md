@@ -25,7 +25,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An authority's CPU at 80,000 relays: 12 s is missed](an-authoritys-cpu-is-mostly-probes.md).
 - [Every signed list is final: a path not taken](every-signed-list-is-final.md).
 - [Four slow disks stopped the list](slow-disks.md).
-- [Two false alarms on a healed round](two-false-alarms-on-a-healed-round.md).
 
 ## Keys and hand-overs
 
@@ -82,7 +81,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The bytes of a map, and of long lags](the-bytes-of-a-map.md).
 - [The grown network with maps](the-grown-network-with-maps.md).
 - [The signed header decides whether a client holds the map](the-map-client.md).
+- [A new weight copies nothing](a-new-weight-copies-nothing.md).
 - [A packed map](a-packed-map.md).
+- [Long lags are near their entropy](long-lags-are-near-their-entropy.md).
 
 ## Caches
 
@@ -126,12 +127,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client in a long line hears every guard](hearing-every-guard.md).
 - [A question is padded to the fragment](padding-to-the-fragment.md).
 - [Streams back off under load](streams-back-off.md).
-- [A new weight copies nothing](a-new-weight-copies-nothing.md).
 - [A promise that forgot the pool](a-promise-that-forgot-the-pool.md).
-- [Long lags are near their entropy](long-lags-are-near-their-entropy.md).
 - [One block on a stream tells a throttle from a slow link](racing-a-stream-against-pulls.md).
 - [Slow lines start first](slow-lines-start-first.md).
-- [Three holders outlive their keys](three-holders-outlive-their-keys.md).
 
 ## The client
 
@@ -335,6 +333,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A list that was dated ahead passed through the origin](a-list-dated-ahead-passed-through-the-origin.md).
 - [Copies kept the authorities on thin links behind](copies-kept-thin-links-behind.md).
 - [Receipts waited for syncs that they didn't rest on](receipts-waited-for-later-syncs.md).
+- [Three holders outlive their keys](three-holders-outlive-their-keys.md).
 
 ### Keys and committees
 
@@ -703,3 +702,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The model lacked vouches](the-model-lacked-vouches.md).
 - [Three more mutants outlive the simulator, and one model has outgrown the machine](three-more-mutants-outlive-the-simulator.md).
 - [The checker fails two scenarios for the wait after a lost disk](the-checker-misjudges-a-late-vote-after-a-loss.md).
+- [Two false alarms on a healed round](two-false-alarms-on-a-healed-round.md).
