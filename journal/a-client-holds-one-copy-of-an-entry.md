@@ -1,5 +1,7 @@
 # A client holds one copy of an entry, and no text
 
+[A packed map](a-packed-map.md) overtakes what this says of maps, and has later figures.
+
 ## The problem
 
 The target was a peak of 20 MiB at 50,000 relays, and 10 with the map. Release 0.4 needs 60 for a warm `fetch`, and 121 for `follow --out`. It held two lists, each as entries of 176 bytes and as text, and parsed `--out` to see what was in it.

@@ -38,3 +38,11 @@ A probe costs 115 µs, of which nearly two thirds is the kernel's, for both ends
 | An index of the certificates that peers ask backing for | It is 1.2%, and only for five periods after a loss. This scenario's authorities start in that state |
 
 The scenario's first period is its dearest for those last two reasons.
+
+## A second look
+
+The prober was left as it is. With the whole network on four cores, at `4a2ed47` and without LTO, an authority took 19 to 20 s, and its prober only 2.6. The protocol took 7.4, the public port 2.5, the links 2.3 and the disk 2.2.
+That run was starved, and I didn't count its probes, so it only hints that a probe's 115 µs is mostly the price of waking idle cores.
+
+Either way, the threads other than the prober take 14 to 17 s in these builds, so free probes wouldn't meet the target. Their profile is flat: going to sleep and waking is 7% of the process, and no other function has over 2.1%.
+What is left is the load itself, in which 5,200 relays a period each upload to all nine.

@@ -1,5 +1,7 @@
 # Every delta ahead, from what changed
 
+[A later entry](a-new-weight-copies-nothing.md) has newer figures, and old maps are no longer kept.
+
 A cache decoded a whole snapshot for each delta's base, so it built only twelve deltas ahead, and sleepers waited in turn for the rest.
 In `grown`, warm clients waited 9 and 21 s on sockets. The simulation, in which building is free, gave 2.1 and 10.
 

@@ -1,5 +1,7 @@
 # How a map is held and travels
 
+A map is now [held packed](a-packed-map.md), which overtakes the first section.
+
 A client now [checks the signatures first](a-map-is-verified-before-it-is-expanded.md), which overtakes what this says of a liar.
 
 Documents [commit to a map](the-parts-line.md), but no server sent one. The result is [docs/formats/map-delta.md](../docs/formats/map-delta.md) and the section on maps in [the sealed exchange](../docs/formats/sealed.md#maps).
