@@ -89,7 +89,7 @@ impl Retries {
     /// A list that isn't due yet is likely to be missing everywhere. About one that is due, the
     /// witnesses are asked a few at a time, and each once a period, or an outage would swamp them.
     /// But no such poll knows who failed in the last, so none may find that the authorities are
-    /// needed. So after a failure all are asked in one try: in the next period, or at once by a client
+    /// needed. So after a failure all are asked in one try: within a period, or at once by a client
     /// that has no usable list.
     pub fn next_try(&self, schedule: &Schedule, newest: Option<Period>, now: Timestamp) -> Try {
         let wanted = schedule
@@ -133,7 +133,10 @@ impl Retries {
                 .check
                 .filter(|_| last.witnesses.skip > 0)
                 .map_or(now, |(began, _)| began);
-            self.check = Some((began, asked));
+            // A crowd that has silenced the fallbacks must not come back for all witnesses together.
+            let is_new_doubt = miss == Miss::Doubted && !self.is_doubted;
+            let sooner = (schedule.length / 2).mul_f64(fraction) * u32::from(is_new_doubt);
+            self.check = Some((began - sooner, asked));
             self.is_doubted = miss == Miss::Doubted || self.is_doubted && last.witnesses.skip > 0;
         }
         if miss == Miss::Advanced {

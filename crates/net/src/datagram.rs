@@ -123,7 +123,7 @@ pub fn read_wait(datagram: &[u8]) -> Option<(Id, Duration)> {
 pub const NEVER: Duration = Duration::from_millis(u16::MAX as u64);
 
 /// A client's side of one exchange. It has no timer: the caller decides when to send again.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Exchange {
     question: Question,
     token: Token,

@@ -264,6 +264,20 @@ fn running_clients_use_a_late_list_within_three_seconds() {
 }
 
 #[test]
+fn a_crowd_that_waits_for_a_late_list_swamps_neither_caches_nor_authorities() {
+    let report = herd_with(&[
+        "run.period='30s'",
+        "caches.cpu=0.04",
+        "clients={count=3000,cold=0,fetch_ahead=true,patience_periods=1.5,round_trip_ms=[30,250]}",
+        "fault=[{period=1,kind='partition',authorities=[1,3,5,7],at='cut',until='top+9s'}]",
+    ]);
+    let figure = |path| report.pointer(path).unwrap().as_f64().unwrap();
+    // If silence made clients ask for more, these would be 2 MB and 21,000.
+    assert!(figure("/link/authorities_sent_bytes") < 1e6, "{report}");
+    assert!(figure("/caches_work/connections") < 3000.0, "{report}");
+}
+
+#[test]
 fn a_cache_is_charged_for_its_work_and_takes_that_time_at_its_share_of_a_core() {
     let burst = |cpu: &str| {
         let keys = [
@@ -394,8 +408,8 @@ fn an_overload_of_streams_does_not_multiply_its_connections() {
         "clients.cold=0.0",
         "caches.uplinks=[400]",
     ]);
-    // Without backing off there are ten.
-    assert!(warm(&report, 0, "requests_a_client") < 6.0, "{report}");
+    // Without backing off there are ten, and without rests over four.
+    assert!(warm(&report, 0, "requests_a_client") < 3.5, "{report}");
 }
 
 /// Clients whose deltas are a full flight of datagrams and half as much again.

@@ -69,10 +69,11 @@ fn second_requests_slow_down_only_while_bytes_keep_coming() {
 
 #[test]
 fn in_an_outage_a_silent_witness_is_not_asked_again_on_a_stream() {
-    let mut net = Net::of(&[Frozen(99), Frozen(99), Frozen(99), Frozen(99), Silent]);
+    let mut net = Net::of(&[Frozen(99), Frozen(99), Frozen(99), Frozen(99), StreamsOnly]);
     net.witnesses = Witnesses { skip: 0, count: 1 };
-    let requests = net.warm(0).requests;
-    assert_eq!(requests.iter().filter(|(_, to, _)| *to == 4).count(), 1);
+    let run = net.warm(0);
+    assert!(run.knocks.iter().any(|(_, to)| *to == 4));
+    assert!(run.requests.iter().all(|(_, to, _)| *to != 4));
 }
 
 #[test]

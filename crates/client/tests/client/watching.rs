@@ -105,6 +105,12 @@ impl Socket {
                     ..
                 },
             ) => self.answer(question, has_list),
+            Some(Incoming::Knock(id)) if conduct == Release04 => {
+                self.reply(now, datagram::wait(id, Duration::ZERO))
+            }
+            Some(Incoming::Knock(id)) => {
+                self.reply(now, datagram::offer(id, Duration::ZERO, [1; 8]))
+            }
             Some(Incoming::Watch { question, .. }) => {
                 servers.watched.lock().unwrap().insert(self.number);
                 let call = datagram::call(question_id(question), [1; 8]);

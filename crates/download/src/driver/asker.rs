@@ -7,7 +7,7 @@ use lanternway_net::Datagrams;
 use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_REPLY_BYTES, Progress};
 use lanternway_net::http::HttpError;
 use lanternway_net::pull::FirstFlight;
-use lanternway_net::seal::{self, Ask, Question, SealError};
+use lanternway_net::seal::{self, Ask, SealError};
 use lanternway_net::time::{Instant, sleep_until};
 
 use super::datagram::{send, send_unless_full, unreachable};
@@ -89,8 +89,8 @@ impl<'a> Asker<'a> {
         }
     }
 
-    pub fn question(&self) -> &Question {
-        self.exchange.question()
+    pub fn exchange(&self) -> &Exchange {
+        &self.exchange
     }
 
     /// It begins with a knock, unless its address is proved or it is `padded_for` a delta of some length.

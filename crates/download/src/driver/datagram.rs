@@ -35,13 +35,13 @@ pub(super) async fn exchange(
     let mut asker = Asker::new(exchange, &ask, &*socket, outbox);
     let (answer, body, flight) = asker.run(padded_for, &mut orders).await?;
     if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, &answer.kind) {
-        watches.add(&server.endpoint, socket.clone(), asker.question());
+        watches.add(&server.endpoint, socket.clone(), asker.exchange().clone());
     }
     let wire_bytes = body.len();
     let body = match &answer.kind {
         AnswerKind::Blocks(blocks) => {
             let Some(delta) = blocks.whole(&body).filter(|_| super::is_for_all(&ask)) else {
-                pull::continue_delta(asker.question(), blocks, flight, outbox);
+                pull::continue_delta(asker.exchange().question(), blocks, flight, outbox);
                 let (offset, bytes) = (blocks.range.start.into(), body);
                 outbox.tell_sealed(answer);
                 if !bytes.is_empty() {

@@ -94,6 +94,11 @@ async fn sealed(
         StatusCode::OK => {}
         StatusCode::SERVICE_UNAVAILABLE => {
             was_refused.store(true, Relaxed);
+            if let Some(wait_ms) = wire::number(reply.headers(), &wire::WAIT) {
+                outbox.tell(Event::Queue(
+                    Duration::from_millis(wait_ms).min(MAX_LINE_WAIT),
+                ));
+            }
             outbox.tell(Event::Answer(Answer::Busy(Vec::new())));
             return Ok(());
         }

@@ -14,7 +14,6 @@ use std::task::Poll;
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::datagram::{Exchange, Progress, WATCH_LEASE};
 use lanternway_net::pull::Token;
-use lanternway_net::seal::Question;
 use lanternway_net::{Datagrams, Endpoint};
 
 use super::datagram::send_unless_full;
@@ -39,6 +38,7 @@ struct State {
     /// The call that the next download follows.
     call: Option<Call>,
     callers: Vec<Endpoint>,
+    was_denied: bool,
 }
 
 struct Watch {
@@ -48,7 +48,7 @@ struct Watch {
     clock: Clock,
     /// When its guard denied the list.
     denied: Timestamp,
-    /// It goes once to get a token, and once with it.
+    /// It goes once, and again if that only draws a token.
     sends: u32,
 }
 
@@ -88,6 +88,11 @@ impl Watches {
         Some(self.state().call.as_ref()?.guard.clone())
     }
 
+    /// Whether the list is late, as the last download heard.
+    pub(crate) fn was_denied(&self) -> bool {
+        self.state().was_denied
+    }
+
     pub(super) fn begin(&self, job: &Job<'_>) {
         let (mut state, quest) = (self.state(), (job.base, job.wanted));
         if state.quest != quest {
@@ -105,12 +110,12 @@ impl Watches {
         state.call.take_if(|it| it.guard == *server)
     }
 
-    /// Keeps the socket on which `server` has answered `question` with "nothing newer". Nothing is sent yet.
-    pub(super) fn add(&self, server: &Endpoint, socket: Arc<dyn Datagrams>, question: &Question) {
+    /// Keeps the socket on which `server` has ended `exchange` with "nothing newer". Nothing is sent yet.
+    pub(super) fn add(&self, server: &Endpoint, socket: Arc<dyn Datagrams>, exchange: Exchange) {
         self.state().open.push(Watch {
             guard: server.clone(),
             socket,
-            exchange: Exchange::new(question.clone()),
+            exchange,
             clock: self.clock.clone(),
             denied: (self.clock)(),
             sends: 0,
@@ -125,10 +130,13 @@ impl Watches {
             open,
             callers,
             call,
+            was_denied,
             ..
         } = &mut *self.state();
         open.retain(|it| polled.contains(&&it.guard) && !callers.contains(&it.guard));
         *call = None;
+        // Witnesses are first asked when the list is due.
+        *was_denied = report.stale_answers() > 0 && (*was_denied || job.witnesses.count > 0);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -96,6 +96,10 @@ impl Links {
         !self.datagram_answered && self.only_connected.len() >= 2
     }
 
+    pub fn has_connected_request(&self) -> bool {
+        (self.open.iter()).any(|it| it.heard && matches!(it.way, Some(Way::Stream | Way::Plain)))
+    }
+
     pub fn has_spare(&self, source: SourceId) -> bool {
         self.spares(source).next().is_some()
     }

@@ -66,7 +66,12 @@ pub(super) fn ask(
         if is_beaten && questions.join_within(left.saturating_sub(elsewhere) / 2, session) {
             continue;
         }
-        if !is_beaten || !is_turn || is_enough || !session.affords(1) {
+        if !is_beaten
+            || !is_turn
+            || is_enough
+            || questions.rests_on_stream(session)
+            || !session.affords(1)
+        {
             return;
         }
         let (held, now) = (session.report.held, session.now);

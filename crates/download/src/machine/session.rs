@@ -136,6 +136,11 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Whether the top is still to come. Clients are then spread out, and each must hear every source in time.
+    pub fn is_ahead(&self) -> bool {
+        self.job.time_to_top > Some(self.now)
+    }
+
     /// Whether the client will soon ask again, and has a list to use meanwhile.
     pub fn is_poll(&self) -> bool {
         self.job.witnesses != Witnesses::ALL && self.is_usable(self.report.held)
@@ -265,6 +270,9 @@ impl<'a> Session<'a> {
             Offence::Premature(period) => SourceState::Absent(Some(period)),
             _ => SourceState::Failed,
         };
+        let blamed = &mut self.roster[source];
+        blamed.has_erred |=
+            blamed.has_failed() && !matches!(offence, Offence::Slow(_) | Offence::Http(_));
         self.record(source, offence);
     }
 

@@ -58,7 +58,7 @@ pub(super) async fn reply(
     }
     // Before the key agreement, which costs far more than all else in a refusal.
     let Some(mut place) = admit(downloads, party, head).await else {
-        return downloads.shed(wire::BUSY, false);
+        return refuse_with_wait(downloads, party);
     };
     let (key, question) = (key.clone(), question.clone());
     let opened = match downloads.workers.run(move || key.open(&question)).await {
@@ -117,6 +117,15 @@ async fn admit(downloads: &Downloads, party: Party, head: &Parts) -> Option<Tran
     // The wait is told under seal, so the question is opened ahead of its turn.
     uplink.join(party, Class::FirstFlight).turn_to_open().await;
     place()
+}
+
+/// The refusal tells the line's wait, so that a client in a crowd is patient with the next server.
+fn refuse_with_wait(downloads: &Downloads, party: Party) -> Response<Paced> {
+    let wait = downloads.uplink.expected_wait(party, Class::Datagram);
+    let wait_ms = wait.unwrap_or(datagram::MAX_LINE_WAIT).as_millis() as u64;
+    let mut reply = downloads.shed(wire::BUSY, false);
+    reply.headers_mut().insert(wire::WAIT, wait_ms.into());
+    reply
 }
 
 /// A reply that tells the wait at once, and has the delta follow at its turns.

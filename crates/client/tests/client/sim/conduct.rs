@@ -8,6 +8,8 @@ use super::FIRST_WINDOW_BYTES;
 pub enum Conduct {
     Honest,
     Busy,
+    /// Refuses, and tells of the longest line.
+    Crowded,
     /// Answers no packet.
     Silent,
     /// Answers no datagram, and refuses connections.

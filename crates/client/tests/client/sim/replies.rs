@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lanternway_download::Offence;
 use lanternway_download::machine::{Answer, Event, Head, LinkId, Request, Subject};
 use lanternway_format::Period;
+use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::HttpError;
 use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::seal::Outline;
@@ -53,6 +54,10 @@ impl Wire<'_> {
         }
         let answer = match request {
             _ if conduct == Conduct::Busy => Answer::Busy(Vec::new()),
+            _ if conduct == Conduct::Crowded => {
+                self.tell(at, id, Event::Queue(MAX_LINE_WAIT));
+                Answer::Busy(Vec::new())
+            }
             Request::Outline if conduct == Conduct::Mirror => {
                 return self.tell(at, id, Event::Failed(Offence::Status(404)));
             }

@@ -48,8 +48,7 @@ impl Questions {
             }
             Event::Offered { wait, round_trip } => {
                 // It may answer a knock that followed the question.
-                let was_ignored =
-                    question.is_late() || question.asked + round_trip + GRACE < session.now;
+                let was_ignored = question.asked + round_trip + GRACE < session.now;
                 self.handle_offer(index, wait, was_ignored, session);
                 Ok(None)
             }
@@ -97,7 +96,11 @@ impl Questions {
         self.rests_until = self.rests_until.max(session.now) + wait.min(MAX_REST);
         session.roster[source].state = SourceState::Lined;
         session.roster[source].had_line = true;
-        session.record(source, Offence::Busy);
+        session.roster.is_crowded |= !wait.is_zero();
+        // In an outage, an idle server's offer only answers the knock.
+        if !wait.is_zero() || !session.roster.is_outage() {
+            session.record(source, Offence::Busy);
+        }
         // Datagrams pass after all, and a stream would only add to a server's load.
         self.close(session, |it| {
             it.way != Way::Datagram && (it.source == source || it.is_late())
@@ -243,7 +246,9 @@ impl Questions {
             return Ok(());
         }
         self.unpaid += 1;
+        session.roster.is_crowded = true;
         if question.way != Way::Datagram {
+            self.crowd = self.crowd.max(question.promised.unwrap_or_default());
             return Err(Offence::Busy);
         }
         session.blame(question.source, Offence::Busy);

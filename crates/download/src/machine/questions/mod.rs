@@ -14,9 +14,10 @@ use std::time::Duration;
 
 pub(super) use self::answers::Finding;
 use self::question::{Question, State};
+use super::links::GRACE;
 use super::message::{Action, LinkId, Request};
 use super::roster::{Source, SourceId, SourceState};
-use super::session::Session;
+use super::session::{SLOW, Session};
 use crate::{Guards, Offence, Way, Witnesses};
 
 /// The most that one offer keeps a client from asking on. Each liar costs it this long.
@@ -33,6 +34,8 @@ pub(super) struct Questions {
     streamed: Vec<SourceId>,
     /// How many sources have refused since one was asked in their place. Silence costs its own time.
     unpaid: u32,
+    /// The longest line that a refusal on a stream has told of.
+    crowd: Duration,
 }
 
 impl Questions {
@@ -43,11 +46,13 @@ impl Questions {
     /// Notes which questions are late, repeats those, and closes those that are lost.
     pub fn handle_time(&mut self, session: &mut Session) {
         let is_believed = self.believes_lines(session);
+        let is_outage = session.roster.is_outage();
         for index in (0..self.open.len()).rev() {
             let question = self.open[index];
             // While nothing at all has been heard, the client's own path may be a long one. All but
             // the first get long enough that no more servers see a client merely because it is far away.
-            let is_far = question.follows_silence && !session.links.has_heard;
+            // In an outage all its guards may.
+            let is_far = question.follows_silence && !session.links.has_heard && !is_outage;
             let slack = session.inflow.queue_time()
                 + session.patience() * 4 * u32::from(is_far)
                 + self.back_off(index, session);
@@ -60,19 +65,30 @@ impl Questions {
             let is_newly_late = matches!(question.state, State::OnTime | State::Placed)
                 && session.is_past(question.due(wait, session) + slack);
             if is_newly_late {
+                // In an outage, the other guards first have time to show that datagrams pass.
+                let delay = 2 * session.patience() * u32::from(is_outage);
+                self.open[index].streams_at =
+                    (question.way == Way::Datagram).then_some(session.now + delay);
                 self.open[index].state = State::Late;
                 session.roster[question.source].state = SourceState::Late;
             }
-            self.repeat_if_due(index, session);
-            if is_newly_late && question.way == Way::Datagram && !self.are_swamped(session) {
-                self.repeat_on_stream(question.source, State::Late, session);
+            // This source has seen the client already, so its handshake needn't wait that long.
+            let is_waiting = question.way == Way::Datagram && question.state == State::OnTime;
+            if is_far && is_waiting && session.is_past(question.asked + session.patience()) {
+                session.prepare(question.source);
             }
+            self.repeat_if_due(index, session);
+            self.stream_if_due(index, session);
         }
     }
 
     /// Asks as many sources as are due, while no update is on its way. Returns whether anything may
     /// still come of it.
     pub fn advance(&mut self, session: &mut Session) -> bool {
+        // No other source's answer could beat a place with no wait.
+        if self.places() == 0 && !self.compares(session) {
+            self.join_within(GRACE, session);
+        }
         let is_resting = self.rests_in_line(session);
         // Each source that is silent or lacks the list makes it likelier that the next is no better.
         let silent = session
@@ -81,11 +97,11 @@ impl Questions {
             .min(if self.has_line() { 0 } else { 2 });
         let at_once = session.roster.denials().max(silent).max(1);
         while self.asked_in_time() + self.count(State::Placed) * usize::from(is_resting) < at_once {
-            let needs_place = self.open.iter().filter_map(Question::turn).count() < at_once;
+            let needs_place = self.places() < at_once;
             if needs_place && !self.compares(session) && self.join_within(Duration::MAX, session) {
                 continue;
             }
-            if self.may_be_far(session) {
+            if self.may_be_far(session) || self.rests_on_stream(session) {
                 return true;
             }
             let cost = self.unpaid.min(1);
@@ -125,7 +141,7 @@ impl Questions {
         let tries_stream = !self.streamed.contains(&source)
             && (self.open.iter()).any(|it| it.source == source && it.state == State::Refused);
         self.streamed.extend(tries_stream.then_some(source));
-        let knocks = self.expects_no_answer(session);
+        let knocks = self.expects_no_update(session);
         self.leave(source, session);
         self.last_asked = session.now;
         session.report.hedges += u32::from(self.open.iter().any(Question::is_awaited));
@@ -183,8 +199,7 @@ impl Questions {
     /// How much longer a stream is waited for: twice as long for each server that was up, and refused or was
     /// late. A server can't turn a connection away cheaply, so a crowd's would otherwise fill its link.
     fn back_off(&self, index: usize, session: &Session) -> Duration {
-        // Those who fetch ahead are spread out already, and must hear every source before the top.
-        if session.job.time_to_top > Some(session.now) {
+        if session.is_ahead() {
             return Duration::ZERO;
         }
         let is_stream = |it: &Question| it.way != Way::Datagram;
@@ -192,6 +207,17 @@ impl Questions {
         let stalled = self.open[..index].iter().filter(is_stalled).count();
         let signs = (stalled + session.roster.count(Source::is_busy)).min(Guards::ACTIVE);
         session.patience() * ((1 << signs) - 1) * u32::from(is_stream(&self.open[index]))
+    }
+
+    /// Whether to stay with the open streams, as a refusal has told of a long line. Each server that is
+    /// asked buys [`SLOW`] at most, which it could also have had for a false promise.
+    pub fn rests_on_stream(&self, session: &mut Session) -> bool {
+        !session.is_ahead()
+            && !session.links.datagram_answered
+            && session.links.has_connected_request()
+            && !session.is_past(
+                (2 * self.crowd).min(SLOW * session.roster.count(Source::was_asked) as u32),
+            )
     }
 
     /// Whether the client has a place, and needn't ask anyone else for now. It keeps that place whatever
@@ -237,6 +263,10 @@ impl Questions {
         })
     }
 
+    fn places(&self) -> usize {
+        self.open.iter().filter_map(Question::turn).count()
+    }
+
     fn has_line(&self) -> bool {
         self.open.iter().any(Question::has_line)
     }
@@ -253,17 +283,18 @@ impl Questions {
 
     /// Whether a stream, which costs a server far more than a datagram, would only add to a crowd.
     fn are_swamped(&self, session: &Session) -> bool {
-        // In an outage, every client's polls come to the witnesses.
-        let is_outage = session.job.witnesses != Witnesses::ALL && session.roster.denials() > 0;
-        self.has_line() || session.links.datagram_answered && is_outage
+        self.has_line() || session.links.datagram_answered && session.roster.is_outage()
     }
 
     /// Padding is then wasted, and a crowd's would fill the servers' inbound links.
-    fn expects_no_answer(&self, session: &Session) -> bool {
+    fn expects_no_update(&self, session: &Session) -> bool {
         let setbacks = session.roster.silent() + session.roster.count(Source::is_busy);
         let joined = self.open.iter().filter_map(|it| it.joined);
         let mut waits = self.offers().map(|(wait, _)| wait).chain(joined);
-        setbacks >= Guards::ACTIVE || waits.any(|wait| wait > session.patience())
+        // A poll's first question saves a round trip, during which no call would be heard.
+        session.roster.is_outage() && session.report.requests > 0
+            || setbacks >= Guards::ACTIVE
+            || waits.any(|wait| wait > session.patience())
     }
 
     /// A silent server may be swamped, so the pauses grow. One that is down can't be, and may soon be back.
@@ -276,10 +307,19 @@ impl Questions {
             let silence = session
                 .now
                 .saturating_sub(question.since + question.wait(true));
-            let pause = silence / 2 * u32::from(question.is_late());
+            let pause = silence * u32::from(question.state != State::Down);
             question.repeats_at = session.now + session.patience().max(pause);
             session.is_past(question.repeats_at);
             session.links.push(Action::Repeat(question.id));
+        }
+    }
+
+    fn stream_if_due(&mut self, index: usize, session: &mut Session) {
+        let question = &mut self.open[index];
+        let due = question.streams_at.take_if(|at| session.is_past(*at));
+        let (source, is_late) = (question.source, question.is_late());
+        if due.is_some() && is_late && !self.are_swamped(session) {
+            self.repeat_on_stream(source, State::Late, session);
         }
     }
 

@@ -30,6 +30,8 @@ pub(super) struct Question {
     pub ignored_since: Option<Duration>,
     /// When it is next repeated, if it is silent.
     pub repeats_at: Duration,
+    /// When it is also asked on a stream, if it is still late then.
+    pub streams_at: Option<Duration>,
     pub state: State,
 }
 
@@ -66,6 +68,7 @@ impl Question {
             ignored_since: None,
             // If only the question was lost, the knock is then answered before any stream has opened.
             repeats_at: session.now + session.patience() - 2 * GRACE,
+            streams_at: None,
             state,
         }
     }

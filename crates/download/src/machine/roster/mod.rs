@@ -5,16 +5,20 @@
 //! also follow hints. What a hinted cache says counts for nothing as evidence, since whoever gave
 //! the hint chose it. Nor does the word of a server that has introduced its key, since the path may have.
 
+mod source;
+
 use std::collections::HashSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use lanternway_format::{Introduction, Period, PublicKey};
+use lanternway_format::{Introduction, Period};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::source::Role;
+pub(super) use self::source::{Source, SourceState};
 use crate::guards::POLLED_GUARDS;
 use crate::{Caches, Guards, Job, Server, Watches, Witnesses};
 
@@ -43,53 +47,11 @@ const MAX_WARM_PERIODS: u64 = 168;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SourceId(usize);
 
-pub(super) struct Source {
-    pub server: Server,
-    pub state: SourceState,
-    pub is_guard: bool,
-    /// Whether it has ever offered a place. That is no failure, so it counts towards [`MAX_SEEN_BY`].
-    pub had_line: bool,
-    /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
-    pub uses_other_key: bool,
-    /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
-    pub lacks_maps: bool,
-    /// Whether it is a witness that was asked out of its turn, as no guard had answered.
-    stands_in: bool,
-    role: Role,
-    asked_at: Option<Duration>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
-    Listed,
-    Fallback,
-    Authority,
-    HintedBy(SourceId),
-    /// It answered at a witness's address, and introduced this key. It may be the member of a withdrawn
-    /// hand-over, and so one liar more than the counts allow for. The witness itself has not been heard.
-    Introduced(PublicKey),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SourceState {
-    /// It hasn't been asked for an update, though it may have been for ranges.
-    Unasked,
-    Asked,
-    /// It was asked, and its answer is overdue.
-    Late,
-    Busy,
-    /// It is busy, and has offered a place in its line.
-    Lined,
-    /// It lacks the wanted period, and this is the newest that it has.
-    Absent(Option<Period>),
-    /// It described an update that is too long to come at once.
-    Offered,
-    Failed,
-}
-
 pub(super) struct Roster<'a> {
     pub guards: &'a mut Guards,
     pub rng: SmallRng,
+    /// Whether many poll at once if the list is late: all do before the top, and later a line or a refusal shows it.
+    pub is_crowded: bool,
     caches: &'a Caches,
     sources: Vec<Source>,
     /// The guards that haven't seen the client yet, the next one last.
@@ -99,6 +61,7 @@ pub(super) struct Roster<'a> {
     witnesses: Witnesses,
     /// How many guards must deny the list, however few witnesses are to be asked.
     least_denials: usize,
+    was_denied: bool,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
@@ -127,6 +90,8 @@ impl<'a> Roster<'a> {
                 .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
             witnesses: job.witnesses,
             least_denials: caller.map_or(1, |_| POLLED_GUARDS),
+            is_crowded: job.time_to_top.is_some(),
+            was_denied: job.watches.is_some_and(Watches::was_denied),
             last_was_hint_or_retry: false,
             retries: 0,
         }
@@ -178,7 +143,7 @@ impl<'a> Roster<'a> {
     /// That is no authority unless the fallbacks have failed.
     pub fn next_unasked(&mut self, now: Duration) -> Option<SourceId> {
         let id = self.next_guard().or_else(|| {
-            let asked = |source: &&Source| source.is_witness() && source.asked_at.is_some();
+            let asked = |source: &&Source| source.is_witness() && source.was_asked();
             let has_more = self.sources.iter().filter(asked).count() < Witnesses::ALL.count;
             has_more.then(|| self.next_witness(Witnesses::ALL, true))?
         })?;
@@ -208,7 +173,7 @@ impl<'a> Roster<'a> {
 
     /// Whether there is another source to ask of the same kind: a guard, or for a fallback a fallback.
     pub fn has_unasked_peer(&self, id: SourceId) -> bool {
-        let fallbacks = self.count(|it| it.role == Role::Fallback && it.asked_at.is_some());
+        let fallbacks = self.count(|it| it.role == Role::Fallback && it.was_asked());
         self.has_unasked_guard() || !self[id].is_guard && fallbacks < self.caches.fallbacks.len()
     }
 
@@ -254,6 +219,11 @@ impl<'a> Roster<'a> {
             Role::HintedBy(guide) => Some(guide),
             _ => None,
         }
+    }
+
+    /// Whether a running client has heard that the list is late. All others then poll for it too.
+    pub fn is_outage(&self) -> bool {
+        self.was_denied || self.witnesses != Witnesses::ALL && self.denials() > 0
     }
 
     /// How many sources of the client's own choice lack the wanted list.
@@ -377,7 +347,11 @@ impl<'a> Roster<'a> {
         let is_dead = |it: &&Source| {
             it.state == SourceState::Failed || it.state == SourceState::Late && !in_outage
         };
-        let dead = fallbacks.clone().filter(is_dead).count();
+        // A crowd's polls silence the fallbacks, and would do the same to the authorities. If they are dead
+        // after all, the failures still bring a try with all witnesses within a period.
+        let are_swamped = self.is_outage() && self.is_crowded && self.witnesses != Witnesses::ALL;
+        let counts = |it: &&Source| is_dead(it) && (it.has_erred || !are_swamped);
+        let dead = fallbacks.clone().filter(counts).count();
         let has_fallbacks_enough = self.caches.fallbacks.len() >= dead + FALLBACKS_ENOUGH
             && 2 * dead <= fallbacks.clone().count();
         // A witness that failed is replaced, except in a running client's poll of a few.
@@ -398,11 +372,12 @@ impl<'a> Roster<'a> {
             true => AUTHORITY_DENIALS,
             false => AUTHORITY_WITNESSES,
         };
-        let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded || is_served)
+        let spares_authorities = has_fallbacks_enough
+            && (in_outage || are_swamped || is_overloaded || is_served)
             || authorities.count() >= authorities_enough;
         let mut tables = [&self.caches.fallbacks, &self.caches.authorities];
         // Once several fallbacks are dead the two kinds take turns, as there may be any number more.
-        let authorities_asked = self.count(|it| it.is_authority() && it.asked_at.is_some());
+        let authorities_asked = self.count(|it| it.is_authority() && it.was_asked());
         if !has_fallbacks_enough
             && !spares_authorities
             && !is_poll
@@ -412,7 +387,7 @@ impl<'a> Roster<'a> {
         }
         let tables = &tables[..if spares_authorities { 1 } else { 2 }];
         // Until someone denies the list, any witness will do, but the first is one whose turn it is.
-        let is_first = self.count(|it| it.is_witness() && it.asked_at.is_some()) == 0;
+        let is_first = self.count(|it| it.is_witness() && it.was_asked()) == 0;
         let keeps_turn = in_outage || is_first && witnesses.skip < self.caches.fallbacks.len();
         let mut passed = Vec::new();
         loop {
@@ -433,9 +408,8 @@ impl<'a> Roster<'a> {
     }
 
     fn next_hinted(&mut self) -> Option<SourceId> {
-        let asked = |source: &&Source| {
-            matches!(source.role, Role::HintedBy(_)) && source.asked_at.is_some()
-        };
+        let asked =
+            |source: &&Source| matches!(source.role, Role::HintedBy(_)) && source.was_asked();
         while self.sources.iter().filter(asked).count() < MAX_HINTS_ASKED {
             let (hint, from) = self.hints.pop()?;
             // A guard or a witness is asked in its own turn, when its word counts.
@@ -509,6 +483,7 @@ impl<'a> Roster<'a> {
             state,
             is_guard,
             had_line: false,
+            has_erred: false,
             uses_other_key: false,
             lacks_maps: false,
             stands_in: false,
@@ -516,49 +491,6 @@ impl<'a> Roster<'a> {
             asked_at,
         });
         SourceId(self.sources.len() - 1)
-    }
-}
-
-impl Source {
-    /// Whether it has introduced a key. That may be a member's whose hand-over was withdrawn, so what comes
-    /// under it is no authority's word.
-    pub fn is_introduced(&self) -> bool {
-        matches!(self.role, Role::Introduced(_))
-    }
-
-    /// Whether its word counts as evidence, which it does only if the client chose who gives it.
-    pub fn is_independent(&self) -> bool {
-        !matches!(self.role, Role::HintedBy(_) | Role::Introduced(_))
-    }
-
-    pub fn is_absent(&self) -> bool {
-        matches!(self.state, SourceState::Absent(_))
-    }
-
-    /// Whether it has said what it has, and not been found out since.
-    pub fn has_answered(&self) -> bool {
-        self.is_absent() || self.state == SourceState::Offered
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.state == SourceState::Failed
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.has_refused() || self.state == SourceState::Lined
-    }
-
-    fn has_refused(&self) -> bool {
-        self.state == SourceState::Busy
-    }
-
-    pub fn is_authority(&self) -> bool {
-        self.role == Role::Authority
-    }
-
-    /// Whether the network file names it.
-    pub fn is_witness(&self) -> bool {
-        matches!(self.role, Role::Fallback | Role::Authority)
     }
 }
 

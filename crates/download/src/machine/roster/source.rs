@@ -1,0 +1,101 @@
+//! One server that has seen the client: who chose it, and what it has said.
+
+use std::time::Duration;
+
+use lanternway_format::{Period, PublicKey};
+
+use super::SourceId;
+use crate::Server;
+
+pub(in crate::machine) struct Source {
+    pub server: Server,
+    pub state: SourceState,
+    pub is_guard: bool,
+    /// Whether it has ever offered a place. That is no failure, so it counts towards [`MAX_SEEN_BY`].
+    pub had_line: bool,
+    /// Whether it has failed in a way that no overload explains.
+    pub has_erred: bool,
+    /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
+    pub uses_other_key: bool,
+    /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
+    pub lacks_maps: bool,
+    /// Whether it is a witness that was asked out of its turn, as no guard had answered.
+    pub(super) stands_in: bool,
+    pub(super) role: Role,
+    pub(super) asked_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Listed,
+    Fallback,
+    Authority,
+    HintedBy(SourceId),
+    /// It answered at a witness's address, and introduced this key. It may be the member of a withdrawn
+    /// hand-over, and so one liar more than the counts allow for. The witness itself has not been heard.
+    Introduced(PublicKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::machine) enum SourceState {
+    /// It hasn't been asked for an update, though it may have been for ranges.
+    Unasked,
+    Asked,
+    /// It was asked, and its answer is overdue.
+    Late,
+    Busy,
+    /// It is busy, and has offered a place in its line.
+    Lined,
+    /// It lacks the wanted period, and this is the newest that it has.
+    Absent(Option<Period>),
+    /// It described an update that is too long to come at once.
+    Offered,
+    Failed,
+}
+
+impl Source {
+    /// Whether it has introduced a key. That may be a member's whose hand-over was withdrawn, so what comes
+    /// under it is no authority's word.
+    pub fn is_introduced(&self) -> bool {
+        matches!(self.role, Role::Introduced(_))
+    }
+
+    /// Whether its word counts as evidence, which it does only if the client chose who gives it.
+    pub fn is_independent(&self) -> bool {
+        !matches!(self.role, Role::HintedBy(_) | Role::Introduced(_))
+    }
+
+    pub fn was_asked(&self) -> bool {
+        self.asked_at.is_some()
+    }
+
+    pub fn is_absent(&self) -> bool {
+        matches!(self.state, SourceState::Absent(_))
+    }
+
+    /// Whether it has said what it has, and not been found out since.
+    pub fn has_answered(&self) -> bool {
+        self.is_absent() || self.state == SourceState::Offered
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state == SourceState::Failed
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.has_refused() || self.state == SourceState::Lined
+    }
+
+    pub fn has_refused(&self) -> bool {
+        self.state == SourceState::Busy
+    }
+
+    pub fn is_authority(&self) -> bool {
+        self.role == Role::Authority
+    }
+
+    /// Whether the network file names it.
+    pub fn is_witness(&self) -> bool {
+        matches!(self.role, Role::Fallback | Role::Authority)
+    }
+}
