@@ -132,12 +132,8 @@ impl Offer {
                 self.ask(index, Carrier::Pull, block, session);
             }
         }
-        let (voucher, range) = (self.holders[0].source, self.first_range(session));
         if may_pull {
-            session.probe(voucher);
-        } else if session.links.has_open_spare(voucher) && range != self.unasked() {
-            // While those connections open, one range tells whether the caches have queues.
-            self.ask(0, Carrier::Stream, range, session);
+            session.probe(self.holders[0].source);
         }
     }
 
