@@ -118,8 +118,9 @@ fn a_running_client_asks_from_a_new_port_each_time() {
     let site = Site::new(Duration::from_secs(1));
     follow_for_three_lists(&site, "");
     let port = |seen| match seen {
-        Seen::Datagram { port, .. } => Some(port),
-        Seen::Stream { .. } => None,
+        // A slow answer draws knocks and a join, which belong to their question's port.
+        Seen::Datagram { port, bytes, .. } if bytes[..2] == [1, 0] => Some(port),
+        _ => None,
     };
     let ports: Vec<_> = exchanges(&site).into_iter().filter_map(port).collect();
     // The system may draw a port again by chance.
