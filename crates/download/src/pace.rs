@@ -177,7 +177,9 @@ impl Retries {
                     .current()
             }
         };
-        between(now + wait / 2, now + wait, fraction)
+        // Polls are spread already, and a run of short pauses would only add requests.
+        let spread = if wait == poll_interval { 4 } else { 2 };
+        between(now + wait - wait / spread, now + wait, fraction)
     }
 
     /// A check that is dated in the future was made under a wrong clock, and doesn't count.

@@ -291,8 +291,10 @@ impl Questions {
         let setbacks = session.roster.silent() + session.roster.count(Source::is_busy);
         let joined = self.open.iter().filter_map(|it| it.joined);
         let mut waits = self.offers().map(|(wait, _)| wait).chain(joined);
-        // A poll's first question saves a round trip, during which no call would be heard.
-        session.roster.is_outage() && session.report.requests > 0
+        // A poll's first question saves a round trip, during which no call would be heard. And one
+        // denial may only mean that a guard lags.
+        session.roster.was_denied && session.report.requests > 0
+            || session.roster.is_outage() && session.roster.denials() > 1
             || setbacks >= Guards::ACTIVE
             || waits.any(|wait| wait > session.patience())
     }

@@ -61,7 +61,8 @@ pub(super) struct Roster<'a> {
     witnesses: Witnesses,
     /// How many guards must deny the list, however few witnesses are to be asked.
     least_denials: usize,
-    was_denied: bool,
+    /// Whether the last poll heard that the list is late.
+    pub was_denied: bool,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
