@@ -1,5 +1,7 @@
 # Streams back off under load
 
+The collapse at ten times the herd is cured by [a refusal that tells the line](a-refusal-tells-the-line.md).
+
 When no client can use datagrams, ten times the herd (`ten-times-by-stream`) collapsed, and 95% never finished. A server can't refuse a connection cheaply. Its link overflowed with handshakes and heads, streams stalled, and each stall opened two more.
 
 A stream is now waited for twice as long for each server that has refused, or has stalled after connecting. Silence doesn't count, so dead guards cost what they did.

@@ -1,5 +1,7 @@
 # The herd on separate machines
 
+Its last section is overtaken by [silence in an outage](silence-in-an-outage.md).
+
 ## The question, written before any machine was borrowed
 
 On one machine, releases 0.2 and 0.4 both gave 0.51 s warm. On separate machines they gave 0.62 and 1.0 s. Holding each cache to half a core reproduced that, and the line and the cheaper cache cure it there.
