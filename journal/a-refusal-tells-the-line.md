@@ -29,8 +29,8 @@ The run in which 13% gave up had a longer delta, of 2,651 bytes, and the simulat
 Replies with their headers and offers take the links about 22 s, and the clients arrive in 12.
 
 **With `cpu = 0.06` it does collapse,** and 87% give up. That load is a third over the processors' capacity. Connections take four fifths of their time, since a cache accepts 32 for every 16 datagrams that it reads.
-The worst of 24 mixes, seed 3100, has the same cause, and takes 15 s with a floor of 0.
-The last patch reads more batches between accepts. It is not in the product.
+The worst of 24 mixes, seed 3100, shows the same signs, and takes 15 s with a floor of 0.
+Reading 8 or 32 batches between accepts cut the connections by up to two thirds, but 88% still gave up, and the mix took 15 to 18 s. So connections are not the whole cause, and that was not kept.
 
 ## Far and slow clients
 

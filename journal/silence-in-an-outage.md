@@ -31,6 +31,8 @@ Two changes hold always. The pause between knocks doubles from the first, and a 
 | That with no repeated knocks | 4.0 | 28 | 12,000 | 7 |
 | That with pauses that triple, and none repeated at witnesses | 3.4 | 28 | 13,000 | 8 |
 
+**As kept,** and with the whole buffer, the load takes 7.7 s in place of 9.2, and 29 requests in place of 35. The authorities send 14 MB in place of 31. So clients of slow caches gain little.
+
 On **real sockets**, the first two periods of `late-list-catching-up` ran shrunk four times, with all servers and clients on four cores. Seeds were 581201 to 581203, and the checker passed each run.
 That build lacked the longer pauses between polls, and knocked after one denial. The cores were full, so the waits are largely the machine's.
 
