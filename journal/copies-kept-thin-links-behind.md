@@ -40,6 +40,6 @@ The new family `thin-links` has bursts at 100 kbit/s, which is harder than any l
 
 ## What remains
 
-A burst that begins in the last second before a cut, on links of 100 kbit/s that were idle, makes the list late. Seeds 9302 and 9303 show it, so a soak of that family fails.
-By their traces, nine origins each start batches before any acknowledgement shows a queue. The votes then name uploads that have yet to spread, and the fetches and view changes keep the links full.
+A burst that begins in the last second before a cut, on links of 100 kbit/s that were idle, makes the list late. Four of the twelve seeds from 9300 had a late list, so a soak of that family fails.
+I read the traces of 9302 and 9303. There, nine origins each start batches before any acknowledgement shows a queue. The votes then name uploads that have yet to spread, and the fetches and view changes keep the links full.
 Remembering for a whole period that a link was thin might help, though not against a first burst. It wasn't tried.

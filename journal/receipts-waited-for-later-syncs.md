@@ -43,6 +43,8 @@ Each run had four idle cores.
 | Before, seed 8101 | 3,864 | 88 | 175 | 7.9 to 8.5 |
 | Seed 8101 | 18,270 | 26 | 57 | 7.2 to 9.0 |
 | Seed 9231 | 18,152 | 28 | 54 | 8.1 to 9.1 |
+| Seed 9232 | 18,171 | 27 | 58 | 7.3 to 8.9 |
+| Seed 9233 | 18,270 | 26 | 50 | 7.1 to 9.0 |
 
 Most of the last burst comes too late for the last list in any case.
 
@@ -51,4 +53,4 @@ Most of the last burst comes too late for the last list in any case.
 Seeds 9231 to 9233 first ran together on a machine with a load above 100. **All three failed,** with five of nine lists late by up to 22 s. A merge took up to 9 s there, against 0.7 s on idle cores, and rounds needed up to six views.
 
 Even on idle cores the first view is nearly always lost. By my reading, a slow authority counts its own vote at once, so its view may end at 5 s, when that vote has only just left. The next views last 2 s.
-A merge of 1.5 s, as in the late round, then costs a second view. So that miss needs a starved processor too, though its own logs are gone. Starting the timer once the vote has left would save about a second, and wasn't built.
+A merge of 1.5 s, as in the late round, then costs a second view. So that miss most likely needed a starved processor too, though its own logs are gone. Starting the timer once the vote has left would save about a second, and wasn't built.

@@ -17,3 +17,7 @@ It allowed a round's length from the heal, which is 1.5 s at a period of 6 s. Bu
 
 It stopped waiting for a period's list at the next cut, which is just when a round may end. A list that was published at 5.9 s was then never recorded, and clients that held it seemed to break promise 4.
 It now waits a twelfth of a period longer. That case didn't come up in these runs, so this rests on reading the code.
+
+## Result
+
+With the new checker, the same build passed 8 of 8 further runs. The round itself is no quicker.
