@@ -62,10 +62,10 @@ class Scratch:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        trees = [path for name in ("crates", "lab") for path in (ROOT / name).rglob("*")]
+        trees = [path for name in ("crates", "examples", "lab") for path in (ROOT / name).rglob("*")]
         files = [path for path in [*trees, *ROOT.glob("Cargo.*")] if path.is_file()]
         self.sources = {str(path.relative_to(ROOT)): path.read_bytes() for path in files}
-        for name in ("crates", "lab"):
+        for name in ("crates", "examples", "lab"):
             for path in (folder / name).rglob("*"):
                 if path.is_file() and str(path.relative_to(folder)) not in self.sources:
                     path.unlink()
