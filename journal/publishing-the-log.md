@@ -37,8 +37,11 @@ Debian 12 has no witness, and conda-forge has no Sigsum. PyPI has `aics-witness`
 | `aics-tlog` 0.2.1 | Verified both signatures, and a leaf from the tiles |
 | `tlog-scales` 0.0.3 | Read that leaf, and checked it against the checkpoint |
 
+One longer run, by hand, went past a full tile and past the week of documents. An authority that was wiped at 261 leaves served a checkpoint 0.45 s after its start, from a peer's tiles.
+The same three tools accepted it, and so did `sumdb/note` and `sumdb/tlog` from Debian's Go, under a short driver. `audit log` found the first list logged, though no authority held it any more.
+
 ## What is only reasoned, or open
 
 - A voiding and an order back to merge version 4 are tested on the keeper alone, and not with processes.
 - A log that such an order has ended isn't recovered, since no later document vouches for it.
-- An audit's `contradicts` finding for a checkpoint rests on the same comparison as its `agrees`.
+- A checkpoint that claims more leaves than the audit's list can't be judged until a later audit, or by a witness.

@@ -40,3 +40,4 @@ mod uploads;
 pub use config::{Config, Pattern, Patterns};
 pub use error::Error;
 pub use start::{Context, honest, run};
+pub use transparency::LogFolder;

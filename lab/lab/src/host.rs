@@ -204,25 +204,26 @@ fn install_nodes(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Resu
         .filter(|role| matches!(role, Role::Authority(_) | Role::Cache(_)))
         .collect();
     let history = prebuilt::folder(stage);
+    let mut log = None;
     if !nodes.is_empty() {
         let recorder = nodes
             .contains(&Role::Authority(0))
             .then(|| Recorder::open(&stage.launch.records, "history"))
             .transpose()?;
-        prebuilt::build(stage, recorder.as_ref().map(|recorder| (bodies, recorder)))?;
+        let record = recorder.as_ref().map(|recorder| (bodies, recorder));
+        log = Some(prebuilt::build(stage, record)?.into());
     }
     for role in nodes {
         files::copy(&prepared.join(role.name()), &dir.join(role.name()))?;
         let data_dir = stage.placed(role)?.data_dir();
-        if stage.scenario.run.history > 0 {
-            files::copy(
-                &history,
-                &if matches!(role, Role::Cache(_)) {
-                    data_dir
-                } else {
-                    data_dir.join("documents")
-                },
-            )?;
+        match log.as_ref().filter(|_| stage.scenario.run.history > 0) {
+            None => {}
+            Some(_) if matches!(role, Role::Cache(_)) => files::copy(&history, &data_dir)?,
+            Some(log) => {
+                files::copy(&history, &data_dir.join("documents"))?;
+                // It would otherwise read every document for its leaves, while it is being measured.
+                lanternway_authority::LogFolder::open(&data_dir).save(log)?;
+            }
         }
     }
     if !stage.layout.local {

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 
 use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, UnverifiedDocument};
+use lanternway_format::{
+    Document, Entry, Flags, Height, Period, PublicKey, Role, UnverifiedDocument,
+};
+use lanternway_log::Leaves;
 use lanternway_merge::{MERGE_VERSION, position_weights, round_weight};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::Archive;
@@ -50,8 +53,9 @@ pub fn last(stage: &Stage) -> anyhow::Result<Option<UnverifiedDocument>> {
         .map(|document| UnverifiedDocument::clone(&document)))
 }
 
-/// Signs the history and stores it in its [`folder`]. Every host gets the same bytes.
-pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Result<()> {
+/// Signs the history, stores it in its [`folder`], and returns its log. Every host gets the same bytes.
+pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Result<Leaves> {
+    let (mut first, mut ancestors) = (None, Vec::new());
     let archive = Archive::open(&folder(stage), &stage.network, Clock::system())?;
     let (mut documents, mut held) = (Vec::new(), held_lists::Writer::new(stage));
     sign(stage, 0, |document| {
@@ -65,12 +69,15 @@ pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Res
         }
         archive.insert(document.clone())?;
         held.add(&document)?;
+        first = document.body().log_start();
+        ancestors.extend(document.body().parent);
         if stage.scenario.run.servers == Servers::Nginx {
             documents.push(document);
         }
         Ok(())
     })?;
-    nginx::write_files(stage, &documents)
+    nginx::write_files(stage, &documents)?;
+    Ok(Leaves::new(first.unwrap_or(Height::FIRST), ancestors))
 }
 
 /// Signs the history's documents, and then any that are left up to `last_round`'s. Those are as

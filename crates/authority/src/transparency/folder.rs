@@ -14,6 +14,7 @@ use lanternway_log::{Bundle, Leaves};
 
 const FILE_LEAVES: usize = Bundle::LEAVES as usize;
 
+/// The logs in a data folder.
 pub struct Folder {
     path: PathBuf,
     stored: BTreeMap<Height, Arc<Leaves>>,
@@ -32,7 +33,7 @@ impl Folder {
         Self { path, stored }
     }
 
-    pub fn stored(&self) -> &BTreeMap<Height, Arc<Leaves>> {
+    pub(super) fn stored(&self) -> &BTreeMap<Height, Arc<Leaves>> {
         &self.stored
     }
 

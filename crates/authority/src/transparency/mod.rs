@@ -18,6 +18,7 @@ use rand::seq::SliceRandom as _;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{Config, allowance::Allowance, public::binary_reply, state::State};
+pub use folder::Folder as LogFolder;
 use keeper::{Keeper, Sources};
 
 const FIRST_RETRY: Duration = Duration::from_millis(500);

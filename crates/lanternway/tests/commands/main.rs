@@ -7,6 +7,7 @@ mod explain;
 mod fixtures;
 mod founding;
 mod handover;
+mod log;
 mod merge_order;
 mod saved;
 mod split;
