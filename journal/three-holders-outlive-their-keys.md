@@ -3,7 +3,8 @@
 ## The problem
 
 A [late upload](a-forgotten-upload-is-posted-again.md) was renewed only on three acceptances whose keys still counted. If its three holders were away while four of six keys expired, were revoked or left the committee, they gave it up.
-Operators who founded a network on one day also renew their keys at about one time. The two tests in `reposts.rs` with `accepting_keys` in their names each lost a farewell, a retirement and a new relay.
+Operators who founded a network on one day also renew their keys at about one time. `an_upload_whose_accepting_keys_all_expire_is_listed_though_its_holders_restart` lost a farewell, a retirement and a new relay.
+Its twin with revoked keys passes even without the fix, and I didn't find out why.
 
 ## Options
 
