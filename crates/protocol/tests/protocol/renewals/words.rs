@@ -197,3 +197,15 @@ fn a_false_retirement_that_it_recovers_does_not_replace_a_true_upload() {
     rig.pass(1);
     assert!(posts(&mut rig, &old) && !posts(&mut rig, &forged));
 }
+
+#[test]
+fn three_words_renew_what_only_revoked_keys_accepted() {
+    let mut rig = Rig::new();
+    let old = with_standing(&rig, 1, Standing::Retired);
+    for seat in 1..=6 {
+        rig.net.signers[usize::from(seat)] = rig.revoking_key(seat, 2);
+        rig.publish_revocation(seat);
+    }
+    rig.pass(13);
+    assert_eq!(asked_by(&mut rig, [1, 2, 3], &old), [false, false, true]);
+}
