@@ -84,6 +84,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A new weight copies nothing](a-new-weight-copies-nothing.md).
 - [A packed map](a-packed-map.md).
 - [Long lags are near their entropy](long-lags-are-near-their-entropy.md).
+- [The shared random value](the-shared-random-value.md).
 
 ## Caches
 
@@ -130,6 +131,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A promise that forgot the pool](a-promise-that-forgot-the-pool.md).
 - [One block on a stream tells a throttle from a slow link](racing-a-stream-against-pulls.md).
 - [Slow lines start first](slow-lines-start-first.md).
+- [A refusal on a stream tells the line's wait](a-refusal-tells-the-line.md).
+- [Silence in an outage asks for no more](silence-in-an-outage.md).
 
 ## The client
 
