@@ -9,9 +9,13 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body as _, Incoming};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use tokio::sync::watch;
 
 use super::{Body, HttpError, MAX_BUFFER_BYTES};
 use crate::{Endpoint, Stream};
+
+/// A CDN may send one or two. Hyper would read them for ever, while the task's other requests starved.
+const MAX_INTERIM_REPLIES: u64 = 8;
 
 /// Like [`send`](super::send), on a stream that is already open.
 pub async fn send_on(
@@ -44,11 +48,17 @@ pub(super) async fn send_first(
 async fn send_by(
     mut sender: Sender,
     mut connection: Connection,
-    request: Request<Bytes>,
+    mut request: Request<Bytes>,
 ) -> Result<Response<Body>, HttpError> {
-    let response = connection
-        .drive(sender.send_request(request.map(Full::new)))
-        .await;
+    let (count, mut interim) = watch::channel(0);
+    hyper::ext::on_informational(&mut request, move |_| count.send_modify(|it| *it += 1));
+    let response = tokio::select! {
+        biased;
+        true = async { interim.wait_for(|it| *it > MAX_INTERIM_REPLIES).await.is_ok() } => {
+            return Err(HttpError::Broken("too many interim replies (1xx)".into()));
+        }
+        response = connection.drive(sender.send_request(request.map(Full::new))) => response,
+    };
     Ok(response.map_err(broken)?.map(|incoming| {
         Body(Source {
             incoming,
