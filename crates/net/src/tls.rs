@@ -1,14 +1,18 @@
 //! TLS to a mirror, over any [`Transport`](crate::Transport).
 
+mod verifier;
+
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use rustls::ClientConfig;
 use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject as _;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
 use tokio_rustls::TlsConnector;
 
+use self::verifier::Verifier;
 use crate::Stream;
 
 /// The certificate authorities by which a mirror is recognised.
@@ -65,22 +69,25 @@ fn system_config() -> io::Result<Arc<ClientConfig>> {
 
 /// `None` if no certificate can be read.
 fn config(certificates: Vec<CertificateDer<'static>>) -> Option<Arc<ClientConfig>> {
-    let mut roots = RootCertStore::empty();
-    let (added, _unreadable) = roots.add_parsable_certificates(certificates);
-    #[allow(
-        deprecated,
-        reason = "ring lacks post-quantum secrecy, but the files are public, and their lengths tell them apart"
-    )]
-    let provider = rustls::crypto::ring::default_provider();
-    let mut config = ClientConfig::builder_with_provider(provider.into())
+    let verifier = Verifier::new(certificates, provider())?;
+    let mut config = ClientConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
         .expect("the provider has suites for each")
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
     // A ticket would let the mirror link visits from different addresses or circuits.
     config.resumption = Resumption::disabled();
     config.alpn_protocols = vec![b"http/1.1".into()];
-    (added > 0).then(|| config.into())
+    Some(config.into())
+}
+
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum secrecy, but the files are public, and their lengths tell them apart"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
 }
 
 fn explain(error: io::Error) -> io::Error {

@@ -128,7 +128,8 @@ fn a_list_that_is_imported_is_the_base_of_the_next_fetch() {
 
 fn make_certificates(folder: &Path) {
     let leaf = "-CA root.pem -CAkey root.key -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE";
-    for (name, more) in [("root", ""), ("other", ""), ("leaf", leaf)] {
+    let root = "-addext subjectAltName=DNS:localhost";
+    for (name, more) in [("root", root), ("other", root), ("leaf", leaf)] {
         let line = format!(
             "req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN={name} -keyout {name}.key -out {name}.pem {more}"
         );
@@ -142,6 +143,7 @@ fn make_certificates(folder: &Path) {
 }
 
 /// Nginx serves the folder by TLS and in plain. It also ends TLS for Varnish, which is in front of the plain site.
+/// There it shows the root itself, as people do who have made one self-signed certificate.
 fn start_web_servers(folder: &Path) -> ([SocketAddr; 4], [Process; 2]) {
     let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let addresses @ [direct, edge, proxy, plain] = listeners.map(|it| it.local_addr().unwrap());
@@ -158,7 +160,10 @@ fn start_web_servers(folder: &Path) -> ([SocketAddr; 4], [Process; 2]) {
             log_format resumed $ssl_session_reused;
             server {{ listen {direct} ssl; access_log resumed.log resumed; {manual} }}
             server {{ listen {plain}; access_log origin.log; }}
-            server {{ listen {edge} ssl; location / {{ proxy_pass http://{proxy}; }} }}
+            server {{
+                listen {edge} ssl; ssl_certificate root.pem; ssl_certificate_key root.key;
+                location / {{ proxy_pass http://{proxy}; }}
+            }}
         }}"
     );
     fs::write(folder.join("nginx.conf"), configuration).unwrap();
@@ -270,6 +275,12 @@ fn with_no_server_left_a_client_follows_through_nginx_and_a_caching_proxy() {
         (https(direct), "other.pem", "certificate is refused"),
         (
             format!("https://{direct}/lists/"),
+            "root.pem",
+            "not valid for name",
+        ),
+        (https(edge), "other.pem", "UnknownIssuer"),
+        (
+            format!("https://{edge}/lists/"),
             "root.pem",
             "not valid for name",
         ),
