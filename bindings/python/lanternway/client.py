@@ -31,7 +31,7 @@ class Client:
         network: str | None = None,
         state_dir: str | os.PathLike[str] | None = None,
         proxy: str | None = None,
-        only_from: Iterable[str] = (),
+        only_from: Iterable[str] | None = None,
         mirrors: Iterable[str] = (),
         tls_roots: str | None = None,
         first_choice: str | None = None,
@@ -45,7 +45,7 @@ class Client:
 
         state_dir: where the guards and lists are kept. Without it, each start draws new guards.
         proxy: socks5h://USER:PASSWORD@HOST:PORT.
-        only_from: the URLs of servers and mirrors to ask, and no others.
+        only_from: the URLs of servers and mirrors to ask, and no others. If empty, only the app's mirrors.
         mirrors, first_choice: the URLs of mirrors, or that of a cache, to ask first.
         tls_roots: the certificates, in PEM, to recognise mirrors by instead of the system's.
         reach_family, reach_ports: see `set_reach`.
@@ -64,7 +64,7 @@ class Client:
             network=network,
             state_dir=None if state_dir is None else os.fspath(state_dir),
             proxy=proxy,
-            only_from=_names(only_from),
+            only_from=None if only_from is None else _names(only_from),
             mirrors=_names(mirrors),
             tls_roots=tls_roots,
             first_choice=first_choice,

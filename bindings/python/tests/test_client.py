@@ -128,11 +128,12 @@ def test_a_mirror_is_reached_by_https_under_the_apps_own_root(client: Client) ->
     server.socket = tls.wrap_socket(server.socket, server_side=True)
     Thread(target=server.serve_forever, daemon=True).start()
     origin = f"https://127.0.0.1:{server.server_port}"
-    with Client(
-        NETWORK, only_from=f"{origin}/wrong/", tls_roots=Path("site.pem").read_text(), dormant=True
-    ) as own:
-        own.set_mirrors([f"{origin}/site/"])
-        assert own.refresh(PATIENCE).via == "snapshot"
+    for sources in f"{origin}/wrong/", ():
+        with Client(NETWORK, only_from=sources, tls_roots=Path("site.pem").read_text(), dormant=True) as own:
+            with pytest.raises(NoListError):
+                own.refresh(PATIENCE)
+            own.set_mirrors([f"{origin}/site/"])
+            assert own.refresh(PATIENCE).via == "snapshot"
 
 
 def test_bad_input_is_named(client: Client) -> None:

@@ -49,8 +49,8 @@ impl App {
         if let Some(server) = options.only {
             builder = builder.only(server.parse().map_err(Failure::input)?);
         }
-        if !options.only_from.is_empty() {
-            builder = builder.only_from(parse_each(&options.only_from)?);
+        if let Some(sources) = &options.only_from {
+            builder = builder.only_from(parse_each(sources)?);
         }
         builder = builder.mirrors(parse_each(&options.mirrors)?);
         if let Some(pem) = options.tls_roots {

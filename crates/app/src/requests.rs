@@ -27,8 +27,9 @@ pub struct Options {
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub only: Option<String>,
     /// The URLs of servers and mirrors to ask, and none that the network file or a list names.
+    /// If it is empty, only the app's mirrors are asked.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
-    pub only_from: Vec<String>,
+    pub only_from: Option<Vec<String>>,
     /// The URLs of mirrors to ask first.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub mirrors: Vec<String>,
