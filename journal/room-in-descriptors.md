@@ -39,7 +39,11 @@ I first thought that refusing uploads under version 4 was enough. But the parent
 
 - Version 4 must drop them, and must not count their loss in an entry's allowance, or it would differ by 2 bytes from the same merge in release 0.4.
 - An agent would have taken its entry, which lacks them, for another's. It now uploads without them while the list has version 4, and with them once it has 5.
-- An audit would have taken that entry for a broken receipt. That rule has no test.
+- An audit would have taken that entry for a broken receipt. That rule was checked only by hand.
+- A retirement copied the extras from the relay's last descriptor, and so could be refused just when a key had been stolen. It now has none. This was found by reading.
+
+A network of real processes went from release 0.4 to version 5, back to 4 and up again, while two relays changed their second keys every 2 s and a new one uploaded every 0.5 s.
+The nine authorities and the cache had the same 14 lists, the audit found all 43 receipts of the new relays honoured, and the running agents' last keys were listed in the end.
 
 ## What was shown
 

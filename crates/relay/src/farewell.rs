@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use lanternway_announce::{describe, set_addresses};
-use lanternway_format::{Descriptor, Entry, ExitPolicy, PublicKey, Role, Standing};
+use lanternway_format::{Descriptor, Entry, ExitPolicy, Extras, PublicKey, Role, Standing};
 use lanternway_net::system_time;
 
 /// What is known of a relay that is to be withdrawn.
@@ -47,6 +47,8 @@ impl Known<'_> {
         // The merge takes nothing else from a retirement, and a short upload waits the least.
         if standing == Standing::Retired {
             (profile.policy, profile.contact) = (ExitPolicy::reject_all(), None);
+            // With these it would be refused after an order back to merge version 4.
+            profile.extras = Extras::default();
         }
         // The very same descriptor would get a receipt again, though a higher revision had overtaken it.
         descriptor.published = system_time();
@@ -143,6 +145,21 @@ mod tests {
                 (Ok(()), family)
             );
         }
+    }
+
+    #[test]
+    fn a_retirement_has_no_extras() {
+        let mut entry = testing::entry(1);
+        entry.profile.extras = Extras::new(&"udp".parse().unwrap(), None);
+        let known = Known {
+            identity: entry.profile.identity,
+            last: None,
+            sent: None,
+            listed: Some(&entry),
+            addresses: &[],
+        };
+        let said = known.farewell(Standing::Retired).unwrap();
+        assert!(said.profile.extras.is_empty());
     }
 
     #[test]
