@@ -52,8 +52,7 @@ fn no_two_authorities_share_a_name_or_an_identity() {
 #[test]
 fn a_url_is_plain_http_to_a_host_in_300_bytes() {
     let is_taken = |url: &str| {
-        let as_fallback = network(|file| file.fallbacks = vec![url.into()])
-            .is_ok_and(|it| it.fallbacks() == [url]);
+        let as_fallback = network(|file| file.fallbacks = vec![url.into()]).is_ok();
         assert_eq!(
             network(|file| file.authorities[0].url = url.into()).is_ok(),
             as_fallback
@@ -68,10 +67,13 @@ fn a_url_is_plain_http_to_a_host_in_300_bytes() {
     ] {
         assert!(is_taken(url), "{url}");
     }
+    for mirror in ["https://a.example", "http://a.example/path"] {
+        assert!(network(|file| file.authorities[0].url = mirror.into()).is_err());
+        let named = network(|file| file.fallbacks = vec![mirror.into()]).unwrap();
+        assert_eq!((named.fallbacks().len(), named.mirrors().len()), (0, 1));
+    }
     for url in [
-        "https://a.example",
         "a.example:80",
-        "http://a.example/path",
         "http://a.example/?query",
         "http://a.example/#part",
         "http://user@a.example:1",

@@ -90,7 +90,9 @@ impl FromStr for Endpoint {
             return Err(malformed());
         }
         if !matches!(uri.scheme_str(), None | Some("http")) {
-            return Err(error("directory servers speak plain http"));
+            return Err(error(
+                "directory servers speak plain http, and mirrors http or https",
+            ));
         }
         if !matches!(uri.path(), "" | "/") || uri.query().is_some() {
             return Err(error("give the server alone, without a path"));
