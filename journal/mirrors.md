@@ -48,6 +48,8 @@ These were found by reasoning, and each has a test in `mirrors/privacy.rs`.
 - **The same with a stale list,** which the mirror could repeat. A misfit then has no visible effect, and a stale list from mirrors never moves a base.
 - **Resuming at a byte of the mirror's choice.** Only whole eighths are kept, and only for the same mirror.
 
+Time [told more](a-close-told-the-lag.md) than the requests did.
+
 ## Proxies
 
 Stock Varnish keeps a 404, and a file without `Cache-Control`, for two minutes. One client that asks early would hide the list from all. After a 404 the client adds a query.

@@ -161,6 +161,10 @@ impl Folder for Reader<'_> {
         self.visit.read(into).await
     }
 
+    fn hang_up(&mut self) {
+        self.visit.hang_up();
+    }
+
     fn kept(&mut self, snapshot: Digest) -> Vec<u8> {
         let prefix = self.client.held().prefix.clone();
         let own = prefix.filter(|it| it.outline == self.name_of(snapshot));

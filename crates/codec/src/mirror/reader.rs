@@ -72,6 +72,7 @@ pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update,
     let Some(base) = want.base.filter(|_| recipe.snapshot.is_none()) else {
         return want.start(&mut visit, recipe, target, &path).await;
     };
+    visit.folder.hang_up();
     if base.period() >= target {
         return Ok(Update::Nothing {
             newest: Some(target),
@@ -79,7 +80,10 @@ pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update,
     }
     let is_held = |step: &&[u8]| crate::peek(step).is_ok_and(|it| it.period <= base.period());
     let steps = &recipe.steps[recipe.steps.partition_point(is_held)..];
-    match want.rebuild(Some(base), steps, target) {
+    let first = steps.first().ok_or(Flaw::OtherList);
+    let child = first.and_then(|step| want.advance(Some(base), step, target));
+    let fits = child.is_ok();
+    let flaw = match child.and_then(|child| want.rebuild(Some(child), &steps[1..], target)) {
         Ok(document) => {
             return Ok(Update::List {
                 document,
@@ -88,9 +92,14 @@ pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update,
         }
         // A stale list leaves the base as it is, so a mirror that saw a failure could try each delta in turn.
         Err(flaw) if target < want.wanted => return Err(flaw.at(&path)),
-        // The client may hold another list of that period than the mirror does.
-        Err(_) => visit.folder.note_misfit(),
+        Err(flaw) => flaw,
+    };
+    visit.folder.note_misfit();
+    // Only a liar's deltas go wrong later, and the time until another request would tell it how many were applied.
+    if fits {
+        return Err(flaw.at(&path));
     }
+    // The client may hold another list of that period than the mirror does.
     let path = recipe_path(target, want.form, None);
     let bytes = visit.get(&path).await?;
     want.start(&mut visit, want.read(&bytes, &path)?, target, &path)
@@ -173,36 +182,41 @@ impl Want<'_> {
         })
     }
 
-    /// Each list on the way must be signed and later than the last, so a mirror can cause no more work than a true one.
     fn rebuild(
         &self,
-        base: Option<&LeanDocument>,
+        mut list: Option<LeanDocument>,
         steps: &[&[u8]],
         target: Period,
     ) -> Result<LeanDocument, Flaw> {
-        // The client learns nothing from those lists, so it needn't hold against their signers what it knows.
-        let founding = Trust::new(self.trust.network().clone());
-        let mut list = base.cloned();
         for step in steps {
-            let period = crate::peek(step)?.period;
-            let trust = if period == target {
-                self.trust
-            } else {
-                &founding
-            };
-            if let Some(head) = crate::decode_map_head(list.as_deref(), step)? {
-                let proves_keys = trust.verify(head)?.unverified_body().proves_keys();
-                if !(proves_keys && self.form == Form::Map) {
-                    return Err(crate::DecodeError::OnlyMap.into());
-                }
-            }
-            if list.as_ref().is_some_and(|last| period <= last.period()) {
-                return Err(Flaw::OtherList);
-            }
-            let next = crate::decode_held_within(list.as_deref(), step, MAX_TEXT_BYTES)?;
-            list = Some(trust.verify(next)?);
+            list = Some(self.advance(list.as_ref(), step, target)?);
         }
         list.filter(|list| list.period() == target)
             .ok_or(Flaw::OtherList)
+    }
+
+    /// Each list on the way must be signed and later than the last, so a mirror can cause no more work than a true one.
+    fn advance(
+        &self,
+        list: Option<&LeanDocument>,
+        step: &[u8],
+        target: Period,
+    ) -> Result<LeanDocument, Flaw> {
+        let (period, base) = (crate::peek(step)?.period, list.map(|it| &**it));
+        let trust = match period == target {
+            true => self.trust,
+            // The client learns nothing from such a list, so it needn't hold against its signers what it knows.
+            false => &Trust::new(self.trust.network().clone()),
+        };
+        if let Some(head) = crate::decode_map_head(base, step)? {
+            let proves_keys = trust.verify(head)?.unverified_body().proves_keys();
+            if !(proves_keys && self.form == Form::Map) {
+                return Err(crate::DecodeError::OnlyMap.into());
+            }
+        }
+        if list.is_some_and(|last| period <= last.period()) {
+            return Err(Flaw::OtherList);
+        }
+        Ok(trust.verify(crate::decode_held_within(base, step, MAX_TEXT_BYTES)?)?)
     }
 }

@@ -22,6 +22,9 @@ pub trait Folder {
     /// Adds the reply's next bytes to `into`. Returns `false` at its end.
     async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, Self::Error>;
 
+    /// Closes the connection. That comes before deltas are applied, since their time would tell their number.
+    fn hang_up(&mut self) {}
+
     /// The start of this snapshot, if it was [kept](Self::keep).
     fn kept(&mut self, _snapshot: Digest) -> Vec<u8> {
         Vec::new()

@@ -12,7 +12,7 @@ use super::{plain, portal};
 use crate::policy::LIVE_BYTES_PER_S;
 use crate::{Fault, Offence, Policy, Report, ServerTime, Way};
 
-/// One visit to a mirror. It has the two methods that a [`Folder`](lanternway_codec::mirror::Folder) needs.
+/// One visit to a mirror. It has the methods that a [`Folder`](lanternway_codec::mirror::Folder) needs.
 pub struct MirrorVisit<'a> {
     /// The requests so far.
     pub report: Report,
@@ -72,6 +72,11 @@ impl<'a> MirrorVisit<'a> {
         self.report.wire_bytes += chunk.len() as u64;
         into.extend_from_slice(&chunk);
         Ok(true)
+    }
+
+    /// Closes the connection.
+    pub fn hang_up(&mut self) {
+        self.link.hang_up();
     }
 
     /// Records what the mirror did wrong.

@@ -54,6 +54,11 @@ impl<'a> MirrorLink<'a> {
         }
     }
 
+    /// Closes the connection. A later request opens another.
+    pub fn hang_up(&mut self) {
+        self.body = None;
+    }
+
     #[cfg(target_family = "wasm")]
     async fn send(&mut self, request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
         let url = self.mirror.to_string();

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use lanternway_format::Digest;
+
 use super::*;
 use crate::mock::{Cache, Conduct, Content};
 
@@ -24,6 +26,40 @@ async fn all_of_a_bucket_ask_alike_whatever_the_mirror_has() {
             assert!(oldest > 85 || !takes_snapshot, "{seen:?}");
         }
     }
+}
+
+/// Each delta takes time, so a later close would tell how many the client needed.
+#[tokio::test(start_paused = true)]
+async fn a_client_hangs_up_before_it_applies_deltas() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let client = scene.from(&[A]).holding(scene.list(90)).build().unwrap();
+    let (watched, (tell, held_at_close)) = (client.clone(), std::sync::mpsc::channel());
+    let on_close = move || tell.send(watched.newest_period()).unwrap();
+    scene.net.a.state().on_close = Some(Box::new(on_close));
+    assert_eq!(outcome(&client.refresh().await.unwrap()), (100, Via::Delta));
+    assert_eq!(Vec::from_iter(held_at_close.try_iter()), [Some(Period(90))]);
+}
+
+/// The time until that request would tell how many deltas came before the false one.
+#[tokio::test(start_paused = true)]
+async fn a_false_delta_after_a_true_one_draws_no_further_request() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let path = "v1/list/100/list-12.bin";
+    let mut file = scene.net.a.state().files.remove(path).unwrap();
+    file.truncate(file.len() - size_of::<Digest>());
+    *file.last_mut().unwrap() ^= 1;
+    file.extend(Digest::of(&file).0);
+    scene.net.a.state().files.insert(path.into(), file);
+    let client = scene.from(&[A]).holding(scene.list(90)).build().unwrap();
+    let error = client.refresh().await.unwrap_err().to_string();
+    assert!(error.contains("does not verify"), "{error}");
+    assert_eq!(scene.net.a.take_paths(), [path]);
+    assert_eq!(
+        outcome(&client.refresh().await.unwrap()),
+        (100, Via::Snapshot)
+    );
 }
 
 #[tokio::test(start_paused = true)]

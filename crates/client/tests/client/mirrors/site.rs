@@ -2,12 +2,16 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
 
 use lanternway_codec::mirror::{INDEX_PATH, Index, Publisher};
 use lanternway_format::{Document, Period};
 use lanternway_net::{Connecting, Endpoint, Stream, Transport};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{
+    AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader, DuplexStream, ReadBuf, ReadHalf,
+};
 use tokio::time::sleep;
 
 use crate::mock::{Links, ROUND_TRIP};
@@ -28,6 +32,8 @@ pub struct State {
     pub ignores_ranges: bool,
     /// If set, every URL is answered for ever as it was at first, as by a proxy.
     pub remembered: Option<HashMap<String, Option<Vec<u8>>>>,
+    /// Called on the client's own task, as it closes a connection.
+    pub on_close: Option<Box<dyn Fn() + Send>>,
     publisher: Publisher,
     periods: Vec<Period>,
 }
@@ -138,8 +144,27 @@ impl Transport for Censored {
         Box::pin(async {
             sleep(ROUND_TRIP).await;
             let (near, far) = tokio::io::duplex(4096);
-            tokio::spawn(site.serve(far));
-            Ok(Box::new(near) as _)
+            tokio::spawn(site.clone().serve(far));
+            let (reading, writing) = tokio::io::split(near);
+            Ok(Box::new(tokio::io::join(Watched(reading, site), writing)) as _)
         })
+    }
+}
+
+struct Watched(ReadHalf<DuplexStream>, Site);
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, into)
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.1.state().on_close.iter().for_each(|tell| tell());
     }
 }
