@@ -1,5 +1,7 @@
 # Publishing the log
 
+The origin now [names the void periods](two-ways-to-fork-a-checkpoint.md), since a count was not enough.
+
 ## The problem
 
 [Each list commits to its ancestors](the-log-of-ancestors.md), but a root alone answers no question. Authorities keep lists for a week, so after that nobody

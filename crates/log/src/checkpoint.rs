@@ -1,7 +1,9 @@
 //! The signed heads of <https://c2sp.org/tlog-checkpoint>.
 
+use std::collections::BTreeSet;
+
 use base64_simd::STANDARD as BASE64;
-use lanternway_format::{Digest, Hash256, Height, Log, Network, PublicKey, SecretKey};
+use lanternway_format::{Digest, Hash256, Height, Log, Network, Period, PublicKey, SecretKey};
 use signed_note::{Note, StandardSigner, StandardVerifier, VerifierList};
 use tlog_tiles::{Checkpoint, Hash};
 
@@ -26,12 +28,19 @@ pub enum CheckpointError {
 }
 
 impl Origin {
-    /// For the log that begins at height `first`. It counts the void periods, since a voiding may take leaves back.
+    /// For the log that begins at height `first`. It names the void periods, since a voiding may take leaves back.
     pub fn new(network: &Network, authority: &PublicKey, first: Height) -> Self {
-        let runs = network.file().void.iter();
-        let void: u128 = runs
-            .map(|it| u128::from(it.last.0.abs_diff(it.first.0)) + 1)
-            .sum();
+        // Only the ends of whole runs count, so that how the file spells them doesn't.
+        let ends = network
+            .file()
+            .void
+            .iter()
+            .flat_map(|run| [Period(run.first.0 - 1), run.last]);
+        let is_edge = |it: &Period| network.is_void(*it) != network.is_void(it.next());
+        let void = match BTreeSet::from_iter(ends.filter(is_edge)) {
+            edges if edges.is_empty() => "0".into(),
+            edges => format!("{:.16}", Digest::of_value(&edges)),
+        };
         let (network, authority) = (network.id(), Digest(authority.0));
         Self(format!(
             "lanternway/{network:.16}/{authority:.16}/{first}/{void}"

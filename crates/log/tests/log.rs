@@ -148,3 +148,24 @@ fn a_checkpoint_opens_only_under_its_key_and_its_origin() {
         ));
     }
 }
+
+#[test]
+fn an_origin_tells_which_periods_are_void_however_the_file_spells_them() {
+    let net = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
+    let origin = |runs: &[(u64, u64)]| {
+        let mut file = net.network.file().clone();
+        file.void
+            .extend(runs.iter().map(|&(first, last)| VoidPeriods {
+                first: Period(first),
+                last: Period(last),
+            }));
+        Origin::new(
+            &Network::new(file).unwrap(),
+            &net.identities[0].public(),
+            Height::FIRST,
+        )
+    };
+    // A voiding of the wrong periods is undone, and as many others take leaves back.
+    assert_ne!(origin(&[(90, 92)]), origin(&[(9, 11)]));
+    assert_eq!(origin(&[(11, 11), (9, 10), (9, 9)]), origin(&[(9, 11)]));
+}

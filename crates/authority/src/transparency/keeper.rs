@@ -35,9 +35,8 @@ impl Keeper {
         let folder = Folder::open(data_dir);
         let mut logs = folder.stored().clone();
         for log in logs.values_mut() {
-            if let Some(void) = log.ids().iter().position(|id| network.is_void(id.period)) {
-                Arc::make_mut(log).truncate(void as u64);
-            }
+            let size = final_despite_voidings(log.ids(), network);
+            Arc::make_mut(log).truncate(size as u64);
         }
         Self {
             folder,
@@ -130,6 +129,18 @@ impl Keeper {
         }
         found
     }
+}
+
+/// How many of these stored leaves are still known to be final. A leaf is made so by a child in the very next period.
+fn final_despite_voidings(ids: &[DocumentId], network: &Network) -> usize {
+    let is_void = |id: &DocumentId| network.is_void(id.period);
+    let whole = &ids[..ids.iter().position(is_void).unwrap_or(ids.len())];
+    let has_lost_child = (ids.last()).is_some_and(|id| network.is_void(id.period.next()));
+    if whole.len() == ids.len() && !has_lost_child {
+        return ids.len();
+    }
+    let follows = |pair: &[DocumentId]| pair[0].period.next() == pair[1].period;
+    whole.windows(2).rposition(follows).map_or(0, |at| at + 1)
 }
 
 /// What a peer gives as a log's first `size` leaves.

@@ -186,3 +186,21 @@ fn a_log_that_an_order_has_ended_stays_beside_the_next() {
     world.publish(6, 5);
     assert_eq!(world.step(&mut world.start()), [[1, 2], [4, 5]]);
 }
+
+#[test]
+fn an_ended_log_has_no_leaf_that_only_void_documents_made_final() {
+    for last_before in [5, 7] {
+        let mut world = World::new([1, 2].into_iter().chain(4..=last_before));
+        world.step(&mut world.start());
+        let mut file = world.network.file().clone();
+        let (first, last) = (Period(5), Period(7));
+        file.void.push(VoidPeriods { first, last });
+        world.network = Network::new(file).unwrap();
+        // The disk is from before all this, and its authority may have signed the leaves 1, 2 and 8 since.
+        world.chain.truncate(2);
+        for (period, merge_version) in [(8, 5), (9, 5), (10, 4)] {
+            world.publish(period, merge_version);
+        }
+        assert_eq!(world.step(&mut world.start()), [[1]]);
+    }
+}
