@@ -1,5 +1,7 @@
 # An archive of deltas
 
+Two of its open points are overtaken by [parity](parity-for-the-archive.md) and [the rows of former relays](a-former-relay-vanished.md).
+
 ## The problem
 
 Lists were kept for a week and votes for two days. The only way to keep more was `audit chain --save`, whose texts take 22 GB a year at 8,000 relays. The target was about 100 MB.

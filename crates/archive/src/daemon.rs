@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lanternway_format::Network;
-use lanternway_net::{Endpoint, accept};
+use lanternway_net::{Endpoint, accept, system_time};
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{Index, Store, follow, locked, serve};
 
@@ -103,11 +103,12 @@ impl Shared {
 }
 
 async fn keep_files(shared: Arc<Shared>) -> Infallible {
-    let (store, mut scrubbed, mut round) = (&shared.store, Instant::now(), 0);
+    let (store, mut scrubbed) = (&shared.store, None);
     loop {
-        if scrubbed.elapsed() >= store.network().schedule().length {
+        // By the clock, so that an archive which is often restarted still gets round to its oldest shelves.
+        let round = store.network().schedule().period_at(system_time()).0 as usize;
+        if scrubbed.replace(round) != Some(round) {
             shared.note("check its files", block_in_place(|| store.scrub(round)));
-            (scrubbed, round) = (Instant::now(), round + 1);
         }
         let wrote = block_in_place(|| store.reinforce());
         shared.pause(shared.note("store spare deltas", wrote)).await;

@@ -18,12 +18,14 @@ use tokio::time::{Instant, sleep};
 
 use super::{check_votes, get, keep, newest_trust, sources};
 use crate::daemon::Shared;
-use crate::{Catalog, MAX_VOTES_BYTES};
+use crate::{Catalog, MAX_VOTES_BYTES, PERIOD_PREFIX};
 
 /// What nobody has is asked for less and less often, but never given up: another archive may come.
 const LONGEST_RETRY_PERIODS: u32 = HISTORY_DOCUMENTS as u32;
 /// A source that fails rests for this many times as long as its failure took, so silent ones cost little.
 const REST_FACTOR: u32 = 20;
+/// Of what an archive says of one period.
+const MAX_ACCOUNT_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Want {
@@ -67,7 +69,12 @@ pub async fn fill_gaps(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible 
         let (mut is_stored, mut denials) = (None, 0);
         for server in servers {
             let asked = Instant::now();
-            match fetch(&shared, &server, want).await {
+            let mut fetched = fetch(&shared, &server, want).await;
+            if matches!((&fetched, want), (Ok(None), Want::ParentOf(_))) && named.contains(&server)
+            {
+                fetched = fetch_across_hole(&shared, &server, want.period()).await;
+            }
+            match fetched {
                 Ok(None) => denials += 1,
                 Ok(found) => {
                     is_stored = found;
@@ -119,6 +126,25 @@ fn wants(catalog: &Catalog, network: &Network) -> impl Iterator<Item = Want> {
     lists.chain(skipped.filter(is_open).map(Want::Skipped))
 }
 
+/// Another archive may lack the same lists, and still have all that came before them.
+async fn fetch_across_hole(
+    shared: &Shared,
+    server: &Endpoint,
+    after_hole: Period,
+) -> anyhow::Result<Option<bool>> {
+    let path = format!("{PERIOD_PREFIX}{after_hole}");
+    let Some(account) = get(server, &path, MAX_ACCOUNT_BYTES).await? else {
+        return Ok(None);
+    };
+    let account: serde_json::Value = serde_json::from_slice(&account)?;
+    let is_lacking =
+        |it: &Period| *it < after_hole && shared.store.catalog().of_period(*it).is_empty();
+    match account["earlier"].as_u64().map(Period).filter(is_lacking) {
+        Some(period) => fetch(shared, server, Want::Skipped(period)).await,
+        None => Ok(None),
+    }
+}
+
 /// Returns whether it could be stored, if the server has it.
 async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result<Option<bool>> {
     let (store, network) = (&shared.store, shared.store.network());
@@ -129,9 +155,9 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
             let path = format!("{EVIDENCE_PREFIX}{}", id.period);
             let take = |votes: &[u8]| {
                 let parent = store.catalog().parent(id).map(held).transpose()?;
-                check_votes(network, votes, &held(id)?, parent.as_ref())?;
+                let votes = check_votes(network, votes, &held(id)?, parent.as_ref())?;
                 Ok(shared
-                    .note("store votes", store.add_votes(id, votes))
+                    .note("store votes", store.add_votes(id, &votes))
                     .is_some())
             };
             let votes = get(server, &path, MAX_VOTES_BYTES).await?;

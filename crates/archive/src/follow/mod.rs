@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use lanternway_format::{Document, Network, Trust, binary};
+use lanternway_format::{Digest, Document, Network, Trust, binary};
 use lanternway_merge::Merges;
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::{Endpoint, Tcp, system_time};
-use lanternway_protocol::Evidence;
+use lanternway_protocol::{Evidence, message::Certificate};
 use tokio::time::{sleep, timeout};
 
 use crate::Store;
@@ -55,13 +55,15 @@ pub async fn get(
 
 /// Checks that `bytes` are worth keeping as the votes behind `list`: they are signed, the list names them, and no
 /// upload is missing. Votes that merge to another list are kept too, since they are the proof of that.
+///
+/// Returns them without whatever their source has padded them with.
 pub fn check_votes(
     network: &Arc<Network>,
     bytes: &[u8],
     list: &Document,
     parent: Option<&Document>,
-) -> anyhow::Result<()> {
-    let evidence: Evidence = binary::open(bytes).context("the evidence can't be read")?;
+) -> anyhow::Result<Vec<u8>> {
+    let mut evidence: Evidence = binary::open(bytes).context("the evidence can't be read")?;
     let (body, mut trust) = (list.body(), Trust::new(network.clone()));
     ensure!(
         evidence.votes_digest() == body.votes,
@@ -73,11 +75,40 @@ pub fn check_votes(
         parent.map(|it| &**it),
     );
     if Merges::default().can_run(body.merge_version) {
+        let mut named = BTreeSet::new();
+        for vote in &evidence.votes {
+            // One that can't be opened is refused below, with the first cause.
+            named.extend(
+                vote.open(&trust, parent)
+                    .into_iter()
+                    .flat_map(|it| it.uploads),
+            );
+        }
+        keep_uploads(&mut evidence, |upload| named.remove(&upload));
         evidence.recompute(&trust, parent)?;
     } else {
+        let mut seen = BTreeSet::new();
+        keep_uploads(&mut evidence, |upload| seen.insert(upload));
         evidence.check_signatures(&trust, parent)?;
     }
-    Ok(())
+    Ok(binary::seal(&evidence))
+}
+
+/// Drops the other uploads, and the certificates that are left with none.
+fn keep_uploads(evidence: &mut Evidence, mut is_needed: impl FnMut(Digest) -> bool) {
+    evidence
+        .certificates
+        .retain_mut(|Certificate { batch, .. }| {
+            let mut has_any = false;
+            for (slot, upload) in batch.descriptors.iter_mut().zip(&batch.header.descriptors) {
+                if !slot.is_empty() && is_needed(*upload) {
+                    has_any = true;
+                } else {
+                    slot.clear();
+                }
+            }
+            has_any
+        });
 }
 
 /// What a client knows that holds the store's newest list. Blocks.

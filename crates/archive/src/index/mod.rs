@@ -2,6 +2,7 @@
 //!
 //! It all follows from the store's chain. So an index that is damaged, or of another layout, is made again.
 
+mod leavers;
 mod query;
 mod search;
 mod tables;
@@ -16,13 +17,14 @@ use redb::{Database, ReadTransaction, ReadableDatabase as _, ReadableTable as _,
 
 use crate::store::Shelf;
 use crate::{Store, locked};
+use leavers::LEAVERS;
 pub use query::{MAX_CHANGES, MAX_RELAYS, Query};
 pub use search::{Found, Point, Relay};
-use tables::{Batch, CHANGES, LEAVERS, SHELVES};
+use tables::{Batch, CHANGES, SHELVES};
 
 const FILE: &str = "index.redb";
 /// Raised with any change to the tables.
-const LAYOUT: u32 = 1;
+const LAYOUT: u32 = 2;
 /// The layout and the void periods that the index was made by.
 const BASIS: TableDefinition<(), &[u8]> = TableDefinition::new("basis");
 const CACHE_BYTES: usize = 128 << 20;
@@ -131,7 +133,7 @@ impl Index {
         }
         let transaction = database.begin_write()?;
         if task.done == 0 {
-            tables::clear(&transaction, task.shelf, task.lists)?;
+            tables::clear(&transaction, task.shelf)?;
         }
         batch.write(&transaction, task.shelf, lists)?;
         Ok(transaction.commit()?)

@@ -1,7 +1,6 @@
 //! Answers a query.
 
 use std::net::SocketAddr;
-use std::ops::Bound::{Excluded, Unbounded};
 
 use lanternway_format::{
     Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp, binary, rfc3339,
@@ -9,7 +8,8 @@ use lanternway_format::{
 use redb::{ReadOnlyTable, ReadableTable as _};
 use serde::{Serialize, Serializer};
 
-use super::tables::{CHANGES, Change, Id, LEAVERS, Row, relay_in};
+use super::leavers::Drawer;
+use super::tables::{CHANGES, Change, Id, Row, relay_in};
 use super::{Query, View};
 
 /// Former relays grow in number for ever, and one request must stay short.
@@ -103,8 +103,8 @@ impl Search<'_> {
     fn look_up(&mut self, id: Fingerprint) -> anyhow::Result<()> {
         if let Some(entry) = relay_in(&self.view.newest, id) {
             self.offer(id, &Row::of(entry, self.found.period))?;
-        } else if let Some(row) = self.view.tables.open_table(LEAVERS)?.get(&id.0)? {
-            self.offer(id, &postcard::from_bytes(row.value())?)?;
+        } else if let Some(row) = Drawer::open(self.view, Drawer::of(id))?.row(id) {
+            self.offer(id, &postcard::from_bytes(row)?)?;
         }
         Ok(())
     }
@@ -121,18 +121,20 @@ impl Search<'_> {
     }
 
     fn among_leavers(&mut self) -> anyhow::Result<()> {
-        let start = (self.query.after.as_ref()).map_or(Unbounded, |after| Excluded(&after.0));
-        let leavers = self.view.tables.open_table(LEAVERS)?;
-        for (stored, searched) in leavers.range((start, Unbounded))?.zip(1..) {
-            let (id, row) = stored?;
-            let (id, row) = (Fingerprint(*id.value()), postcard::from_bytes(row.value())?);
-            // It may have returned since.
-            if self.query.matches(&row) && relay_in(&self.view.newest, id).is_none() {
-                self.offer(id, &row)?;
-            }
-            if self.found.next.is_some() || searched == MAX_SEARCHED_LEAVERS {
-                self.found.next.get_or_insert(id);
-                break;
+        let (after, mut searched) = (self.query.after, 0);
+        for number in after.map_or(0, Drawer::of)..=u8::MAX {
+            let drawer = Drawer::open(self.view, number)?;
+            for (id, row) in (drawer.rows().into_iter()).skip_while(|(id, _)| Some(*id) <= after) {
+                let row = postcard::from_bytes(row)?;
+                // It may have returned since.
+                if self.query.matches(&row) && relay_in(&self.view.newest, id).is_none() {
+                    self.offer(id, &row)?;
+                }
+                searched += 1;
+                if self.found.next.is_some() || searched == MAX_SEARCHED_LEAVERS {
+                    self.found.next.get_or_insert(id);
+                    return Ok(());
+                }
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ use lanternway_format::{
 use redb::{ReadableTable as _, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
+use super::leavers;
 use crate::store::Shelf;
 
 pub type Id = [u8; size_of::<Fingerprint>()];
@@ -17,8 +18,6 @@ pub type Id = [u8; size_of::<Fingerprint>()];
 pub const SHELVES: TableDefinition<u64, &[u8]> = TableDefinition::new("shelves");
 /// By shelf and relay, its [`Change`]s end to end. A shelf starts with one for every relay, so each is made by itself.
 pub const CHANGES: TableDefinition<(u64, &Id), &[u8]> = TableDefinition::new("changes");
-/// The last [`Row`] of each relay that has ever left the list.
-pub const LEAVERS: TableDefinition<&Id, &[u8]> = TableDefinition::new("leavers");
 
 /// What a list says of a relay. It borrows, so that a search through all rows allocates nothing.
 #[derive(Serialize, Deserialize)]
@@ -126,34 +125,18 @@ impl Batch {
             let all = [old.unwrap_or_default(), new].concat();
             changes.insert((shelf.0, &id.0), &all[..])?;
         }
-        let mut leavers = transaction.open_table(LEAVERS)?;
-        let period = |row: &[u8]| postcard::from_bytes::<Row>(row).map(|row| row.period);
-        for (id, row) in self.leavers {
-            // Shelves are made in any order.
-            let known = leavers.get(&id.0)?.map(|it| period(it.value()));
-            if known.transpose()? <= Some(period(&row)?) {
-                leavers.insert(&id.0, &row[..])?;
-            }
-        }
+        leavers::add(transaction, shelf, &self.leavers)?;
         let mut shelves = transaction.open_table(SHELVES)?;
         shelves.insert(shelf.0, &binary::encode(&lists)[..])?;
         Ok(())
     }
 }
 
-/// Forgets a shelf's changes, and the rows from its lists that have since been passed over. `lists` are the chain's.
-pub fn clear(
-    transaction: &WriteTransaction,
-    shelf: Shelf,
-    lists: &[DocumentId],
-) -> anyhow::Result<()> {
+/// Forgets all that a shelf's lists added.
+pub fn clear(transaction: &WriteTransaction, shelf: Shelf) -> anyhow::Result<()> {
     let (first, mut changes) = (&Id::default(), transaction.open_table(CHANGES)?);
     changes.retain_in((shelf.0, first)..(shelf.0 + 1, first), |_, _| false)?;
-    // Making the shelf again writes every true row of these periods.
-    let periods = lists[0].period..lists[lists.len() - 1].period;
-    let is_apart = |row: Row| !periods.contains(&row.period);
-    let mut leavers = transaction.open_table(LEAVERS)?;
-    Ok(leavers.retain(|_, row| postcard::from_bytes(row).is_ok_and(is_apart))?)
+    leavers::clear(transaction, shelf)
 }
 
 /// The relay with this id, if `list` has one.

@@ -11,11 +11,10 @@ use serde_json::json;
 use super::page;
 use super::summary::Summary;
 use crate::daemon::Shared;
-use crate::{Found, Query, Store};
+use crate::{Found, PERIOD_PREFIX, Query, Store};
 
 pub const RELAYS_PATH: &str = "/v1/relays";
 pub const SUMMARY_PATH: &str = "/v1/archive";
-const PERIOD_PREFIX: &str = "/v1/period/";
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const BINARY: &str = "application/octet-stream";
@@ -90,7 +89,11 @@ impl Route {
                 let lists = catalog.of_period(period).into_iter().map(|list| {
                     json!({ "digest": list.digest, "on_chain": catalog.is_on_chain(list), "votes": catalog.has_votes(list) })
                 });
-                json(StatusCode::OK, &json!({ "lists": Vec::from_iter(lists) }))
+                let (lists, earlier) = (Vec::from_iter(lists), catalog.earlier(period));
+                json(
+                    StatusCode::OK,
+                    &json!({ "lists": lists, "earlier": earlier }),
+                )
             }
             Self::Relays(query) => match find(shared, query.parse()) {
                 Ok(found) => json(StatusCode::OK, &found),

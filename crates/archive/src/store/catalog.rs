@@ -96,6 +96,11 @@ impl Catalog {
         lists
     }
 
+    /// The latest period before this one that has a list.
+    pub fn earlier(&self, period: Period) -> Option<Period> {
+        Some(self.held.range(..first_of(period)).next_back()?.0.period)
+    }
+
     /// The periods that have more than one list.
     pub fn splits(&self) -> BTreeSet<Period> {
         let pairs = self.lists().zip(self.lists().skip(1));

@@ -5,6 +5,7 @@
 
 mod catalog;
 mod folder;
+mod parity;
 mod record;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -19,6 +20,7 @@ use lanternway_format::{Document, DocumentId, Network, Period, Trust, Unverified
 
 use crate::{MAX_VOTES_BYTES, locked};
 pub use catalog::Catalog;
+use parity::{Content, Files};
 pub(crate) use record::Shelf;
 use record::{Link, Record};
 
@@ -35,6 +37,8 @@ pub struct Store {
     at_hand: Mutex<VecDeque<UnverifiedDocument>>,
     /// Held while files are added or listed, so that the catalog misses none.
     turn: Mutex<()>,
+    /// Those on which a file was found unreadable since they were last checked.
+    harmed: Mutex<BTreeSet<Shelf>>,
     /// A reader has none, and changes nothing.
     lock: Option<File>,
 }
@@ -64,13 +68,14 @@ impl Store {
             catalog: Mutex::default(),
             at_hand: Mutex::default(),
             turn: Mutex::default(),
+            harmed: Mutex::default(),
             lock,
         };
         let mut found = BTreeSet::new();
         for shelf in store.shelves_on_disk()? {
             // Votes are most of the bytes, and no list rests on them. So a start doesn't read them.
             let identify = |path: &PathBuf| {
-                Record::of_votes_at(path).or_else(|| Some(store.read_file(path)?.0))
+                Record::of_votes_at(path).or_else(|| Some(store.read_file(shelf, path)?.0))
             };
             found.extend(store.files(shelf)?.iter().filter_map(identify));
         }
@@ -138,9 +143,13 @@ impl Store {
         self.write(Record::Votes(list), &packed)
     }
 
-    /// Writes one of the further deltas and snapshots that keep reads short and damage small, or one that damage
-    /// took. Returns whether there was any to write.
+    /// Mends a shelf on which damage has shown, or writes one of the further deltas and snapshots that keep reads
+    /// short and damage small. Returns whether there was anything to do.
     pub fn reinforce(&self) -> Result<bool, FileError> {
+        let harmed = locked(&self.harmed).pop_last();
+        if let Some(shelf) = harmed {
+            return self.check(shelf).map(|()| true);
+        }
         let Some(link) = self.catalog().lacking_links().next() else {
             return Ok(false);
         };
@@ -155,10 +164,8 @@ impl Store {
         Ok(true)
     }
 
-    /// Reads every file of one shelf, and takes note of those that are damaged, gone or put back. Successive
-    /// `round`s go through all shelves.
+    /// Checks and mends one shelf. Successive `round`s go through all of them.
     pub fn scrub(&self, round: usize) -> Result<(), FileError> {
-        let _turn = locked(&self.turn);
         let mut shelves = self.shelves_on_disk()?;
         shelves.extend(self.catalog().records.iter().map(|record| record.shelf()));
         // Every other round goes to the newest two, since the authorities can still replace what they have.
@@ -173,13 +180,22 @@ impl Store {
         else {
             return Ok(());
         };
-        let files = self.files(shelf)?.into_iter();
-        let sound = Vec::from_iter(files.filter_map(|path| Some(self.read_file(&path)?.0)));
+        self.check(shelf)
+    }
+
+    /// Reads every file of a shelf, takes note of those that are damaged, gone or put back, and sees to their parity.
+    fn check(&self, shelf: Shelf) -> Result<(), FileError> {
+        let _turn = locked(&self.turn);
+        let read = (self.files(shelf)?.into_iter()).filter_map(|path| self.read_file(shelf, &path));
+        let mut sound = Files::from_iter(read.map(|(record, it)| (record, Content::of(&it))));
+        locked(&self.harmed).remove(&shelf);
+        let is_growing = (self.catalog().newest()).is_some_and(|it| Shelf::of(it.period) == shelf);
+        let mended = parity::mend_and_cover(&self.shelves, shelf, &mut sound, is_growing);
         self.edit(|records| {
             records.retain(|record| record.shelf() != shelf);
-            records.extend(sound);
+            records.extend(sound.into_keys());
         });
-        Ok(())
+        mended
     }
 
     fn rebuild(&self, id: DocumentId) -> Option<UnverifiedDocument> {
@@ -253,24 +269,26 @@ impl Store {
     fn decode<T>(&self, record: Record, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
         self.catalog().records.get(&record)?;
         let path = record.path(&self.shelves);
-        let decoded = self.read_file(&path).map(|(_, payload)| decode(&payload));
-        match decoded {
+        let read = self.read_file(record.shelf(), &path);
+        match read.map(|(_, payload)| decode(&payload)) {
             Some(Some(decoded)) => return Some(decoded),
-            Some(None) => self.set_aside(&path),
+            // It is as it was written, so the fault may be this program's, and the file stays.
+            Some(None) => tracing::error!("this release can't decode {}", path.display()),
             None => {}
         }
         self.edit(|records| records.retain(|it| *it != record));
         None
     }
 
-    /// A file that can't be read now stays where it is, for a later scrub.
-    fn read_file(&self, path: &Path) -> Option<(Record, Vec<u8>)> {
-        let read = Record::read(&self.shelves, path);
-        let read = read.inspect_err(|error| tracing::warn!("{error}")).ok()?;
-        if read.is_none() {
-            self.set_aside(path);
+    /// A file that can't be read now stays where it is, for a later check.
+    fn read_file(&self, shelf: Shelf, path: &Path) -> Option<(Record, Vec<u8>)> {
+        match Record::read(&self.shelves, path) {
+            Ok(Some(read)) => return Some(read),
+            Ok(None) => self.set_aside(path),
+            Err(error) => tracing::warn!("{error}"),
         }
-        read
+        locked(&self.harmed).insert(shelf);
+        None
     }
 
     fn set_aside(&self, path: &Path) {

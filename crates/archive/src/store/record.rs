@@ -9,7 +9,7 @@ use lanternway_format::{DocumentId, Period, binary};
 use serde::{Deserialize, Serialize};
 
 /// Above the longest snapshot, and the longest evidence.
-const MAX_FILE_BYTES: u64 = 1 << 30;
+pub const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// A run of periods whose files share a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -91,6 +91,25 @@ fn a_relay_that_only_passed_over_lists_had_is_no_former_relay() {
 }
 
 #[test]
+fn a_former_relay_stays_one_if_it_returns_and_leaves_in_lists_that_are_passed_over() {
+    let scene = Scene::new();
+    let sign = |period, parent: Option<&Document>, relays: u32| {
+        scene.sign(period, parent, (1..=relays).map(testing::entry).collect())
+    };
+    let mut chain = vec![sign(510, None, 2)];
+    for period in 511..514 {
+        chain.push(sign(period, chain.last(), 1));
+    }
+    let (store, returned) = (scene.open(), sign(514, chain.last(), 2));
+    let (index, left) = (index(&scene, &store), sign(516, Some(&returned), 1));
+    add_all(&store, chain.iter().chain([&returned, &left]));
+    assert_eq!(find(&index, "listed=false").relays.len(), 1);
+    chain.push(sign(517, chain.last(), 1));
+    add_all(&store, &chain);
+    assert_tells(&index, &chain);
+}
+
+#[test]
 fn a_damaged_index_is_made_again() {
     let scene = Scene::new();
     let (store, chain) = (scene.open(), scene.chain(1..20));

@@ -1,8 +1,9 @@
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use lanternway_archive::Store;
+use lanternway_files::checked;
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Document, Network, Period, Timestamp, VoidPeriods};
 
@@ -80,6 +81,72 @@ fn a_scrub_finds_votes_that_are_damaged_and_those_that_are_put_back() {
     fs::write(file, sound).unwrap();
     store.scrub(1).unwrap();
     assert_eq!(store.votes(id).unwrap(), b"votes");
+}
+
+#[test]
+fn parity_makes_any_one_file_again_with_no_servers_help() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(508..552));
+    add_all(&store, &chain);
+    for list in &chain {
+        store.add_votes(list.id(), list.text()).unwrap();
+    }
+    let scrub = |store: &Store| [0, 2].map(|round| store.scrub(round).unwrap());
+    scrub(&store);
+    let files = scene.files();
+    let is_named = |file: &Path, part: &str| file.to_str().unwrap().contains(part);
+    assert_eq!(files.iter().filter(|it| is_named(it, ".parity")).count(), 2);
+    // The authorities still have the latest.
+    let is_old = |file: &&PathBuf| !(540..552).any(|it| is_named(file, &format!("/{it}-")));
+    for file in files.iter().filter(is_old) {
+        let sound = fs::read(file).unwrap();
+        fs::remove_file(file).unwrap();
+        scrub(&store);
+        assert_eq!(fs::read(file).unwrap(), sound, "{}", file.display());
+    }
+    assert_eq!(scene.files().len(), files.len());
+
+    // Damage that a start or a read comes upon doesn't wait for a scrub.
+    drop(store);
+    let harm = |list: &Document, kind: &str| {
+        let name = format!("{}.{kind}", list.digest());
+        fs::write(files.iter().find(|it| is_named(it, &name)).unwrap(), "").unwrap();
+    };
+    harm(&chain[5], "from");
+    let store = scene.open();
+    assert_eq!(lost(&store, &chain), 7);
+    add_all(&store, []);
+    assert_eq!(lost(&store, &chain), 0);
+    let is_mended = |list: &Document| {
+        harm(list, "votes");
+        assert_eq!(store.votes(list.id()), None);
+        add_all(&store, []);
+        store.votes(list.id()).as_deref() == Some(list.text())
+    };
+    assert!(is_mended(&chain[6]));
+
+    // Two at once are lost, and the rest get new parity. So they do when one has come back with other bytes.
+    harm(&chain[7], "votes");
+    assert!(!is_mended(&chain[8]) && is_mended(&chain[9]));
+    store.add_votes(chain[10].id(), b"other bytes").unwrap();
+    scrub(&store);
+    assert!(is_mended(&chain[11]));
+    assert_eq!(store.votes(chain[10].id()).unwrap(), b"other bytes");
+}
+
+#[test]
+fn a_sound_file_that_this_release_cannot_decode_stays_as_it_is() {
+    let scene = Scene::new();
+    let list = &scene.chain([1])[0];
+    add_all(&scene.open(), [list]);
+    let file = &scene.files()[0];
+    let mut content = checked::read(file, 1 << 20).unwrap();
+    content.truncate(40);
+    checked::write(file, &content).unwrap();
+    let store = scene.open();
+    assert!(store.list(list.id()).is_none());
+    add_all(&store, []);
+    assert_eq!(checked::read(file, 1 << 20).unwrap(), content);
 }
 
 #[test]

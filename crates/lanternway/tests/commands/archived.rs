@@ -1,7 +1,8 @@
 //! Audits of an archive's folder.
 
 use lanternway_archive::{Store, check_votes};
-use lanternway_format::{Flags, binary, testing};
+use lanternway_format::{BatchHeader, Epoch, Flags, Seat, binary, testing};
+use lanternway_protocol::message::{Acceptance, Batch, Certificate};
 
 use crate::saved::{PARENT, SAVED, Saved};
 use crate::support::{fail, succeed};
@@ -62,4 +63,41 @@ fn a_saved_chain_has_the_votes_that_its_lists_name() {
         assert!(checked.unwrap_err().to_string().contains(cause));
         saved.evidence.votes.remove(0);
     }
+}
+
+#[test]
+fn votes_are_kept_without_the_true_certificates_that_a_liar_pads_them_with() {
+    let saved = Saved::round(Flags::VALID, |_| {});
+    let (net, parent) = (&saved.net, saved.parent.body());
+    let upload =
+        testing::descriptor(1, parent.valid_after).sign(&net.network, &testing::key("relay", 1));
+    let header = BatchHeader {
+        epoch: Epoch(0),
+        origin: Seat(0),
+        period: parent.period,
+        height: parent.height,
+        descriptors: vec![upload.digest()],
+    };
+    let statement = Acceptance::statement(&net.network, header.period, header.digest(), 1);
+    let accept = |seat: u8| Acceptance {
+        mask: 1,
+        endorsement: net.signers[usize::from(seat)].endorse(Seat(seat), &statement),
+    };
+    let descriptors = vec![upload.bytes().clone()];
+    let certificate = Certificate {
+        batch: Batch {
+            header,
+            descriptors,
+        },
+        acceptances: (0..6).map(accept).collect(),
+    };
+    let mut padded = saved.evidence.clone();
+    padded.certificates = vec![certificate; 3];
+    let kept = check_votes(
+        &net.network,
+        &binary::seal(&padded),
+        &saved.child,
+        Some(&saved.parent),
+    );
+    assert!(kept.unwrap() == binary::seal(&saved.evidence));
 }

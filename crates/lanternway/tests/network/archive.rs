@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use lanternway_archive::Store;
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Document, Period};
 use lanternway_net::{http, system_time, wire};
@@ -182,4 +183,26 @@ fn an_archive_keeps_a_twin_and_a_passed_over_list_that_one_server_has_and_no_for
             .1
             .contains("two lists were signed for period 3")
     );
+}
+
+#[test]
+fn an_archive_gets_what_another_has_from_before_a_hole() {
+    let net = TestNetwork::new(system_time() - PERIOD * 20, PERIOD);
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    fs::write(dir.join("network.toml"), net.network.file().to_toml()).unwrap();
+    let store = Store::open(&dir.join("old"), net.network.clone()).unwrap();
+    let mut parent = None;
+    for period in 1..=9 {
+        let list = net.sign(net.body(Period(period), parent.as_ref(), Vec::new()));
+        if ![3, 6, 7].contains(&period) {
+            store.add(&list).unwrap();
+        }
+        parent = Some(list);
+    }
+    drop(store);
+    let old = Running::start(dir, "--dir old");
+    let new = Running::start(dir, &format!("--dir new --also-from {}", old.url));
+    let summary = new.await_json("/v1/archive", |it| it["lists"] == 6);
+    assert_eq!(summary["missing"], json!([[3, 3], [6, 7]]));
 }
