@@ -1,5 +1,7 @@
 # Three holders outlive their keys
 
+A holder that was cut off could still [be made to speak for a forgery](a-cut-off-holder-spoke-for-a-forgery.md).
+
 ## The problem
 
 A [late upload](a-forgotten-upload-is-posted-again.md) was renewed only on three acceptances whose keys still counted. If its three holders were away while four of six keys expired, were revoked or left the committee, they gave it up.

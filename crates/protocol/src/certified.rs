@@ -192,23 +192,27 @@ impl Certified {
         self.verify_as_seated(trust, parent.revoked(self.date))
     }
 
-    /// The present members that accepted a descriptor under keys that still count. Its signatures must have been checked.
-    pub(crate) fn speakers(&self, cx: &Context, descriptor: Digest) -> impl Iterator<Item = Seat> {
+    /// Those who accepted a descriptor. Its signatures must have been checked.
+    fn acceptors(
+        &self,
+        cx: &Context,
+        descriptor: Digest,
+    ) -> impl Iterator<Item = (PublicKey, &Endorsement)> {
         let Certificate { batch, acceptances } = &self.certificate;
-        let counts = move |Acceptance { mask, endorsement }: &&Acceptance| {
-            let signer = seated(
-                &cx.trust,
-                self.date.epoch,
-                &self.handovers,
-                endorsement.seat,
-            );
-            bits(*mask).any(|bit| batch.header.descriptors.get(bit) == Some(&descriptor))
-                && signer.is_some_and(|it| {
-                    cx.committee.seat_of(&it) == Some(endorsement.seat)
-                        && cx.key_counts(&it, &endorsement.certificate)
-                })
-        };
-        (acceptances.iter().filter(counts)).map(|it| it.endorsement.seat)
+        let is_named = move |bit| batch.header.descriptors.get(bit) == Some(&descriptor);
+        let identity = |seat| seated(&cx.trust, self.date.epoch, &self.handovers, seat);
+        (acceptances.iter())
+            .filter(move |it| bits(it.mask).any(is_named))
+            .filter_map(move |it| Some((identity(it.endorsement.seat)?, &it.endorsement)))
+    }
+
+    /// The present members that accepted a descriptor under keys that still count.
+    pub(crate) fn speakers(&self, cx: &Context, descriptor: Digest) -> impl Iterator<Item = Seat> {
+        let counted = self.acceptors(cx, descriptor).filter(|(identity, it)| {
+            cx.committee.seat_of(identity) == Some(it.seat)
+                && cx.key_counts(identity, &it.certificate)
+        });
+        counted.map(|(_, it)| it.seat)
     }
 
     /// Whether one of those must be honest, so that the relay has signed the descriptor.
@@ -216,6 +220,23 @@ impl Certified {
         self.speakers(cx, descriptor)
             .nth(cx.committee.liars())
             .is_some()
+    }
+
+    /// Whether it still proved a descriptor to a holder who got it in this period. That holder knew which keys had
+    /// expired, but may have been cut off from revocations and hand-overs.
+    pub(crate) fn proved_in(&self, cx: &Context, descriptor: Digest, period: Period) -> bool {
+        let period = period.max(self.date.period);
+        // The list was at least this high, so no key is taken for revoked too early.
+        let height = (cx.height()).before(cx.newest_period().0.saturating_sub(period.0));
+        let begun = (cx.trust.handovers().iter())
+            .rfind(|it| it.from.0.saturating_add(MAX_BATCH_LEAD) < period.0);
+        let epoch = (begun.map_or(Epoch(0), |it| it.epoch)).max(self.date.epoch);
+        let committee = cx.trust.committee_at(epoch).unwrap_or(&cx.committee);
+        let counted = self.acceptors(cx, descriptor).filter(|(identity, it)| {
+            committee.seat_of(identity) == Some(it.seat)
+                && !(cx.trust).is_revoked(identity, &it.certificate, Revoked::BeforeBatch(height))
+        });
+        counted.count() > cx.committee.liars()
     }
 
     /// The descriptors that it carries.

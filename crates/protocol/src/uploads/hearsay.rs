@@ -1,14 +1,17 @@
 //! The stamped uploads that an authority can't speak for.
 //!
 //! Its word on a [late upload](super::renewals) says that it had the certificate while its keys still proved it.
-//! That is so of whatever it stamps. But while it catches up it may not know of revocations, and takes certificates
+//! But while it catches up it may not know of revocations, and takes certificates
 //! of any age, so liars with old keys can give it false ones. Release 0.4 took those too, and kept no note of it.
 //!
 //! So all that comes in either way is *hearsay*, until the authority has caught up and finds it proven.
+//!
+//! It may be cut off as it does so, or as it stamps. So an upload also becomes hearsay once a document shows that its keys
+//! had been given up by then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, binary::BinaryError};
+use lanternway_format::{Digest, Period, binary::BinaryError};
 
 use crate::{
     Certified, Stored,
@@ -16,13 +19,18 @@ use crate::{
     context::Context,
     effects::Effects,
     message::Certificate,
-    records::{self, HEARSAY, Record, StartError},
+    records::{self, HEARSAY, Record, SETTLED, StartError},
 };
+
+/// An upgrade settles the whole reserve at once, and a record stays until its last upload goes.
+const UPLOADS_IN_A_RECORD: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Hearsay {
     certificates: BTreeMap<Record, Certified>,
     uploads: BTreeMap<Dated, Record>,
+    /// Those that were hearsay, and when each was found proven.
+    settled: BTreeMap<Dated, (Period, Record)>,
 }
 
 impl Hearsay {
@@ -33,6 +41,9 @@ impl Hearsay {
                 Ok(certified) => hearsay.index(record, certified),
                 Err(_) => return Err(record.unreadable(BinaryError::Content)),
             }
+        }
+        for (record, (period, uploads)) in records::read_all::<(_, Vec<_>)>(stored, SETTLED)? {
+            hearsay.index_settled(&record, period, uploads);
         }
         Ok(hearsay)
     }
@@ -52,6 +63,26 @@ impl Hearsay {
         self.certificates.insert(record, certified);
     }
 
+    fn index_settled(&mut self, record: &Record, period: Period, uploads: Vec<Dated>) {
+        (self.settled).extend(uploads.into_iter().map(|it| (it, (period, record.clone()))));
+    }
+
+    /// When we found it proven. A stamp is given within a few periods of its batch.
+    pub fn held_since(&self, upload: Dated) -> Period {
+        (self.settled.get(&upload)).map_or(upload.date.period, |(period, _)| *period)
+    }
+
+    /// Notes what our newest document shows to have come too late. Later ones date a revocation less well.
+    pub fn review(&mut self, cx: &Context, effects: &mut Effects, certificate: Certificate) {
+        let certified =
+            Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
+        let late = (certified.carried()).filter(|it| {
+            !self.has(*it) && !certified.proved_in(cx, it.descriptor, self.held_since(*it))
+        });
+        let late = certificate.carrying(late.map(|it| it.descriptor).collect());
+        self.note(cx, effects, &late);
+    }
+
     pub fn has(&self, upload: Dated) -> bool {
         self.uploads.contains_key(&upload)
     }
@@ -62,21 +93,34 @@ impl Hearsay {
             .is_some_and(|record| !self.certificates[record].proves(cx, upload.descriptor))
     }
 
-    /// We have caught up, and so know which keys count.
+    /// We have caught up, and so know which keys count, unless we have been cut off since.
     pub fn settle(&mut self, cx: &Context, effects: &mut Effects) {
-        self.retain(cx, effects, |certified, upload| {
-            !certified.proves(cx, upload.descriptor)
-        });
+        let is_proven = |it: &Dated| !self.is_unproven(cx, *it);
+        let proven = Vec::from_iter(self.uploads.keys().copied().filter(is_proven));
+        let period = cx.network().schedule().round_at(cx.now.wall);
+        for some in proven.chunks(UPLOADS_IN_A_RECORD) {
+            let record = SETTLED.of(Digest::of_value(&(period, some)));
+            effects.store(record.clone(), &(period, some));
+            self.index_settled(&record, period, some.to_vec());
+        }
+        self.retain(cx, effects, |it| proven.binary_search(&it).is_err());
     }
 
-    pub fn retain(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        stays: impl Fn(&Certified, Dated) -> bool,
-    ) {
-        for (record, certified) in std::mem::take(self).certificates {
-            let left = certified.carried().filter(|it| stays(&certified, *it));
+    /// Forgets all about the uploads that we no longer have.
+    pub fn prune(&mut self, cx: &Context, effects: &mut Effects, is_held: impl Fn(Dated) -> bool) {
+        let gone = self.settled.extract_if(.., |it, _| !is_held(*it));
+        let mut unused = BTreeSet::from_iter(gone.map(|(_, (_, record))| record));
+        for (_, record) in self.settled.values() {
+            unused.remove(record);
+        }
+        unused.into_iter().for_each(|it| effects.forget(it));
+        self.retain(cx, effects, is_held);
+    }
+
+    fn retain(&mut self, cx: &Context, effects: &mut Effects, stays: impl Fn(Dated) -> bool) {
+        self.uploads.clear();
+        for (record, certified) in std::mem::take(&mut self.certificates) {
+            let left = certified.carried().filter(|it| stays(*it));
             let left = Vec::from_iter(left.map(|it| it.descriptor));
             if left.len() == certified.descriptors.len() {
                 self.index(record, certified);

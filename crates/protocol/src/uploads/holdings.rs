@@ -297,6 +297,11 @@ impl Holdings {
         }
     }
 
+    /// The date of each stored certificate.
+    pub(super) fn dates(&self) -> impl Iterator<Item = Date> {
+        self.proofs.values().map(|it| it.date)
+    }
+
     pub fn get(&self, descriptor: &Digest) -> Option<&Upload> {
         self.uploads.get(descriptor)
     }

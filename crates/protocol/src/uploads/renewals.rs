@@ -2,7 +2,8 @@
 //!
 //! Nobody keeps a relay's signature. So a late upload is proven once more seats speak for it than there are liars, each
 //! under a key that counts today. A seat speaks by its acceptance in the old certificate, or by its *word* as a holder,
-//! which it signs with each request. An honest one gives no word for [hearsay](super::hearsay).
+//! which it signs with each request. An honest one gives no word for [hearsay](super::hearsay). But it may not yet
+//! know that it was deceived while cut off, so its word says when it got the certificate, and receivers judge that too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +64,7 @@ impl Renewals {
                 && !cx.newest_body().is_some_and(|it| it.supersedes(profile))
             {
                 let speakers = self.0.entry(subject(descriptor)).or_default();
+                let holder = holder.filter(|_| old.proved_in(cx, *digest, renewal.held_since));
                 let seats = || old.speakers(cx, *digest).chain(holder);
                 speakers.of_upload.extend(seats());
                 if first_probe_serves(cx, descriptor, old.date) {
@@ -86,9 +88,10 @@ impl Renewals {
 }
 
 /// Checks the origin's word. Returns its seat, if the key counts.
-fn holder(cx: &Context, Renewal { header, old, word }: &Renewal) -> Result<Option<Seat>, Offence> {
+fn holder(cx: &Context, renewal: &Renewal) -> Result<Option<Seat>, Offence> {
+    let Renewal { header, word, .. } = renewal;
     require(word.seat == header.origin, Offence::OtherOrigin(word.seat))?;
-    let statement = Renewal::statement(cx.network(), header, old);
+    let statement = Renewal::statement(cx.network(), header, &renewal.old, renewal.held_since);
     (cx.trust).check(header.epoch, Revoked::Ignored, [(statement, word)])?;
     let counts = cx.key_counts(&cx.identity_of(word.seat), &word.certificate);
     Ok(counts.then_some(word.seat))

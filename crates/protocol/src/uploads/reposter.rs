@@ -56,6 +56,7 @@ pub(super) struct Missing {
 struct Post {
     certified: Certified,
     owed: Vec<SignedDescriptor>,
+    held_since: Period,
 }
 
 struct Asked {
@@ -92,9 +93,16 @@ impl Reposter {
                 self.note_to_hand_on(cx, held, &certified, &owed);
             }
             // Hearsay that is proven ends as we catch up, and we post nothing before that.
-            owed.retain(|it| !reserve.is_hearsay(certified.dated(it)));
-            if !owed.is_empty() {
-                self.queue.push(Post { certified, owed });
+            owed.retain(|it| !reserve.hearsay.has(certified.dated(it)));
+            let since = owed
+                .iter()
+                .map(|it| reserve.hearsay.held_since(certified.dated(it)));
+            if let Some(held_since) = since.max() {
+                self.queue.push(Post {
+                    certified,
+                    owed,
+                    held_since,
+                });
             }
         }
         // A period may be too short for all, so each has an order of its own. A batch's later certificates
@@ -161,7 +169,11 @@ impl Reposter {
         self.next_turn = cx.after(sending_time * PART_OF_SHARE);
         effects.wake_at(self.next_turn);
 
-        let Post { certified, owed } = post;
+        let Post {
+            certified,
+            owed,
+            held_since,
+        } = post;
         let certificate = certified.certificate().clone();
         if may_stamp(cx, certified.date, next)
             && !certificate.has_revoked_key(&cx.trust, &Basis::of(cx.newest_body()))
@@ -183,12 +195,19 @@ impl Reposter {
         let old = certificate.carrying(header.descriptors.iter().copied().collect());
         let old = old.seated_by(&handovers);
         let (signer, _) = cx.signer(period).expect("it has a heading");
-        let word = signer.endorse(origin, &Renewal::statement(cx.network(), &header, &old));
+        let statement = Renewal::statement(cx.network(), &header, &old, held_since);
+        let word = signer.endorse(origin, &statement);
         let batch = Batch {
             header: header.clone(),
             descriptors: owed.iter().map(|it| it.bytes().clone()).collect(),
         };
-        receipts.renew(cx, effects, batch, Renewal { header, old, word });
+        let renewal = Renewal {
+            header,
+            old,
+            held_since,
+            word,
+        };
+        receipts.renew(cx, effects, batch, renewal);
     }
 
     /// We may have been away for all the time that an upload was listed. One honest peer's word settles that.

@@ -43,7 +43,7 @@ type Reserved = (Period, Height, Certificate);
 pub(crate) struct Reserve {
     lots: Vec<Lot>,
     pub dropped: Dropped,
-    hearsay: Hearsay,
+    pub(super) hearsay: Hearsay,
 }
 
 /// One stored certificate.
@@ -127,6 +127,9 @@ impl Reserve {
         }
         self.dropped.handle_document(cx, effects);
         self.mark_owed(cx);
+        for each in Vec::from_iter(self.missing()) {
+            self.hearsay.review(cx, effects, each.certificate);
+        }
         self.thin_out(effects, height);
     }
 
@@ -157,16 +160,10 @@ impl Reserve {
         self.mark_owed(cx);
     }
 
-    /// Forgets the hearsay that no record has any more. A lot's record may have more than its `uploads`.
+    /// Forgets the hearsay that no record has any more. A record may carry more than it is still needed for.
     pub fn prune_hearsay(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
-        let dates = BTreeSet::from_iter(self.lots.iter().map(|lot| lot.date));
-        (self.hearsay).retain(cx, effects, |_, it| {
-            dates.contains(&it.date) || held.has_stamped(it)
-        });
-    }
-
-    pub(super) fn is_hearsay(&self, upload: Dated) -> bool {
-        self.hearsay.has(upload)
+        let dates = BTreeSet::from_iter(self.lots.iter().map(|lot| lot.date).chain(held.dates()));
+        (self.hearsay).prune(cx, effects, |it| dates.contains(&it.date));
     }
 
     /// The uploads that are owed.

@@ -1,7 +1,8 @@
 //! The rules for renewing a certificate: what a peer accepts, and for how long a holder asks.
 
 use lanternway_format::{
-    Body, Entry, Flags, PublicKey, Seat, SignedDescriptor, Standing, limits::MAX_RETIRED, testing,
+    Body, Entry, Flags, Period, PublicKey, Seat, SignedDescriptor, Standing, limits::MAX_RETIRED,
+    testing,
 };
 use lanternway_protocol::{
     Message, Offence,
@@ -38,15 +39,29 @@ fn with_standing(rig: &Rig, relay: u32, standing: Standing) -> Old {
 }
 
 fn ask_as(rig: &mut Rig, seat: u8, old: &Old) -> Result<bool, Offence> {
+    ask_as_holder_since(rig, seat, old, old.certificate.batch.header.period)
+}
+
+fn ask_as_holder_since(
+    rig: &mut Rig,
+    seat: u8,
+    old: &Old,
+    held_since: Period,
+) -> Result<bool, Offence> {
     let mut batch = rig.batch(std::slice::from_ref(&old.descriptor));
     batch.header.origin = Seat(seat);
     let (header, old) = (batch.header.clone(), old.certificate.clone());
-    let statement = Renewal::statement(&rig.net.network, &header, &old);
+    let statement = Renewal::statement(&rig.net.network, &header, &old, held_since);
     let word = rig.net.signers[usize::from(seat)].endorse(Seat(seat), &statement);
     rig.forget();
     rig.hear(
         seat,
-        Message::Renew(Box::new(Renewal { header, old, word })),
+        Message::Renew(Box::new(Renewal {
+            header,
+            old,
+            held_since,
+            word,
+        })),
     )?;
     Ok(rig.accepted(&batch) == 1)
 }

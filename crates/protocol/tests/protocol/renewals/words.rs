@@ -158,6 +158,18 @@ fn what_it_recovered_while_that_was_proven_it_speaks_for_ever_after() {
 }
 
 #[test]
+fn it_forgets_when_it_recovered_an_upload_along_with_the_upload() {
+    let mut rig = Rig::new();
+    let old = certified(&rig, rig.relay(1));
+    feed(&mut rig, &old);
+    catch_up(&mut rig);
+    rig.publish(|body| list(body, [1]));
+    assert_eq!(rig.records(Disk, "settled-"), 1);
+    rig.pass(172);
+    assert_eq!(rig.records(Disk, "settled-"), 0);
+}
+
+#[test]
 fn it_does_not_speak_for_what_it_recovered_before_it_heard_of_the_revocations() {
     let mut rig = Rig::new();
     let forged = with_standing(&rig, 1, Standing::Retired);
@@ -208,4 +220,107 @@ fn three_words_renew_what_only_revoked_keys_accepted() {
     }
     rig.pass(13);
     assert_eq!(asked_by(&mut rig, [1, 2, 3], &old), [false, false, true]);
+}
+
+/// It was cut off. This document shows that four keys were revoked so many documents ago, and it has missed 40.
+fn rejoin(rig: &mut Rig, revoked_ago: u64) {
+    let keys = [1, 2, 3, 4].map(|seat| (usize::from(seat), rig.revoking_key(seat, 2)));
+    for (seat, signer) in &keys {
+        rig.net.signers[*seat] = signer.clone();
+    }
+    rig.publish(|body| {
+        body.height = body.height.after(40);
+        for (seat, signer) in keys {
+            let record = &mut body.keys[seat];
+            (record.revoked_below, record.revoked_since) = (2, body.height.before(revoked_ago));
+            record.certificate = signer.certificate;
+        }
+    });
+}
+
+/// A certificate of the 20th of 40 periods in which it gets no document.
+fn made_while_cut_off(rig: &mut Rig, give: fn(&mut Rig, &Old)) -> Old {
+    rig.wait(20 * PERIOD);
+    let old = with_standing(rig, 1, Standing::Retired);
+    give(rig, &old);
+    rig.wait(20 * PERIOD);
+    old
+}
+
+#[test]
+fn it_does_not_speak_for_what_it_stamped_after_revocations_that_it_had_missed() {
+    for (revoked_ago, speaks) in [(19, true), (30, false)] {
+        let mut rig = Rig::new();
+        let old = made_while_cut_off(&mut rig, stamp);
+        rejoin(&mut rig, revoked_ago);
+        // Missed periods make a revocation look later than it was.
+        rig.wait(20 * PERIOD);
+        assert_eq!(posts(&mut rig, &old), speaks);
+    }
+}
+
+#[test]
+fn the_word_of_a_holder_that_had_missed_the_revocations_is_no_third() {
+    for (revoked_ago, is_good) in [(19, true), (30, false)] {
+        let mut rig = Rig::new();
+        let old = made_while_cut_off(&mut rig, |_, _| {});
+        rejoin(&mut rig, revoked_ago);
+        assert_eq!(asked_by(&mut rig, [7], &old), [is_good]);
+    }
+}
+
+#[test]
+fn it_does_not_speak_for_what_it_recovered_after_revocations_that_it_had_missed() {
+    for (revoked_ago, speaks) in [(19, true), (30, false)] {
+        let mut rig = Rig::new();
+        let old = with_standing(&rig, 1, Standing::Retired);
+        rig.wait(20 * PERIOD);
+        feed(&mut rig, &old);
+        catch_up(&mut rig);
+        let caught_up = rig.round();
+        rig.wait(20 * PERIOD);
+        rig.restart();
+        rejoin(&mut rig, revoked_ago);
+        assert_eq!(posts(&mut rig, &old), speaks);
+        let said = find!(rig.sent(1), Message::Renew(it) => it.held_since);
+        assert_eq!(said, speaks.then_some(caught_up));
+    }
+}
+
+#[test]
+fn a_word_is_judged_by_when_its_holder_got_the_certificate() {
+    for (held_for, is_good) in [(30, true), (20, false)] {
+        let mut rig = Rig::new();
+        let old = with_standing(&rig, 1, Standing::Retired);
+        rig.wait(40 * PERIOD);
+        rejoin(&mut rig, 30);
+        let since = Period(rig.newest().period().0 - held_for);
+        assert_eq!(ask_as_holder_since(&mut rig, 7, &old, since), Ok(is_good));
+    }
+}
+
+#[test]
+fn the_word_of_a_holder_that_had_missed_four_handovers_is_no_third() {
+    for (held_for, is_good) in [(20, true), (5, false)] {
+        let mut rig = Rig::new();
+        let old = with_standing(&rig, 1, Standing::Retired);
+        for seat in 1..=4 {
+            let (index, identity) = (usize::from(seat), testing::key("newcomer", seat.into()));
+            let mut handover = rig.handover(rig.newest().period().0 + 1, 0).handover;
+            (handover.seat, handover.member) =
+                (Seat(seat), testing::member(seat.into(), &identity));
+            handover.approvals.clear();
+            let handover = rig.approved(handover, 0).handover;
+            rig.net.signers[index] = testing::signer(&identity, 1, 0);
+            rig.net.identities[index] = identity;
+            let certificate = rig.net.signers[index].certificate;
+            rig.publish(|body| {
+                body.handovers.push(handover);
+                body.keys[index].certificate = certificate;
+            });
+        }
+        rig.pass(16);
+        let since = Period(rig.newest().period().0 - held_for);
+        assert_eq!(ask_as_holder_since(&mut rig, 7, &old, since), Ok(is_good));
+    }
 }
