@@ -129,10 +129,10 @@ fn holders_wait_through_restarts_for_peers_that_can_renew() {
     assert_listed_once_joined(&mut nine, HONEST, &uploads);
 }
 
-/// Gives every host a key of serial 1, which revokes the serials below `revokes`.
+/// Gives every host a key of serial 2, which revokes the serials below `revokes`.
 fn replace_keys(nine: &mut Nine, revokes: u32) {
     for (host, seat) in (0..9).chain([7, 8]).enumerate() {
-        let signer = testing::signer(&nine.net.identities[seat], 1, revokes);
+        let signer = testing::signer(&nine.net.identities[seat], 2, revokes);
         nine.hosts[host].signer = signer.clone();
         let (identity, certificate) = (signer.identity, signer.certificate);
         nine.give(
@@ -150,8 +150,10 @@ fn replace_keys(nine: &mut Nine, revokes: u32) {
 fn an_upload_whose_accepting_keys_are_all_revoked_is_listed() {
     let (mut nine, uploads) = forgotten_after(0);
     nine.pass(2);
-    replace_keys(&mut nine, 1);
+    replace_keys(&mut nine, 2);
     nine.pass(EXPIRED);
+    let newest = nine.newest(0);
+    assert!(newest.body().keys.iter().all(|it| it.revoked_below == 2));
     assert_listed_once_joined(&mut nine, HONEST, &uploads);
 }
 
