@@ -38,6 +38,8 @@ const LANES: usize = 16;
 const REPLIES_PER_LANE: usize = 2;
 const WORKERS: usize = 2;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// Twice a page of the default size. Every connection may have such a reply unsent.
+const SHORT_REPLY_BYTES: usize = 768 << 10;
 
 struct Service {
     shared: Arc<Shared>,
@@ -98,12 +100,14 @@ impl Service {
         let Some(route) = Route::of(request.uri()) else {
             return text_reply(StatusCode::NOT_FOUND, "an archive has no such path");
         };
-        let turns = match route {
-            Route::Download(..) => &self.downloads,
-            _ => &self.queries,
+        let (shared, is_download) = (self.shared.clone(), matches!(route, Route::Download(..)));
+        let work = move || route.answer(&shared);
+        let reply = if is_download {
+            self.downloads.take(asker, work).await
+        } else {
+            (self.queries.take(asker, work).await)
+                .and_then(|it| self.downloads.take_over(asker, it))
         };
-        let shared = self.shared.clone();
-        let reply = turns.take(asker, move || route.answer(&shared)).await;
         reply.unwrap_or_else(|| text_reply(StatusCode::SERVICE_UNAVAILABLE, BUSY))
     }
 }
@@ -123,10 +127,8 @@ impl Turns {
         asker: IpAddr,
         work: impl FnOnce() -> Response<Bytes> + Send + 'static,
     ) -> Option<Response<Bytes>> {
-        let range = Prefix::of(asker.to_canonical(), Width::Narrow);
-        let lane = self.lanes[self.hasher.hash_one(range) as usize % LANES].clone();
         let turn = async {
-            let place = lane.acquire_owned().await.ok()?;
+            let place = self.lane(asker).acquire_owned().await.ok()?;
             Some((place, self.workers.clone().acquire_owned().await.ok()?))
         };
         let (_place, worker) = timeout(LONGEST_WAIT, turn).await.ok()??;
@@ -136,6 +138,22 @@ impl Turns {
             work().map(|body| Bytes::from_owner(Unsent { body, _place }))
         };
         tokio::task::spawn_blocking(work).await.ok()
+    }
+
+    /// Frees the place that a reply has, or those who read nothing could stop all queries. A long reply needs a place
+    /// here instead, and gives `None` if there is none at once.
+    fn take_over(&self, asker: IpAddr, reply: Response<Bytes>) -> Option<Response<Bytes>> {
+        let reply = reply.map(|body| Bytes::copy_from_slice(&body));
+        if reply.body().len() <= SHORT_REPLY_BYTES {
+            return Some(reply);
+        }
+        let _place = self.lane(asker).try_acquire_owned().ok()?;
+        Some(reply.map(|body| Bytes::from_owner(Unsent { body, _place })))
+    }
+
+    fn lane(&self, asker: IpAddr) -> Arc<Semaphore> {
+        let range = Prefix::of(asker.to_canonical(), Width::Narrow);
+        self.lanes[self.hasher.hash_one(range) as usize % LANES].clone()
     }
 }
 
@@ -148,6 +166,18 @@ impl AsRef<[u8]> for Unsent {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn unread_replies_to_queries_hold_up_no_short_one_and_only_two_may_be_long() {
+        let (queries, downloads, asker) = (Turns::new(), Turns::new(), [127, 0, 0, 1].into());
+        let mut unread = Vec::new();
+        for extra in [1, 1, 1, 0, 0, 0] {
+            let work = move || Response::new(vec![0; SHORT_REPLY_BYTES + extra].into());
+            unread.push(downloads.take_over(asker, queries.take(asker, work).await.unwrap()));
+        }
+        let sent = Vec::from_iter(unread.iter().map(Option::is_some));
+        assert_eq!(sent, [true, true, false, true, true, true]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_range_that_reads_no_replies_gets_two_and_keeps_few_others_waiting() {
