@@ -18,5 +18,5 @@ The other option was to sign no ended log, and that would lose its history.
 
 ## What held
 
-A network of nine processes went from release 0.4 to merge version 5, and through a hand-over, a lost and an old disk, a voiding of three published lists, and an order back to version 4.
-No audit blamed anybody or contradicted a list, and no origin had two roots for one size. The return to version 5 is still tested only on the keeper.
+A network of nine processes went from release 0.4 to merge version 5, and through a hand-over, a lost and an old disk, a voiding of three published lists, an order back to version 4, and the return to 5.
+No audit blamed anybody or contradicted a list, and no origin had two roots for one size.

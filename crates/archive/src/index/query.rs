@@ -108,6 +108,11 @@ impl Query {
         Ok(())
     }
 
+    /// Whether a row is worth decoding, which takes longer than looking through its bytes.
+    pub(super) fn may_match(&self, encoded: &[u8]) -> bool {
+        (self.nickname.iter().chain(&self.contact)).all(|part| has(encoded, part))
+    }
+
     pub(super) fn matches(&self, row: &Row) -> bool {
         let is_at = |range: IpNet| {
             let mut within = row.addresses().filter(|it| range.contains(&it.ip()));
@@ -121,9 +126,11 @@ impl Query {
     }
 }
 
-fn has(text: &str, part: &str) -> bool {
-    let mut parts = text.as_bytes().windows(part.len());
-    parts.any(|it| it.eq_ignore_ascii_case(part.as_bytes()))
+fn has(text: impl AsRef<[u8]>, part: &str) -> bool {
+    let (text, part) = (text.as_ref(), part.as_bytes());
+    let (lower, upper) = (part[0].to_ascii_lowercase(), part[0].to_ascii_uppercase());
+    let starts = memchr::memchr2_iter(lower, upper, text);
+    (starts.map_while(|at| text.get(at..at + part.len()))).any(|it| it.eq_ignore_ascii_case(part))
 }
 
 fn flag(name: &str) -> Result<Flags, String> {

@@ -125,9 +125,12 @@ impl Search<'_> {
         for number in after.map_or(0, Drawer::of)..=u8::MAX {
             let drawer = Drawer::open(self.view, number)?;
             for (id, row) in (drawer.rows().into_iter()).skip_while(|(id, _)| Some(*id) <= after) {
-                let row = postcard::from_bytes(row)?;
-                // It may have returned since.
-                if self.query.matches(&row) && relay_in(&self.view.newest, id).is_none() {
+                if self.query.may_match(row)
+                    && let row = postcard::from_bytes(row)?
+                    && self.query.matches(&row)
+                    // It may have returned since.
+                    && relay_in(&self.view.newest, id).is_none()
+                {
                     self.offer(id, &row)?;
                 }
                 searched += 1;
