@@ -26,6 +26,12 @@ fn awaited_by_receipt(rig: &Rig) -> usize {
     awaited(rig, |it| matches!(it, Action::Reply { result: Ok(_), .. }))
 }
 
+fn stores_through_marker(rig: &Rig) -> usize {
+    let is_marker =
+        |it: &Action| matches!(it, Action::Store { place, .. } if *place == StoragePlace::Keys);
+    stores(&rig.actions[..=rig.actions.iter().position(is_marker).unwrap()])
+}
+
 /// Returns how many stores there are, and then has another origin cause more.
 fn store_more(rig: &mut Rig, relay: u32) -> usize {
     let (before, batch) = (stores(&rig.actions), rig.batch(&[rig.revision(relay, 2)]));
@@ -71,6 +77,22 @@ fn a_certificate_waits_for_its_origins_acceptance_and_a_receipt_for_its_stamp_or
 }
 
 #[test]
+fn a_stamp_waits_for_its_certificate_and_so_does_the_refusal_of_a_lower_revision() {
+    let mut rig = unanswered(2);
+    rig.hold(&rig.certificate(rig.revision(0, 3)))
+        .unwrap()
+        .unwrap();
+    assert_eq!(
+        awaited_by(&rig, MessageKind::Stamp),
+        stores_through_marker(&rig)
+    );
+    rig.post([&rig.revision(0, 2)]);
+    let is_refusal = |it: &&Action| matches!(it, Action::Reply { result: Err(_), .. });
+    let refusal = rig.actions.iter().rfind(is_refusal).unwrap();
+    assert_eq!(refusal.passes(), 0);
+}
+
+#[test]
 fn a_stamp_that_was_held_back_and_a_backing_wait_for_their_certificate() {
     let mut rig = unanswered(2);
     rig.script(1..=8, |peer| peer.stamps = false);
@@ -85,16 +107,6 @@ fn a_stamp_that_was_held_back_and_a_backing_wait_for_their_certificate() {
     )
     .unwrap();
     assert_eq!(rig.hold(&rig.certificate(rig.revision(0, 2))), Ok(None));
-    let is_marker = |it: &Action| {
-        matches!(
-            it,
-            Action::Store {
-                place: StoragePlace::Keys,
-                ..
-            }
-        )
-    };
-    let marker = rig.actions.iter().position(is_marker).unwrap();
     store_more(&mut rig, 1);
     let question = find!(rig.sent(1), Message::AskBacking(it) => it).unwrap();
     rig.hear(1, Message::AskBacking(question)).unwrap();
@@ -104,7 +116,7 @@ fn a_stamp_that_was_held_back_and_a_backing_wait_for_their_certificate() {
     }
     assert_eq!(awaited_by(&rig, MessageKind::AskBacking), 0);
     for kind in [MessageKind::Backing, MessageKind::Stamp] {
-        assert_eq!(awaited_by(&rig, kind), stores(&rig.actions[..=marker]));
+        assert_eq!(awaited_by(&rig, kind), stores_through_marker(&rig));
     }
 }
 
