@@ -1,5 +1,7 @@
 # Slow lines start first
 
+[A later entry](a-head-start-needs-a-line.md) bounds the head start, which a flood could use.
+
 In `grown`'s herd, with whole lists, cold clients waited 38 to 42 s at p99. The target is 28, and the floor 21.
 
 Traces of the slowest simulated clients showed two causes.

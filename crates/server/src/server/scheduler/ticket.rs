@@ -10,6 +10,9 @@ const FAR: Duration = Duration::from_millis(250);
 const ROUND_TRIPS: u32 = 3;
 /// No line counts as slower than 1 Mbit/s, which bounds what a client gains by lying about its own.
 const SLOW_BYTES_PER_S: u32 = 125_000;
+/// A head start is at most this many of its line's waits. A few pulls that follow each other could otherwise pass a
+/// short line for all of it. See `journal/a-head-start-needs-a-line.md`.
+const MAX_WAITS: u32 = 3;
 
 /// An admitted reply's place in line, which it keeps from turn to turn.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +54,10 @@ impl Ticket {
         if self.class == Class::Large {
             let time =
                 Duration::from_secs(body_bytes as u64) / line_bytes_per_s.max(SLOW_BYTES_PER_S);
-            self.order.0 = self.order.0.saturating_sub(time);
+            self.order.0 = self
+                .order
+                .0
+                .saturating_sub(time.min(self.expected_wait * MAX_WAITS));
         }
     }
 }

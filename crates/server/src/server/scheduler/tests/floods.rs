@@ -309,3 +309,26 @@ fn heads_go_first_again_as_soon_as_a_flood_is_over() {
     let took_s = head_after(&ALL_UNQUEUED);
     assert!(took_s < 0.1, "{took_s}");
 }
+
+#[test]
+fn four_pulls_that_claim_slow_lines_cost_a_stream_only_a_few_times_their_length() {
+    const GROWN_BYTES: usize = 3_000_000;
+    let (mut link, mut pulls, mut stream) = (Link::new(), [None; 4], 0);
+    link.now = Duration::from_secs(60);
+    link.run(6000, |link, tick| {
+        for pull in &mut pulls {
+            if pull.is_none_or(|it| link.took_s(it).is_finite()) {
+                let party = link.stranger();
+                let mut ticket = link.scheduler.admit(link.now, party, Class::Large).unwrap();
+                ticket.start_early(GROWN_BYTES, 0);
+                *pull = Some(link.enter(ticket, GROWN_BYTES));
+            }
+        }
+        if tick == 1000 {
+            stream = link
+                .ask_as_stranger(Class::Large, GROWN_BYTES / 12)
+                .unwrap();
+        }
+    });
+    assert!(link.took_s(stream) < 4.5, "{}", link.took_s(stream));
+}

@@ -56,6 +56,10 @@ impl Link {
 
     fn ask(&mut self, party: Party, class: Class, bytes: usize) -> Result<usize, Refusal> {
         let ticket = self.scheduler.admit(self.now, party, class)?;
+        Ok(self.enter(ticket, bytes))
+    }
+
+    fn enter(&mut self, ticket: Ticket, bytes: usize) -> usize {
         self.replies.push(Reply {
             ticket,
             bytes,
@@ -65,7 +69,7 @@ impl Link {
         });
         self.returning.push(self.replies.len() - 1);
         self.ask_again();
-        Ok(self.replies.len() - 1)
+        self.replies.len() - 1
     }
 
     fn ask_as_stranger(&mut self, class: Class, bytes: usize) -> Result<usize, Refusal> {

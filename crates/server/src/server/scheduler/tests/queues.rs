@@ -192,6 +192,7 @@ fn a_slow_line_passes_a_fast_one_by_what_the_snapshot_takes_it_and_a_liar_by_lit
     let mut ask = |at_ms: u64, line_bytes_per_s| {
         let (now, party) = (Duration::from_millis(60_000 + at_ms), link.stranger());
         let mut ticket = link.scheduler.admit(now, party, Class::Large).unwrap();
+        ticket.expected_wait = MAX_PROMISE;
         ticket.start_early(SNAPSHOT_BYTES, line_bytes_per_s);
         ticket.order
     };
@@ -207,6 +208,7 @@ fn a_head_start_does_not_end_a_rush() {
     let index = link.ask_as_stranger(Class::Large, 3_000_000).unwrap();
     let ticket = &mut link.replies[index].ticket;
     link.scheduler.cancel(ticket).unwrap();
+    ticket.expected_wait = MAX_PROMISE;
     ticket.start_early(3_000_000, 0);
     link.request(index);
     link.idle(1000);
