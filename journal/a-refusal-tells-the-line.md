@@ -45,7 +45,7 @@ Each was switched off alone, with forty caches shrunk eight times. [An earlier t
 | Rule | The largest effect of removing it | |
 |---|---|---|
 | Forget the other caches' waits after a broken promise | 4% either way in seven loads, but a test of a false promise fails | Kept |
-| One early range on a stream | None in `streams`, and 1.6 fewer requests a cold client | Removed |
+| One early range on a stream | None in `streams`, and 1.6 fewer requests a cold client | Removed, and [put back](the-early-range-guards-against-liars.md) |
 | Knock before the stream opens | `lasting-overload`: 5% give up | Kept |
 | Knock once a long line is known | The same: three times the bytes dropped on the way in | Kept |
 | A spare connection beside the first stream | `streams`: 0.78 to 1.04 | Kept |

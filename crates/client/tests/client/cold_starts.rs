@@ -202,6 +202,20 @@ fn a_place_is_kept_past_its_promise_while_every_other_line_is_longer() {
 }
 
 #[test]
+fn false_promises_hold_a_client_without_datagrams_for_seconds_if_one_fallback_is_honest() {
+    for seed in 0..20 {
+        let mut conducts = [60, 10, 10, 10].map(|it| Overdue(it * SECOND)).repeat(4);
+        conducts[15] = Honest;
+        let mut net = Net::without_guards(&conducts);
+        (net.listed, net.fallbacks) = ((0..12).collect(), (12..16).collect());
+        (net.authorities, net.policy.datagrams) = (Some(Honest), false);
+        let run = net.cold(seed);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(run.took < 20 * SECOND, "{seed}: {:?}", run.took);
+    }
+}
+
+#[test]
 fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
     by_both_carriers(|| {
         let mut net = Net::without_guards(&[Full; 4]);

@@ -132,8 +132,13 @@ impl Offer {
                 self.ask(index, Carrier::Pull, block, session);
             }
         }
+        let (voucher, range) = (self.holders[0].source, self.first_range(session));
         if may_pull {
-            session.probe(self.holders[0].source);
+            session.probe(voucher);
+        } else if session.links.has_open_spare(voucher) && range != self.unasked() {
+            // While those connections open, one range tells whether the caches have queues. Without it, false promises
+            // can hold a client for minutes. See `journal/the-early-range-guards-against-liars.md`.
+            self.ask(0, Carrier::Stream, range, session);
         }
     }
 
