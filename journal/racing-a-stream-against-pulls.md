@@ -1,5 +1,7 @@
 # One block on a stream tells a throttle from a slow link
 
+[A later entry](a-policer-wins-the-race.md) lets a client turn back, and spares far ones the trial.
+
 ## The problem
 
 Behind a router that passed ten datagrams a second, a first download of 1,000 relays took 5.7 s. With datagrams blocked it took 0.4 s.

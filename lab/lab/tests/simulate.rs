@@ -412,6 +412,21 @@ fn an_overload_of_streams_does_not_multiply_its_connections() {
     assert!(warm(&report, 0, "requests_a_client") < 3.5, "{report}");
 }
 
+#[test]
+fn clients_go_back_to_pulls_if_a_policers_burst_has_won_streams_their_trial() {
+    const POLICED: &str = "
+run = { quick = true, periods = 1, relays = 8000, caches = 12, fallbacks = 4 }
+[clients]
+count = 100
+cold = 1.0
+patience_periods = 2
+round_trip_ms = [30, 250]
+speeds = [{ downlink = 32, share = 1.0, policed_burst = 32 }]
+";
+    let waits = &simulate(POLICED, 2)["waits"]["cold"];
+    assert!(waits["max"].as_f64().unwrap() < 23.0, "{waits}");
+}
+
 /// Clients whose deltas are a full flight of datagrams and half as much again.
 const SLEEPERS: &str = "
 run = { quick = true, periods = 1, relays = 8000, caches = 4, history = 24 }

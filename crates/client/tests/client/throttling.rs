@@ -40,3 +40,11 @@ fn a_slow_link_costs_one_stream_and_a_queue_none() {
         );
     }
 }
+
+#[test]
+fn a_far_client_tries_no_stream() {
+    let mut net = Net::of(&[Conduct::Honest; 12]);
+    (net.downlink, net.round_trip) = (80_000, Duration::from_millis(340));
+    let run = net.cold(1);
+    assert_eq!((run.report.held.is_some(), run.streamed_ranges), (true, 0));
+}

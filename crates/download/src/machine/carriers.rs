@@ -3,29 +3,64 @@
 //! A router that throttles datagrams looks like a slow link. To tell which it is, one block is taken from the pulls and
 //! asked for on a stream. On a slow link that comes no faster, and nothing is fetched twice.
 
+use std::time::Duration;
+
 use super::blocks::{BlockSet, each};
-use super::fetch::{Carrier, Fetch};
+use super::fetch::{Carrier, Fetch, time_at_rate};
 use super::inflow::Inflow;
 use super::links::{FIRST_WINDOW_BYTES, GRACE};
 use super::message::LinkId;
 use super::offer::{Holder, Offer};
+use super::roster::SourceId;
 use super::session::Session;
 
+/// Streams must be this many times as fast as the pulls, since both rates are rough.
+const LEAD: f64 = 2.0;
+
 /// How far an offer's one trial of a stream has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) enum Trial {
     #[default]
     Unmade,
     Made(LinkId),
     Won,
+    Switched(Switch),
+    Lost,
+}
+
+/// How things stood when the pulls were left.
+#[derive(Debug, PartialEq)]
+pub(super) struct Switch {
+    time: Duration,
+    left_bytes: u64,
+    bytes_per_s: f64,
+    pulled: Vec<SourceId>,
 }
 
 impl Offer {
     pub fn race_carriers(&mut self, session: &mut Session) {
-        match self.trial {
+        match &self.trial {
             Trial::Unmade => self.try_a_stream(session),
-            Trial::Made(_) => {}
-            Trial::Won => self.leave_pulls(session),
+            Trial::Made(_) | Trial::Lost => {}
+            Trial::Won => {
+                let pulled = self.holders.iter().filter(|it| it.carrier == Carrier::Pull);
+                self.trial = Trial::Switched(Switch {
+                    time: session.now,
+                    left_bytes: self.left_bytes(),
+                    bytes_per_s: session.inflow.bytes_per_s(),
+                    pulled: pulled.map(|it| it.source).collect(),
+                });
+                self.leave_pulls(session);
+            }
+            Trial::Switched(switch) if switch.has_failed(self.left_bytes(), session) => {
+                let was_pulled = |it: &&mut Holder| switch.pulled.contains(&it.source);
+                for holder in self.holders.iter_mut().filter(was_pulled) {
+                    (holder.carrier, holder.lates) = (Carrier::Pull, 0);
+                }
+                self.close_fetches(session, |it| it.carrier == Carrier::Stream);
+                self.trial = Trial::Lost;
+            }
+            Trial::Switched(_) => self.leave_pulls(session),
         }
     }
 
@@ -42,7 +77,9 @@ impl Offer {
         // On a long path the handshakes and the slow start would take most of what streams could gain.
         let by_stream =
             2 * session.round_trip() + Carrier::Stream.time_for(self.left_bytes(), session);
-        if session.inflow.time_for(self.left_bytes()) < 2 * by_stream {
+        // And where it is lossy too, the trial alone costs more than ten seconds.
+        let is_far = session.round_trip() > session.job.policy.patience;
+        if is_far || session.inflow.time_for(self.left_bytes()) < 2 * by_stream {
             return;
         }
         // The last block is the furthest from being sent, but may be too short to tell a rate.
@@ -78,11 +115,22 @@ impl Offer {
     }
 }
 
+impl Switch {
+    /// Whether the streams have lost their lead. A policer lets one block through at once, and then drops so much
+    /// that streams are the slower. See `journal/a-policer-wins-the-race.md`.
+    fn has_failed(&self, left_bytes: u64, session: &mut Session) -> bool {
+        let brought_bytes = self.left_bytes.saturating_sub(left_bytes);
+        let opening = 2 * session.round_trip() + session.patience();
+        let allowed = time_at_rate(brought_bytes, LEAD * self.bytes_per_s);
+        session.is_past(self.time + opening + allowed)
+    }
+}
+
 impl Trial {
     /// Takes note of a fetch that has brought a block.
     pub fn judge(&mut self, fetch: &Fetch, session: &Session) {
         if *self == Self::Made(fetch.link)
-            && fetch.bytes_per_s(GRACE, session) > 2.0 * session.inflow.bytes_per_s()
+            && fetch.bytes_per_s(GRACE, session) > LEAD * session.inflow.bytes_per_s()
         {
             *self = Self::Won;
         }
