@@ -248,6 +248,9 @@ fn the_health_page_works_in_a_browser() {
 
     let relay = relay.to_string();
     let browser = Browser::open(&net);
+    // A slow round before the pause can raise that alert too.
+    browser.show(&all[0].url);
+    browser.await_text("#seats", "authority9: no vote");
     browser
         .runtime
         .block_on(browse(&browser.client, &all[0].url, &relay));
