@@ -133,6 +133,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Slow lines start first](slow-lines-start-first.md).
 - [A refusal on a stream tells the line's wait](a-refusal-tells-the-line.md).
 - [Silence in an outage asks for no more](silence-in-an-outage.md).
+- [A head start needs a line](a-head-start-needs-a-line.md).
+- [A policer's burst won the race for streams](a-policer-wins-the-race.md).
+- [The early range guards against liars](the-early-range-guards-against-liars.md).
 
 ## The client
 
@@ -337,6 +340,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Copies kept the authorities on thin links behind](copies-kept-thin-links-behind.md).
 - [Receipts waited for syncs that they didn't rest on](receipts-waited-for-later-syncs.md).
 - [Three holders outlive their keys](three-holders-outlive-their-keys.md).
+- [A cut-off holder spoke for a forgery](a-cut-off-holder-spoke-for-a-forgery.md).
 
 ### Keys and committees
 
@@ -527,6 +531,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A path read the whole list](a-path-read-the-whole-list.md).
 - [A claim to a departed guard's address had a new guard drawn](claims-to-a-guards-address-drew-new-guards.md).
 - [Changes could rest on a base that was about to go](changes-on-a-base-that-was-about-to-go.md).
+- [The time of a close told a mirror the client's lag](a-close-told-the-lag.md).
+- [A flood of interim replies held up the other mirrors](a-flood-of-interim-replies.md).
+- [A mirror's self-signed certificate was refused though it was the root](a-self-signed-mirror.md).
+- [An empty list of sources meant every server](an-empty-list-of-sources.md).
 
 ### Downloads
 
@@ -694,6 +702,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The pages gave old knowledge as present fact](old-knowledge-passed-for-the-present.md).
 - [One broken link went unsaid, and a safe reboot stopped the list](one-broken-link-went-unsaid.md).
 - [A saved chain had no votes](a-saved-chain-had-no-votes.md).
+- [A former relay vanished](a-former-relay-vanished.md).
+- [A hole stopped the copying](a-hole-stopped-the-copying.md).
+- [Padded evidence](padded-evidence.md).
+- [Parity for the archive](parity-for-the-archive.md).
+- [Two ways to fork a checkpoint](two-ways-to-fork-a-checkpoint.md).
+- [Unread replies stopped all queries](unread-replies-stopped-all-queries.md).
 
 ### The checks
 

@@ -31,3 +31,16 @@ My first trial shortened the promise by the head start, and I ran it at a third 
 
 The live caches and the authorities sent 141 MB/s, which is all that they have, for 33 s. The last clients come after 10 s, so with headers no order can give a p99 under about 23 s. The median is now 24.8.
 The rest is 12 s. A first flight of three datagrams measures a line only roughly, and a stream not at all. At 300 ms and 0.5% loss a pull gets about 200 kB/s whatever its line. And a client takes a slow cache for its own full line, and then asks no other.
+
+## On real sockets
+
+A test then found that liars gained too much, so [head starts were bounded](a-head-start-needs-a-line.md). These are whole runs of `grown` on 32 cores, in turn, on seeds 84301 to 84303. They include all changes between the two commits.
+The checker passed each. Caches were short of cores for 21 to 47% of the time, and no gain exceeds the spread of the seeds.
+
+| p99, s | 4a2ed47f | 390aea42 |
+|---|---|---|
+| Lists, ordinary hour: warm; cold | 2.08, 2.08, 2.03; 16.9, 16.6, 17.2 | 2.11, 2.00, 2.05; 17.2, 17.4, 16.6 |
+| Lists, herd: warm, with floors of 7.3, 8.3 and 0 | 10.1, 10.6, 5.38 | 9.98, 10.5, 5.12 |
+| Lists, herd: cold, with floors of 20.2, 23.8 and 14.2 | 46.1, 45.6, 35.3 | 39.4, 41.5, 32.0 |
+| Maps, ordinary hour: warm; cold | 1.46, 1.42, 1.39; 3.36, 2.85, 2.62 | 1.41, 1.38, 1.36; 2.82, 2.56, 3.36 |
+| Maps, herd: warm; cold | 2.94, 2.94, 2.50; 4.22, 4.54, 3.58 | 2.59, 2.56, 2.11; 3.78, 3.65, 3.33 |

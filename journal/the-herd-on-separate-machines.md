@@ -76,3 +76,16 @@ The clients' side is far from the simulation's 1.5 s. They made about 30 request
 
 Both faults above showed only on separate machines, and their cures were fitted to simulations of them. Do cold starts now beat release 0.4's there, and does a late list's herd still swamp the authorities?
 Only the same forty caches and the same loads give figures that can be compared.
+
+These ran 81284fba on seeds 938101 to 938103, before [head starts were bounded](a-head-start-needs-a-line.md). One client machine was lost with its records. So 3% of the clients are missing, and each report fails for that reason.
+
+| | Before | Now |
+|---|---|---|
+| Calm, warm; cold | 0.4, on the first seed: 0.96; 2.00 | 0.61 on each; 1.60, 1.66, 1.28 |
+| `third-fails-behind`, one run | 5.6, 11.5 | 6.5, 13.4 |
+| Until 99% had the late list | 7.3 to 10.7 | 4.1, 4.4, 3.8 |
+| Requests for it | About 30 | 22, 25, 25 |
+| Datagrams sent to one authority | Over 400,000 | 12,000 to 37,000 |
+| The next list, until all nine served it | 0.9 to 2.8 | 0.30, 0.29, 0.31 |
+
+The checker passed `recovery` in all three late runs. Only the first row's two columns come from the same machines, and 0.4's cold wait was 1.6 s on the earlier ones.

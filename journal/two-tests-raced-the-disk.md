@@ -13,3 +13,6 @@ That one counts as lost, and the test stopped one of the six peers that it neede
 
 A fourth hung. `a_save_that_ends_late_does_not_bring_its_list_back` puts pipes in the place of two files, and took ten virtual minutes to be enough for a real thread to reach the first. On a slow disk the save met the second pipe first, while the test waited at the other.
 I suspected the store. Preloading a library that delays each sync by 0.2 s hung the test in both of two runs, and showed the order. It now waits until the save has opened the first pipe, and passed 15 runs with delays from none to 0.2 s.
+
+Two more raced other things. `the_health_page_works_in_a_browser` waited for an alert that a slow round before its pause had raised already. It now waits for the missed vote too.
+`a_cache_says_which_of_its_ways_in_fail` once never heard that a closed port failed. Another test's server probably had that port, which I didn't prove. The test now holds it.

@@ -433,7 +433,10 @@ async fn a_cache_reports_a_false_parts_line_and_serves_the_signed_list_all_the_s
 #[tokio::test]
 async fn a_cache_says_which_of_its_ways_in_fail() {
     let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
-    let wrong = free_address();
+    // Nothing listens there, and no other test's server can take the port.
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let wrong = closed.local_addr().unwrap();
     let announce = |config: &mut Config| config.address = Some(vec![wrong.into()]);
     let cache = Cache::start_at(free_address(), &test, &[], announce);
     for protocol in ["TCP", "UDP"] {
