@@ -13,22 +13,15 @@
 
 #![warn(missing_docs)]
 
-mod allowance;
-mod cache_reading;
 mod committer;
 mod config;
 mod driver;
 mod error;
 mod files;
 mod inbox;
-pub mod judge;
 mod link;
-pub mod monitoring;
-mod overdue;
-mod prober;
 mod public;
-pub mod record;
-mod recovery;
+mod reply;
 mod start;
 mod state;
 mod store;
@@ -37,7 +30,8 @@ mod threads;
 mod transparency;
 mod uploads;
 
-pub use config::{Config, Pattern, Patterns};
+pub use config::Config;
 pub use error::Error;
+pub use lanternway_judge::{Pattern, Patterns};
 pub use start::{Context, honest, run};
 pub use transparency::LogFolder;

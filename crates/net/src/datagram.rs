@@ -17,8 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::pull::Token;
-use crate::seal::{Answer, QUESTION_BYTES, Question};
+use crate::seal::{Answer, QUESTION_BYTES, Question, Token};
 
 /// The length of a question's datagram, and the most of any. Any IPv6 path carries it whole.
 pub const DATAGRAM_BYTES: usize = 1216;

@@ -8,6 +8,7 @@ mod listing;
 mod mock;
 mod new_keys;
 mod revoked;
+mod signing_keys;
 mod uploading;
 mod voiding;
 

@@ -3,13 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use lanternway_files::{config::FileError, read_network};
+use lanternway_monitor::record::{CHANGED_NETWORK, NETWORK_FILE};
 
 use super::{version::LastRead, voids};
-use crate::{
-    Config,
-    record::{CHANGED_NETWORK, NETWORK_FILE},
-    state::State,
-};
+use crate::{Config, state::State};
 
 pub struct NetworkFile {
     path: PathBuf,
@@ -76,7 +73,7 @@ mod tests {
         let state = State::new(
             net.network.clone(),
             net.signers[0].clone(),
-            config,
+            config.policy(),
             Clock::system(),
         );
         let mut problems_with = |text: &str| {

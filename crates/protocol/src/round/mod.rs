@@ -46,7 +46,7 @@ use crate::{
     offence::{Offence, require},
     phase,
     records::{self, BODY, ROUND, Record, StartError, VOTE},
-    uploads::{Holdings, Proof, Spreader},
+    uploads::{Proof, Uploads},
 };
 use claims::Claims;
 use tally::Votes;
@@ -273,8 +273,7 @@ impl Round {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        held: &Holdings,
-        spreader: &Spreader,
+        uploads: &Uploads,
         fetcher: &mut Fetcher,
     ) {
         self.journal_prepared_bodies(cx, effects);
@@ -285,7 +284,7 @@ impl Round {
         let body = |digest| bodies.get(&digest).map(|(body, _)| body);
         effects.timed(self.progress.period, Work::Check, |effects| {
             self.votes
-                .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
+                .tick(cx, effects, uploads, fetcher, &wanted, body)
         });
         self.note_usable(cx);
     }

@@ -16,10 +16,9 @@ use lanternway_format::{Digest, Period, PublicKey};
 
 use crate::{
     Message,
-    certified::Date,
     context::Context,
     effects::{Effects, Mark},
-    message::Question,
+    message::{Date, Question},
 };
 
 /// How many of one origin's certificates are remembered. An honest one has far fewer under way.

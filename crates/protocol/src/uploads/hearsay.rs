@@ -15,10 +15,9 @@ use lanternway_format::{Digest, Period, binary::BinaryError};
 
 use crate::{
     Certified, Stored,
-    certified::Dated,
     context::Context,
     effects::Effects,
-    message::Certificate,
+    message::{Certificate, Dated},
     records::{self, HEARSAY, Record, SETTLED, StartError},
 };
 
