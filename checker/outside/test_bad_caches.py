@@ -12,10 +12,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from rig.nodes import Node
-from rig.waiting import sleep_until
-
-from .testnet import Testnet
+from .testnet import Node, Testnet, sleep_until
 
 FETCH_SECONDS = 10
 CLIENTS = 4

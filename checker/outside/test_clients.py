@@ -5,10 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from rig.product import lanternway
-from rig.waiting import sleep_until
-
-from .testnet import Testnet
+from .testnet import Testnet, lanternway, sleep_until
 
 
 @pytest.mark.parametrize("command", ["up", "authority", "cache", "relay", "fetch", "verify"])

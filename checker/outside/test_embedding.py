@@ -12,14 +12,10 @@ from typing import Any
 
 import pytest
 
-from rig.network import lines
-from rig.product import program
-from rig.waiting import sleep_until, wait_for
-
 from .test_operators import configure, flags
-from .testnet import Testnet
+from .testnet import PRODUCT, Testnet, lines, sleep_until, wait_for
 
-LIBRARY = Path(program()).with_name("liblanternway_ffi.so")
+LIBRARY = Path(PRODUCT).with_name("liblanternway_ffi.so")
 ARM64 = os.environ.get("LANTERNWAY_ARM64", "").split()
 
 

@@ -4,14 +4,10 @@ import subprocess
 import sys
 from base64 import b64decode
 
-from rig.network import lines
-from rig.product import lanternway, release
-from rig.waiting import wait_for
-
 from .test_operators import configure
-from .test_upgrade import LAST_RELEASE, needs_0_4, upgrade
+from .test_upgrade import LAST_RELEASE, needs_0_4, release, upgrade
 from .test_verifiers import VERIFIER
-from .testnet import Testnet
+from .testnet import Testnet, lanternway, lines, wait_for
 
 REQUIRED = 'required_version = { version = "0.5.0", from = "2020-01-01T00:00:00Z" }\n'
 

@@ -14,23 +14,28 @@ import shutil
 import subprocess
 import tarfile
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from rig.network import lines
-from rig.nodes import Node
-from rig.processes import clock_ahead
-from rig.product import lanternway, program, release, succeed
-from rig.waiting import now_ms, sleep_until, wait_for
-
-from .record_release import await_handovers, newest, period_of
-from .testnet import Testnet
+from . import testnet
+from .record_release import await_handovers, newest, period_of, succeed
+from .testnet import Node, Testnet, lines, sleep_until, wait_for
 
 LAST_RELEASE = os.environ.get("LANTERNWAY_0_4", "")
 needs_0_4 = pytest.mark.skipif(not LAST_RELEASE, reason="LANTERNWAY_0_4 is not set")
 FIXTURES = Path(__file__).parents[2] / "crates/authority/tests/fixtures"
 FENCE = ".this-authority-needs-release-0.5-or-later.pledge"
+
+
+@contextmanager
+def release(binary: str) -> Iterator[None]:
+    """Runs each command with this binary."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(testnet, "PRODUCT", binary)
+        yield
 
 
 def short_id(identity: str) -> str:
@@ -48,7 +53,7 @@ def was_lost(log: Path) -> bool:
 
 
 def upgrade(net: Testnet, node: Node) -> None:
-    node.command[0] = program()
+    node.command[0] = testnet.PRODUCT
     net.restart(node)
 
 
@@ -69,10 +74,13 @@ def unpack(earlier: str, folder: Path) -> None:
 
 def set_clocks(patch: pytest.MonkeyPatch, time_ms: int) -> None:
     """For this test, and each process that it starts."""
-    offset_s = (time_ms - now_ms()) // 1000 + 1
-    patch.setattr("rig.waiting.AHEAD_MS", offset_s * 1000)
-    for name, value in clock_ahead(offset_s).items():
-        patch.setenv(name, value)
+    true_ms = testnet.now_ms
+    offset_s = (time_ms - true_ms()) // 1000 + 1
+    patch.setattr(testnet, "now_ms", lambda: true_ms() + offset_s * 1000)
+    patch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+    patch.setenv("FAKETIME", f"{offset_s:+}")
+    patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    patch.setenv("FAKETIME_DISABLE_SHM", "1")
 
 
 @pytest.mark.parametrize("earlier", ["0.1", "0.2", "0.3"])
@@ -139,7 +147,7 @@ def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
 def start_agent(net: Testnet, name: str) -> None:
     """A relay that stays up, with the binary of the moment."""
     options = ["--network", net.network_file, "--dir", net.folder / name, "--listen", "127.0.0.1:0"]
-    net.start(name, "relay", *options, "--nickname", name)
+    net.spawn(name, [testnet.PRODUCT, "relay", *map(str, options), "--nickname", name])
 
 
 def flags_of(net: Testnet, file: bytes, nickname: str) -> str:
@@ -213,7 +221,7 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
 @needs_0_4
 @pytest.mark.parametrize("older", ["servers", "clients"])
 def test_clients_and_servers_of_0_4_and_this_release_work_together(bare: Testnet, older: str) -> None:
-    net, binaries = bare, (LAST_RELEASE, program())
+    net, binaries = bare, (LAST_RELEASE, testnet.PRODUCT)
     servers, clients = binaries if older == "servers" else binaries[::-1]
     with release(servers):
         net.up("--period", "6s", "--relays", "3000", "--caches", "4")
@@ -279,7 +287,7 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
 
     def refusal(node: Node) -> str:
         with release(LAST_RELEASE):
-            result = lanternway(*node.command[1:])
+            result = testnet.lanternway(*node.command[1:])
         assert result.returncode == 1
         return result.stderr
 

@@ -3,7 +3,7 @@
 #![no_main]
 
 use futures_util::FutureExt as _;
-use lanternway_codec::mirror::{Base, Folder, Head, Index, Publisher, Update, Want, update};
+use lanternway_codec::mirror::{Folder, Head, Index, Publisher, Update, Want, update};
 use lanternway_format::{Form, Period, binary};
 use lanternway_fuzz::{DOCUMENTS, OPEN};
 
@@ -41,10 +41,7 @@ fn run(input: &[u8]) {
         };
         let want = Want {
             trust: &OPEN.trust(),
-            base: base.map(|list| Base {
-                list,
-                floor: Period(0),
-            }),
+            base,
             form: Form::Map,
             wanted: Period(3),
             takes_stale: true,

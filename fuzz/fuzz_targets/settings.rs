@@ -38,10 +38,9 @@ fn run(input: &[u8]) {
     let _ = Keyring::new(path.parent().unwrap()).find_signer();
     let _ = lanternway_authority::Config::load(path);
     let _ = lanternway_cache::Config::load(path);
-    let _ = lanternway_relay::HostConfig::load(path);
 }
 
-fn seeds() -> [String; 8] {
+fn seeds() -> [String; 7] {
     [
         OPEN.network.file().to_toml(),
         keyring::handover_text(&OPEN.network, &handover(&OPEN).into()),
@@ -56,7 +55,6 @@ fn seeds() -> [String; 8] {
         .into(),
         CACHE.into(),
         AUTHORITY.into(),
-        RELAYS.into(),
     ]
 }
 
@@ -76,20 +74,6 @@ peer_listen = "localhost:2"
 reject = ["192.0.2.0/24", "2001:db8::/32", "XdxpngWW/Rh52hM2C5py6WjWdO8mQ7hfMbJFW1eR6rc"]
 recommended_versions = ["0.1.0"]
 params = { max-per-ipv4 = 4 }
-"#;
-
-const RELAYS: &str = r#"network = "n"
-data_dir = "d"
-status = "127.0.0.1:1"
-[defaults]
-contact = "nobody"
-family_key = "f"
-[relay.first]
-listen = "127.0.0.1:2"
-[relay.second]
-listen = "[::1]:3"
-address = "[::1]:4"
-probe_port = 3
 "#;
 
 libfuzzer_sys::fuzz_target!(init: lanternway_fuzz::seed("settings", seeds()), |input: &[u8]| run(input));

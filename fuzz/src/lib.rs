@@ -26,9 +26,6 @@ pub const SEATS: u8 = 4;
 /// A network in which the fuzzer holds every key.
 pub static OPEN: LazyLock<TestNetwork> = LazyLock::new(|| network(|_| true));
 
-/// One in which it holds none. Only here can a target check that nothing passes but what was signed.
-pub static CLOSED: LazyLock<TestNetwork> = LazyLock::new(|| network(|_| false));
-
 /// Runs servers only while an input is being tried.
 pub static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
@@ -96,7 +93,7 @@ pub fn network(is_open: impl Fn(u8) -> bool) -> TestNetwork {
     }
 }
 
-pub fn open_key(label: &str, number: u8) -> SecretKey {
+fn open_key(label: &str, number: u8) -> SecretKey {
     let mut seed = testing::key(label, number.into()).expose_seed();
     seed[..4].copy_from_slice(b"open");
     SecretKey::from_seed(seed)

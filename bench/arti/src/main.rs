@@ -111,10 +111,7 @@ fn compare<T, const N: usize>(
     downloads: [&str; N],
     arti: impl Fn([&str; N]) -> anyhow::Result<(MdConsensus, T)>,
 ) -> anyhow::Result<()> {
-    // A client's base came out of the decoder, whose entries share their texts. An imported one's don't.
-    let held = base.map(|base| decode_lean(None, &encode_lean(None, base)));
-    let held = held.transpose()?;
-    let base = held.as_ref();
+    let base = base.map(|base| &***base);
     let bytes = encode_lean(base, document);
     let rebuild = || decode_lean(base, &bytes);
     let compress = |text: &&str| zstd::encode_all(text.as_bytes(), ZSTD_LEVEL);

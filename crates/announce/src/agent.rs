@@ -30,7 +30,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest that it stays away when told to, since the reason may end sooner.
 const MAX_WAIT_PERIODS: u32 = 24;
-/// How many revisions it skips on the word of authorities that may be lying. It skips at most one in as many of those left.
+/// How many revisions it skips on the word of authorities that may be lying.
 const MAX_DOUBTFUL_STEP: u32 = 1024;
 
 type NoteReceipt = dyn Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync;
@@ -83,7 +83,7 @@ impl Agent {
             changes: description.changes(),
             signed: description
                 .get()
-                .sign_under(&network, key.certificate(), |statement| key.sign(statement)),
+                .sign_with(&network, |statement| key.sign(statement)),
             trust: Trust::new(network),
             seen: None,
             watched: None,
@@ -341,15 +341,9 @@ impl Agent {
                 return Err(error);
             }
         }
-        let step = conflicts[0].min(self.revision() + self.doubtful_step());
+        let step = conflicts[0].min(self.revision().saturating_add(MAX_DOUBTFUL_STEP));
         self.revise_above(vouched.unwrap_or(step).max(self.revision()));
         self.try_for_vouched(newest).await
-    }
-
-    /// A signing key has few revisions, and liars must not use them up within its life.
-    fn doubtful_step(&self) -> u32 {
-        let last = (self.key.certificate()).map_or(u32::MAX, |it| *it.revisions().end());
-        MAX_DOUBTFUL_STEP.min(last.saturating_sub(self.revision()) / MAX_DOUBTFUL_STEP)
     }
 
     /// Uploads a new onion key with what else stands, while the other changes must wait for room. Clients
@@ -493,7 +487,7 @@ impl Agent {
             descriptor.profile.extras = Default::default();
         }
         let sign = |statement: &_| self.key.sign(statement);
-        self.signed = descriptor.sign_under(self.trust.network(), self.key.certificate(), sign);
+        self.signed = descriptor.sign_with(self.trust.network(), sign);
     }
 }
 

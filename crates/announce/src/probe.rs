@@ -1,7 +1,6 @@
 //! Answers to the challenges by which authorities learn that a key is at an address.
 
 use std::convert::Infallible;
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +16,7 @@ use hyper_util::rt::TokioIo;
 use lanternway_format::{Network, PublicKey};
 use lanternway_net::accept::{self, PeerWait, Room};
 use lanternway_net::{probe, wire};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 use crate::{Description, Identity, ProbeLog};
 
@@ -63,32 +62,14 @@ impl Responder {
         };
         let mut reply = Response::new(Bytes::copy_from_slice(&self.key.sign(&statement).0));
         *reply.status_mut() = status;
-        if let Some(certificate) = self.key.certificate() {
-            let value = certificate.to_hex().try_into().expect("hexadecimal digits");
-            reply.headers_mut().insert(wire::CERTIFICATE, value);
-        }
         Some(reply)
     }
 
     /// Answers probes for ever. Dropping the future closes the listener and its connections.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
-        listen(|| listener.accept(), move |request| self.reply(request)).await
-    }
-
-    /// The same for many relays, on any number of listeners. They share one limit on connections.
-    pub async fn serve_all<A: Future<Output = Accepted>>(
-        accept: impl Fn() -> A,
-        lookup: impl Fn(&PublicKey) -> Option<Arc<Self>> + Send + Sync + 'static,
-    ) -> Infallible {
-        let reply = move |request: &Request<Incoming>| {
-            let (identity, _) = probe::parse_path(request.uri().path())?;
-            lookup(&identity)?.reply(request)
-        };
-        listen(accept, reply).await
+        listen(listener, move |request| self.reply(request)).await
     }
 }
-
-type Accepted = io::Result<(TcpStream, SocketAddr)>;
 
 /// The body of the reply to a request for `path`, if that is a probe of this key.
 ///
@@ -122,12 +103,11 @@ where
         let signature = answer(&network, &key, address, path)?;
         Some(Response::new(Bytes::copy_from_slice(&signature)))
     };
-    listen(|| listener.accept(), reply).await
+    listen(listener, reply).await
 }
 
-async fn listen<A, R>(accept: impl Fn() -> A, reply: R) -> Infallible
+async fn listen<R>(listener: TcpListener, reply: R) -> Infallible
 where
-    A: Future<Output = Accepted>,
     R: Fn(&Request<Incoming>) -> Option<Response<Bytes>> + Send + Sync + 'static,
 {
     let reply = Arc::new(reply);
@@ -149,7 +129,7 @@ where
         let connection = http.serve_connection(TokioIo::new(stream), service);
         async { drop(connection.await) }
     };
-    accept::run(room, accept, serve, |_| {}).await
+    accept::run(room, || listener.accept(), serve, |_| {}).await
 }
 
 fn header<'a, B>(request: &'a Request<B>, name: &HeaderName) -> Option<&'a str> {

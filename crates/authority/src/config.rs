@@ -1,6 +1,7 @@
 //! An authority's configuration file.
 
 mod params;
+mod patterns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,11 +10,12 @@ use std::{
 };
 
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Word, is_release};
-use lanternway_judge::{Patterns, Policy};
+use lanternway_format::{Profile, Word, is_release};
 use lanternway_merge::Settings;
 use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
+
+pub use patterns::{Pattern, Patterns};
 
 /// The content of the configuration file. Paths in it are relative to the file.
 ///
@@ -176,6 +178,23 @@ impl Config {
         }
     }
 
+    /// Finds a sanction that was meant for one of these relays, and misses it.
+    pub(crate) fn check_sanctions<'a>(
+        &self,
+        listed: impl Iterator<Item = &'a Profile> + Clone,
+    ) -> Result<(), String> {
+        let lists = [("reject", &self.reject), ("bad_exits", &self.bad_exits)];
+        for (list, patterns) in lists.into_iter().filter(|(_, it)| !it.is_unset()) {
+            if let Some(missed) = listed.clone().find(|it| patterns.miss_by_onion_key(it)) {
+                let (key, id) = (missed.onion_key, missed.identity.id());
+                return Err(format!(
+                    "`{list}` has the onion key {key}, and onion keys name no relay; the relay that states it has the id {id}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// The parameters that it sets, and that this release doesn't read.
     pub(crate) fn foreign_params(&self) -> impl Iterator<Item = &Word> {
         self.params
@@ -183,20 +202,7 @@ impl Config {
             .filter(|name| !params::is_known(name.as_str()))
     }
 
-    /// What it tells the judge. The measurements are in a file of their own.
-    pub(crate) fn policy(&self) -> Policy {
-        Policy {
-            max_unmeasured_weight: self.max_unmeasured_weight,
-            max_cache_capacity: self.max_cache_capacity,
-            reject: self.reject.clone(),
-            bad_exits: self.bad_exits.clone(),
-            pardoned: self.pardoned.clone(),
-            settings: self.settings(),
-            measurements: None,
-        }
-    }
-
-    fn settings(&self) -> Settings {
+    pub(crate) fn settings(&self) -> Settings {
         // Release 0.2 had one key for both lists, and its files keep their meaning.
         let (releases, others): (BTreeSet<_>, BTreeSet<_>) =
             (self.recommended_versions.iter().flatten().cloned()).partition(is_release);
@@ -238,24 +244,4 @@ fn is_top_level(key: &str) -> bool {
     let parsed =
         toml::Table::from_iter([(key.to_owned(), toml::Value::from(0))]).try_into::<Config>();
     !parsed.is_err_and(|error| error.message().starts_with("unknown field"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_of_the_operators_choices_reaches_the_judge() {
-        let text = "network = 'n'\nkeys = 'k'\ndata_dir = 'd'\nlisten = '[::1]:1'\npeer_listen = '[::1]:2'
-            max_unmeasured_weight = 3\nmax_cache_capacity = 4
-            reject = ['127.0.0.5']\nbad_exits = ['127.0.0.6']\npardoned = []\nparams = { seven = 7 }";
-        let config: Config = toml::from_str(text).unwrap();
-        let policy = config.policy();
-        assert_eq!(policy.max_unmeasured_weight, Some(3));
-        assert_eq!(policy.max_cache_capacity, Some(4));
-        assert_eq!(policy.reject, config.reject);
-        assert_eq!(policy.bad_exits, config.bad_exits);
-        assert_eq!(policy.pardoned, config.pardoned);
-        assert_eq!(policy.settings.params, config.params);
-    }
 }

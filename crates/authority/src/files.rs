@@ -17,9 +17,7 @@ use std::{
 
 use lanternway_files::{config::FileError, go_on, merge_order};
 use lanternway_format::{Body, MergeOrder, Period};
-use lanternway_judge::Policy;
 use lanternway_merge::plan_after;
-use lanternway_monitor::record::CONFIGURATION;
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -28,15 +26,15 @@ use self::{
     history::HistoryFile, keys::KeyFolder, network::NetworkFile, scanner::Scanner,
     version::LastRead,
 };
-use crate::{Config, inbox::Source, link::Links, state::State};
+use crate::{
+    Config, inbox::Source, judge::Policy, link::Links, record::CONFIGURATION, state::State,
+};
 
 pub struct Files {
     state: Arc<State>,
     links: Arc<Links>,
     config_file: PathBuf,
     started_with: Config,
-    /// The last good content of the configuration file.
-    config: Config,
     config_read: LastRead,
     network: NetworkFile,
     scanner: Scanner,
@@ -50,8 +48,8 @@ pub struct Files {
 
 impl Files {
     /// Reads the history and the bandwidth file, so that the first vote has them.
-    pub fn open(state: Arc<State>, links: Arc<Links>, config_file: &Path, config: &Config) -> Self {
-        let started_with = config.clone();
+    pub fn open(state: Arc<State>, links: Arc<Links>, config_file: &Path) -> Self {
+        let started_with = state.policy.borrow().config.clone();
         if let Err(error) = state.network.check_all_reachable() {
             warn!("{}: {error}", started_with.network.display());
         }
@@ -64,7 +62,6 @@ impl Files {
             network: NetworkFile::new(&started_with),
             history: HistoryFile::new(&started_with.data_dir),
             started_with,
-            config: config.clone(),
             config_read: LastRead::default(),
             scanner: Scanner::default(),
             checked_period: None,
@@ -95,12 +92,12 @@ impl Files {
         if is_config_new | self.poll_bandwidth(&mut policy) {
             self.state.policy.send_replace(Arc::new(policy));
         }
-        let names = self.check_peer_names();
+        let names = self.check_peer_names(&self.state.policy.borrow().config);
         self.state.record().note("peer addresses", names);
         let period = self.list.borrow().as_ref().map(|list| list.period);
         // It reads every entry.
         if std::mem::replace(&mut self.checked_period, period) != period || is_config_new {
-            let sanctions = self.check_sanctions();
+            let sanctions = self.check_sanctions(&self.state.policy.borrow().config);
             self.state.record().note("sanctions", sanctions);
         }
         self.network.poll(&self.state);
@@ -120,7 +117,7 @@ impl Files {
         let Some(config) = self.state.record().note(CONFIGURATION, loaded) else {
             return false;
         };
-        if config != self.config {
+        if config != policy.config {
             info!("took up the changed configuration");
         }
         for name in config.foreign_params() {
@@ -134,16 +131,12 @@ impl Files {
             );
         }
         self.links.set_addresses(config.peer_addresses.clone());
-        *policy = Policy {
-            measurements: policy.measurements.take(),
-            ..config.policy()
-        };
-        self.config = config;
+        policy.config = config;
         true
     }
 
     fn poll_bandwidth(&mut self, policy: &mut Policy) -> bool {
-        let path = self.config.bandwidth_file.as_deref();
+        let path = policy.config.bandwidth_file.as_deref();
         let outcome = self.scanner.poll(path, self.state.clock.now());
         let outcome = outcome.and_then(|()| self.check_coverage(path));
         self.state.record().note("bandwidth file", outcome);
@@ -168,13 +161,13 @@ impl Files {
     }
 
     /// Only an alert, since the name may be that of a member whose hand-over is still to come.
-    fn check_peer_names(&self) -> Result<(), FileError> {
+    fn check_peer_names(&self, config: &Config) -> Result<(), FileError> {
         let (network, list) = (&self.state.network, self.list.borrow().clone());
         let handovers = list.iter().flat_map(|body| &body.handovers);
         let members = network.founders().members().iter();
         let members = members.chain(handovers.map(|handover| &handover.member));
         let known: Vec<_> = members.map(|member| member.name.as_str()).collect();
-        let mut names = self.config.peer_addresses.keys();
+        let mut names = config.peer_addresses.keys();
         names
             .find(|name| !known.contains(&name.as_str()))
             .map_or(Ok(()), |name| {
@@ -186,11 +179,10 @@ impl Files {
     }
 
     /// Only an alert, since it takes the list to tell an onion key from any other.
-    fn check_sanctions(&self) -> Result<(), FileError> {
+    fn check_sanctions(&self, config: &Config) -> Result<(), FileError> {
         let list = self.list.borrow().clone();
         let profiles = list.iter().flat_map(|body| &body.entries);
-        let policy = self.state.policy.borrow().clone();
-        (policy.check_sanctions(profiles.map(|entry| &entry.profile)))
+        (config.check_sanctions(profiles.map(|entry| &entry.profile)))
             .map_err(|cause| FileError::new(&self.config_file, cause))
     }
 

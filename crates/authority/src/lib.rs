@@ -13,15 +13,22 @@
 
 #![warn(missing_docs)]
 
+mod allowance;
+mod cache_reading;
 mod committer;
 mod config;
 mod driver;
 mod error;
 mod files;
 mod inbox;
+pub mod judge;
 mod link;
+pub mod monitoring;
+mod overdue;
+mod prober;
 mod public;
-mod reply;
+pub mod record;
+mod recovery;
 mod start;
 mod state;
 mod store;
@@ -30,8 +37,7 @@ mod threads;
 mod transparency;
 mod uploads;
 
-pub use config::Config;
+pub use config::{Config, Pattern, Patterns};
 pub use error::Error;
-pub use lanternway_judge::{Pattern, Patterns};
 pub use start::{Context, honest, run};
 pub use transparency::LogFolder;

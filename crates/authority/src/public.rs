@@ -7,11 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
-use lanternway_monitor::Monitor;
 use lanternway_net::wire;
 use lanternway_server::text_reply;
 
-use crate::{testimony::Testimonies, transparency::Logs, uploads::Uploads};
+use crate::{monitoring::Monitor, testimony::Testimonies, transparency::Logs, uploads::Uploads};
 
 pub struct Routes {
     pub uploads: Arc<Uploads>,
@@ -59,10 +58,18 @@ impl Routes {
     async fn upload(&self, sender: IpAddr, descriptor: Bytes) -> Response<Bytes> {
         let reply = self.uploads.reply(sender, descriptor.clone()).await;
         if reply.status().is_client_error() {
-            self.monitor.add_refused_upload(&descriptor, reply.body());
+            let now = self.monitor.state.clock.now();
+            (self.monitor.refused_uploads).add(&descriptor, reply.body(), now);
         }
         reply
     }
+}
+
+pub fn binary_reply(body: impl Into<Bytes>) -> Response<Bytes> {
+    let mut reply = Response::new(body.into());
+    let binary = HeaderValue::from_static("application/octet-stream");
+    reply.headers_mut().insert(header::CONTENT_TYPE, binary);
+    reply
 }
 
 fn not_found() -> Response<Bytes> {

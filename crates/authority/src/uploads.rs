@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{inbox::Source, reply::binary_reply, state::State};
+use crate::{inbox::Source, public::binary_reply, state::State};
 
 /// The most uploads in the protocol's inbox. The protocol at once refuses those that their senders have
 /// no room for, so the rest wait only briefly, each on its own connection and in order.
@@ -147,16 +147,14 @@ mod tests {
     use lanternway_net::Clock;
 
     use super::*;
+    use crate::Config;
 
     #[tokio::test]
     async fn the_protocol_is_told_of_a_request_that_ends_unanswered() {
         let net = TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(60));
-        let state = State::new(
-            net.network,
-            net.signers[0].clone(),
-            Default::default(),
-            Clock::system(),
-        );
+        let port = "127.0.0.1:1".parse().unwrap();
+        let config = Config::new("n".into(), "k".into(), "d".into(), port, port);
+        let state = State::new(net.network, net.signers[0].clone(), config, Clock::system());
         let uploads = Uploads::new(state.clone());
         assert!(uploads.submit(None, Bytes::new()).now_or_never().is_none());
         let items = std::iter::from_fn(|| state.inbox.pop(Duration::ZERO).unwrap());

@@ -6,21 +6,24 @@ use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
-use lanternway_announce::{AddressError, Addresses, Agent, Description, Event, describe};
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Request, Response, StatusCode};
+use lanternway_announce::{
+    AddressError, Addresses, Agent, Description, Event, describe, probe::Responder,
+};
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
-use lanternway_net::{Clock, Endpoint, Meter};
+use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
-    Archive, ArchiveError, Checkup, Finding, Follower, Limits, Server, only_when_woken,
+    Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, only_when_woken,
+    text_reply,
 };
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::Config;
-use crate::cap::{Cap, Mode};
-use crate::routes::Routes;
 use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
@@ -61,68 +64,29 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
             );
         }
     }
-    let archive = Archive::open(&config.data_dir, &network, Clock::system())?;
-    archive.build_ahead();
-    let meter = Meter::default();
-    let cap = Cap::open(&config, network.schedule().length, meter.clone());
-    let cache = Cache {
-        config,
-        network,
-        archive,
-        meter,
-        cap,
-    };
-    let serve = async {
-        loop {
-            serve(&cache).await?;
-        }
-    };
-    tokio::select! {
-        failure = serve => failure,
-        Some(never) = only_when_woken(async { Some(cache.cap.as_ref()?.run().await) }) => Ok(never),
-    }
-}
-
-/// What outlasts a closing.
-struct Cache {
-    config: Config,
-    network: Arc<Network>,
-    archive: Archive,
-    meter: Meter,
-    cap: Option<Arc<Cap>>,
-}
-
-/// Returns only once a cap has closed the cache, and lets it open again.
-async fn serve(cache: &Cache) -> Result<(), CacheError> {
-    let Cache {
-        config,
-        network,
-        archive,
-        meter,
-        cap,
-    } = cache;
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     let sealing_key = lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?;
     let sealing_public = sealing_key.public();
-    let limits = limits(config, cap.as_deref());
+    let archive = Archive::open(&config.data_dir, &network, Clock::system())?;
+    archive.build_ahead();
+    let mut limits = Limits::default();
+    limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
     let listen = listen_address(&config.listen.to_string()).await;
     let listen = listen.map_err(|cause| CacheError::Resolve {
         endpoint: config.listen.clone(),
         cause,
     })?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let cannot_listen = |cause| CacheError::Listen {
-        address: listen,
-        cause,
-    };
     let server = Server::bind(listen, archive.clone(), limits)
-        .map_err(cannot_listen)?
-        .with_meter(meter.clone())
+        .map_err(|cause| CacheError::Listen {
+            address: listen,
+            cause,
+        })?
         .with_key(sealing_key)
         .with_cores(cores.min(USEFUL_CORES));
     tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
 
-    let addresses = public_addresses(network, config).await?;
+    let addresses = public_addresses(&network, &config).await?;
     let nickname = config
         .nickname
         .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
@@ -138,24 +102,19 @@ async fn serve(cache: &Cache) -> Result<(), CacheError> {
         gate: server.gate(),
         checkup: Checkup::new(server.metrics()),
         parts: Default::default(),
-        cap: cap.clone(),
         listing: Mutex::new(Listing::Untold(match &addresses {
             Ok(_) => Finding::good("it is asking to be listed"),
             Err(finding) => finding.clone(),
         })),
     });
-    let agent =
-        Agent::new(network.clone(), key, description.clone()).through(Arc::new(meter.clone()));
-    let (probes, probe_log) = (agent.responder(), agent.probe_log());
+    let agent = Agent::new(network.clone(), key, description.clone());
+    let probes = agent.responder();
     let announce = async {
         let Ok(addresses) = addresses.inspect_err(Finding::log) else {
             return pending().await;
         };
         let report = |event: Event<'_>| {
-            // The agent would complain of what a rest is meant to do.
-            if !cap.as_ref().is_some_and(|cap| cap.is_away()) {
-                event.log();
-            }
+            event.log();
             status.note(&event);
             ControlFlow::Continue(())
         };
@@ -169,55 +128,24 @@ async fn serve(cache: &Cache) -> Result<(), CacheError> {
         archive.clone(),
         server.gate(),
         description.address().or(Some(listen)),
-    )
-    .with_meter(meter.clone());
-    let routes = Arc::new(Routes {
+    );
+    let routes = Routes {
         status: status.clone(),
         probes,
         metrics: server.metrics(),
-    });
-    let closed = async {
-        let Some(cap) = cap else {
-            return pending().await;
-        };
-        tokio::select! {
-            never = cap.steer(&probe_log) => match never {},
-            () = cap.until(|mode| mode == Mode::Closed) => cap,
-        }
     };
     let upkeep = async {
         tokio::select! {
             never = follower.run() => never,
             never = announce => never,
-            never = check_up(network, &status) => never,
-            never = status.parts.run(archive) => never,
+            never = check_up(&network, &status) => never,
+            never = status.parts.run(&archive) => never,
             never = status.log_changes() => never,
         }
     };
-    let open = routes.clone();
-    let cap = tokio::select! {
-        // First, so that a cache that starts at rest answers no probe.
-        biased;
-        cap = only_when_woken(closed) => cap,
-        never = only_when_woken(upkeep) => match never {},
-        never = server.serve(move |request| ready(open.reply(&request))) => match never {},
-    };
-    let listener = TcpListener::bind(listen).await.map_err(cannot_listen)?;
     tokio::select! {
-        never = routes.serve_closed(listener, cap, meter) => match never {},
-        () = cap.until(|mode| mode != Mode::Closed) => Ok(()),
-    }
-}
-
-fn limits(config: &Config, cap: Option<&Cap>) -> Limits {
-    let wanted = config.capacity.unwrap_or(Limits::default().capacity_kb_s);
-    let capacity_kb_s = cap.map_or(wanted, |cap| wanted.min(cap.most_capacity_kb_s()));
-    if capacity_kb_s < wanted {
-        tracing::info!("`monthly_traffic` limits its capacity to {capacity_kb_s} kB/s");
-    }
-    Limits {
-        capacity_kb_s,
-        ..Limits::default()
+        never = server.serve(move |request| ready(routes.reply(&request))) => Ok(never),
+        never = only_when_woken(upkeep) => Ok(never),
     }
 }
 
@@ -261,4 +189,33 @@ async fn public_addresses(
         )))),
         Err(error) => Err(CacheError::Address(error)),
     }
+}
+
+struct Routes {
+    status: Arc<Status>,
+    probes: Responder,
+    metrics: Arc<Metrics>,
+}
+
+impl Routes {
+    fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
+        match request.uri().path() {
+            "/" => typed("text/html; charset=utf-8", self.status.page()),
+            wire::HEALTH_PATH => match self.status.health() {
+                (true, text) => text_reply(StatusCode::OK, text),
+                (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
+            },
+            wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
+            _ => self.probes.reply(request).unwrap_or_else(|| {
+                text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache")
+            }),
+        }
+    }
+}
+
+fn typed(media_type: &'static str, body: String) -> Response<Bytes> {
+    let mut reply = Response::new(body.into());
+    let media_type = HeaderValue::from_static(media_type);
+    reply.headers_mut().insert(CONTENT_TYPE, media_type);
+    reply
 }

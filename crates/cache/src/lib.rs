@@ -3,12 +3,9 @@
 
 #![warn(missing_docs)]
 
-mod cap;
 mod config;
 mod daemon;
-mod page;
 mod parts_check;
-mod routes;
 mod status;
 
 pub use config::Config;

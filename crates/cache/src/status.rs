@@ -6,13 +6,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use lanternway_announce::{Description, Event};
 use lanternway_format::{Document, Flags, Period, Timestamp};
 use lanternway_server::{Archive, Checkup, Finding, Gate};
+use maud::{DOCTYPE, PreEscaped, html};
 
-use crate::cap::{Cap, Mode};
 use crate::parts_check::PartsCheck;
 
 const USABLE: Flags = Flags::RUNNING.union(Flags::VALID);
 
-pub(crate) const CLOSED: &str = "closed, to keep within its monthly cap on traffic";
+/// The page loads itself again every half period, within these bounds.
+const MIN_REFRESH_S: u64 = 5;
+const MAX_REFRESH_S: u64 = 60;
 
 pub(crate) struct Status {
     pub(crate) network_name: String,
@@ -22,7 +24,6 @@ pub(crate) struct Status {
     pub(crate) checkup: Arc<Checkup>,
     pub(crate) listing: Mutex<Listing>,
     pub(crate) parts: PartsCheck,
-    pub(crate) cap: Option<Arc<Cap>>,
 }
 
 /// What its uploads and the documents since have shown.
@@ -81,16 +82,69 @@ impl Status {
         (can_serve, lines.collect::<Vec<_>>().join("\n"))
     }
 
-    pub(crate) fn is_closed(&self) -> bool {
-        self.cap
-            .as_ref()
-            .is_some_and(|it| it.mode() == Mode::Closed)
+    /// It has no script, and `maud` escapes every value that is put in it.
+    pub(crate) fn page(&self) -> String {
+        let profile = self.description.get().profile;
+        let mut topics = vec![("Document", vec![self.current().1])];
+        topics.extend(self.other_findings());
+        let findings = topics.iter().flat_map(|(_, findings)| findings);
+        let (class, verdict) = match findings.filter(|finding| !finding.is_good).count() {
+            0 => ("good", "Nothing needs attention.".into()),
+            1 => ("bad", "1 thing needs attention.".into()),
+            count => ("bad", format!("{count} things need attention.")),
+        };
+        let half_period_s = self.archive.schedule().length.as_secs() / 2;
+        let refresh_s = half_period_s.clamp(MIN_REFRESH_S, MAX_REFRESH_S);
+        // A browser shows the old page for as long as the next one doesn't come.
+        let expiry = format!("--expiry: {}s", 2 * refresh_s);
+        let now = Timestamp::from_secs(self.archive.now().as_secs());
+        let page = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    meta http-equiv="refresh" content=(refresh_s);
+                    title { (profile.nickname) " · " (self.network_name) " cache" }
+                    link rel="icon" href="data:,";
+                    style { (PreEscaped(include_str!("style.css"))) }
+                }
+                body style=(expiry) {
+                    h1 { (profile.nickname) }
+                    p.note {
+                        "A directory cache of the network " (self.network_name) ". It passes on "
+                        "the signed list of relays, and carries nobody's traffic."
+                    }
+                    div #headline {
+                        p #verdict .(class) { (verdict) }
+                        p #lost .bad { "This cache doesn't answer. What follows is out of date." }
+                    }
+                    p #seen .note { "As seen at " (now) "." }
+                    @for (topic, findings) in &topics {
+                        h2 { (topic) }
+                        ul {
+                            @for Finding { is_good, text } in findings {
+                                @if *is_good { li { (text) } }
+                                @else { li.bad { strong { "Problem: " } (text) } }
+                            }
+                        }
+                    }
+                    h2 { "Keys" }
+                    ul {
+                        li { "Identity" br; code { (profile.identity) } }
+                        li { "Sealing key" br; code { (profile.onion_key) } }
+                    }
+                    p.note {
+                        a href="/v1/document" { "The list in use" } " · "
+                        a href="/health" { "Health" } " · " a href="/metrics" { "Metrics" }
+                    }
+                }
+            }
+        };
+        page.into_string()
     }
 
-    pub(crate) fn current(&self) -> (bool, Finding) {
-        if self.is_closed() {
-            return (false, Finding::bad(CLOSED));
-        }
+    fn current(&self) -> (bool, Finding) {
         if !self.gate.is_open() || self.archive.lacks_document_in_use() {
             return (false, Finding::bad("catching up"));
         }
@@ -121,12 +175,7 @@ impl Status {
         }
     }
 
-    fn listing_findings(&self) -> Vec<Finding> {
-        if self.cap.as_ref().is_some_and(|cap| cap.is_away()) {
-            return vec![Finding::good(
-                "it stays out of the list while it rests, and is back within three periods after that",
-            )];
-        }
+    fn other_findings(&self) -> Vec<(&'static str, Vec<Finding>)> {
         let listing = self.listing().clone();
         let told = match listing {
             Listing::Untold(finding) => Some(finding),
@@ -147,24 +196,15 @@ impl Status {
                     .map(|it| it.as_of(age)),
             );
         }
-        listing
-    }
-
-    pub(crate) fn other_findings(&self) -> Vec<(&'static str, Vec<Finding>)> {
-        let traffic = self.cap.as_ref().map(|cap| ("Traffic", cap.findings()));
-        if self.is_closed() {
-            return Vec::from_iter(traffic);
-        }
         let mut reach = self.checkup.reach();
         if reach.is_empty() {
             reach.push(Finding::good("no address has been checked"));
         }
         let mut topics = vec![
-            ("Listing", self.listing_findings()),
+            ("Listing", listing),
             ("Reach", reach),
             ("Load", vec![self.checkup.served()]),
         ];
-        topics.extend(traffic);
         if self.archive.has_write_failed() {
             let text = "it can't store documents, so clients that are behind get whole snapshots; its log has the cause";
             topics.push(("Disk", vec![Finding::bad(text)]));

@@ -19,8 +19,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
-#[path = "daemon/cap.rs"]
-mod cap;
 #[allow(dead_code, reason = "the server's own tests use the rest")]
 #[path = "../../server/tests/api/support.rs"]
 mod support;
@@ -190,7 +188,6 @@ async fn an_empty_cache_fetches_the_history_and_then_follows() {
 }
 
 #[tokio::test]
-#[ignore = "long"]
 async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
     let address = free_address();
     let test = network(10, address, &[]);
@@ -218,7 +215,6 @@ async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
 }
 
 #[tokio::test]
-#[ignore = "long"]
 async fn with_the_authorities_down_a_cache_serves_the_last_document_that_any_cache_has() {
     let (ahead, behind) = (free_address(), free_address());
     let test = network(10, "127.0.0.1:1".parse().unwrap(), &[ahead, behind]);
@@ -339,7 +335,6 @@ async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each()
 }
 
 #[tokio::test]
-#[ignore = "long"]
 async fn a_port_in_use_is_named() {
     let taken = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (folder, address) = (TempDir::new().unwrap(), taken.local_addr().unwrap());
@@ -370,7 +365,6 @@ fn a_mistake_in_the_configuration_names_its_line_and_key() {
 }
 
 #[tokio::test]
-#[ignore = "long"]
 async fn a_cache_passes_over_a_document_from_the_far_future() {
     let (honest, misled) = (
         free_address(),
@@ -498,7 +492,6 @@ async fn a_listed_cache_says_if_it_fails_its_test_downloads() {
 }
 
 #[tokio::test]
-#[ignore = "long"]
 async fn a_cache_says_how_old_its_word_of_the_probes_is() {
     let reached = "it is listed in period 2, and the authorities' probes reached it";
     for (current, line) in [
@@ -526,7 +519,6 @@ async fn a_cache_says_how_old_its_word_of_the_probes_is() {
 }
 
 #[tokio::test]
-#[ignore = "long"]
 async fn a_cache_is_not_well_while_the_list_in_use_keeps_clients_away() {
     use lanternway_format::Flags;
     for (flags, lack) in [(Flags::VALID, "Running"), (Flags::RUNNING, "Valid")] {

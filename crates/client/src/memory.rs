@@ -1,6 +1,6 @@
 //! What a client keeps besides its documents.
 
-use lanternway_format::{DocumentId, Period, binary};
+use lanternway_format::{Period, binary};
 use serde::{Deserialize, Serialize};
 
 use crate::path_guards::PathGuards;
@@ -35,17 +35,6 @@ impl Base {
             Self::Earlier(base) => Some(period) <= base,
         }
     }
-}
-
-/// The content of the state folder's file `bucket`.
-///
-/// A base stays in the bucket of its first request. Otherwise a mirror that withheld lists would see in which period
-/// the client crossed a bucket's edge, and so learn the period held.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Bucket {
-    pub base: DocumentId,
-    /// `None` once a mirror's deltas have failed. The client then asks as a new one does.
-    pub floor: Option<Period>,
 }
 
 /// Whether two values are the same in all that the file `guards` has of them.

@@ -1,26 +1,27 @@
 //! Files that only programs write, with a checksum, so that damage is never taken for content.
 
-mod layout;
-
 use std::path::{Path, PathBuf};
 
-use lanternway_format::binary;
+use lanternway_format::{Digest, binary};
 
 use crate::config::{self, FileError};
 use crate::fs;
-pub use layout::Layout;
+
+/// The first line.
+pub const MAGIC: &[u8] = b"lanternway checked 1\n";
 
 /// What [`wrap`] adds.
-pub const OVERHEAD_BYTES: usize = Layout::RECORD.overhead_bytes();
+pub const OVERHEAD_BYTES: usize = MAGIC.len() + size_of::<Digest>();
 
-/// The bytes of a file with the [usual layout](Layout::RECORD).
+/// A first line, the content, and the content's SHA-256.
 pub fn wrap(content: &[u8]) -> Vec<u8> {
-    Layout::RECORD.wrap(content)
+    [MAGIC, content, &Digest::of(content).0].concat()
 }
 
 /// The content that [`wrap`] was given, or `None` if the bytes are damaged.
 pub fn content(bytes: &[u8]) -> Option<&[u8]> {
-    Layout::RECORD.content(bytes)
+    let (content, checksum) = bytes.strip_prefix(MAGIC)?.split_last_chunk()?;
+    (Digest::of(content) == Digest(*checksum)).then_some(content)
 }
 
 /// Whether this is a bare record, as release 0.1 stored them. No single flipped bit turns the

@@ -38,7 +38,7 @@ impl Draft {
     ) -> Result<Self, FileError> {
         let path = new_path(target);
         let write = || -> io::Result<Self> {
-            let mut file = File::create_new(&path).map_err(with_advice)?;
+            let mut file = File::create_new(&path)?;
             let target = target.to_owned();
             let draft = Self {
                 path,
@@ -128,7 +128,7 @@ impl Draft {
             match changed {
                 Err(_) if self.is_cancelled() => return Ok(false),
                 Err(error) if is_removal && error.kind() == io::ErrorKind::NotFound => {}
-                changed => changed.map_err(with_advice)?,
+                changed => changed?,
             }
             // Windows can't open a folder as a file.
             #[cfg(unix)]
@@ -143,20 +143,6 @@ impl Drop for Draft {
     fn drop(&mut self) {
         discard(&self.path);
     }
-}
-
-/// Writing in place would work, but a reader or a crash could then meet half a file.
-fn with_advice(error: io::Error) -> io::Error {
-    let advice = match error.kind() {
-        io::ErrorKind::ResourceBusy => {
-            "a mounted file can't be replaced, so mount its folder instead"
-        }
-        io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem => {
-            "it is replaced whole, so its folder must be writable (in a container, mount the folder)"
-        }
-        _ => return error,
-    };
-    io::Error::new(error.kind(), format!("{error}; {advice}"))
 }
 
 /// Gives a draft the owner and permissions of its target.

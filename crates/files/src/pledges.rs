@@ -1,12 +1,14 @@
-//! Reads the records that an authority keeps in its key folder. Each file holds its record
-//! [twice](crate::checked::Layout::PLEDGE).
+//! Reads the records that an authority keeps in its key folder. Each file holds its record twice.
 
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-use crate::config::{self, FileError};
+use crate::{
+    checked,
+    config::{self, FileError},
+};
 
 /// What follows a record's key in its file's name.
 pub const SUFFIX: &str = ".pledge";
@@ -32,4 +34,17 @@ pub fn files(folder: &Path) -> Result<Vec<(String, PathBuf, Vec<u8>)>, FileError
         }
     }
     Ok(files)
+}
+
+/// The record in a copy that is whole. Damage may have changed the file's length, so the two needn't meet
+/// in the middle. They meet where the second one's first line begins, or what is left of it.
+pub fn whole_copy(file: &[u8]) -> Option<&[u8]> {
+    let may_begin_copy = |at: &usize| {
+        let rest = &file[*at..];
+        rest.starts_with(checked::MAGIC) || checked::MAGIC.starts_with(rest)
+    };
+    let mut meetings = [file.len() / 2]
+        .into_iter()
+        .chain((0..=file.len()).filter(may_begin_copy));
+    meetings.find_map(|at| checked::content(&file[..at]).or_else(|| checked::content(&file[at..])))
 }

@@ -22,24 +22,22 @@ pub fn create_secret(path: &Path, content: &[u8]) -> Result<(), FileError> {
     create(path, content, Owner::Folders)
 }
 
-/// As [`write_atomically`](crate::config::write_atomically), for a file that only its owner can read.
-pub fn replace_secret(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let replace = || -> io::Result<()> {
-        filled(path, content, Owner::Folders)?.persist(path)?;
-        File::open(folder_of(path))?.sync_all()
-    };
-    replace().map_err(|error| FileError::new(path, error))
-}
-
 enum Owner {
     Folders,
     Caller,
 }
 
 fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
+    let folder = folder_of(path);
     let create = || -> io::Result<()> {
-        filled(path, content, owner)?.persist_noclobber(path)?;
-        File::open(folder_of(path))?.sync_all()
+        let mut file = beside(path)?;
+        if let Owner::Folders = owner {
+            give_to_owner(file.as_file(), &fs::metadata(folder)?)?;
+        }
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(folder)?.sync_all()
     };
     create().map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => {
@@ -47,16 +45,6 @@ fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
         }
         _ => FileError::new(path, error),
     })
-}
-
-fn filled(path: &Path, content: &[u8], owner: Owner) -> io::Result<tempfile::NamedTempFile> {
-    let mut file = beside(path)?;
-    if let Owner::Folders = owner {
-        give_to_owner(file.as_file(), &fs::metadata(folder_of(path))?)?;
-    }
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    Ok(file)
 }
 
 /// A private file with the name of a draft for `path`, so that what a kill leaves is cleared away.

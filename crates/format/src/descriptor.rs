@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Capabilities, Digest, Entry, Extras, Height, MAX_DESCRIPTOR_BYTES, Network, Period, Profile,
-    PublicKey, Purpose, RelayCertificate, RelayCertificateError, SecretKey, Signature, Statement,
-    Timestamp,
+    PublicKey, Purpose, SecretKey, Signature, Statement, Timestamp,
     binary::{self, BinaryError},
     descriptor_v1::DescriptorV1,
     keys::verify_all_by_zip_215,
@@ -18,8 +17,6 @@ use crate::{
 const VERSION: u8 = 2;
 /// That of one which ends with [`Extras`]. One without any keeps the version that release 0.4 reads.
 const EXTRAS_VERSION: u8 = 3;
-/// That of one which a signing key signs, and which ends with any extras and that key's certificate.
-const CERTIFIED_VERSION: u8 = 4;
 
 /// A relay's or cache's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +35,7 @@ impl Descriptor {
     /// Puts the relay in the family of this key.
     pub fn join_family(&mut self, network: &Network, family: &SecretKey) {
         self.profile.family = Some(family.public());
-        self.family_proof =
-            Some(family.sign(&Self::family_statement(network, self.profile.identity)));
+        self.family_proof = Some(family.sign(&self.family_statement(network)));
     }
 
     /// Signs it with the key of `profile.identity`.
@@ -53,24 +49,15 @@ impl Descriptor {
         network: &Network,
         sign: impl FnOnce(&Statement) -> Signature,
     ) -> SignedDescriptor {
-        self.sign_under(network, None, sign)
-    }
-
-    /// [`sign_with`](Self::sign_with) the key of `certificate`, if there is one.
-    pub fn sign_under(
-        self,
-        network: &Network,
-        certificate: Option<RelayCertificate>,
-        sign: impl FnOnce(&Statement) -> Signature,
-    ) -> SignedDescriptor {
         let extras = &self.profile.extras;
-        let spelled = || (extras.capabilities(), extras.second_key());
-        let content = match certificate {
-            Some(certificate) => {
-                binary::encode(&(CERTIFIED_VERSION, &self, spelled(), certificate))
-            }
-            None if extras.is_empty() => binary::encode(&(VERSION, &self)),
-            None => binary::encode(&(EXTRAS_VERSION, &self, spelled())),
+        let content = match extras.is_empty() {
+            true => binary::encode(&(VERSION, &self)),
+            false => binary::encode(&(
+                EXTRAS_VERSION,
+                &self,
+                extras.capabilities(),
+                extras.second_key(),
+            )),
         };
         let digest = Digest::of(&content);
         let signature = sign(&network.statement(Purpose::Descriptor, Period(0), digest));
@@ -79,13 +66,11 @@ impl Descriptor {
             bytes: [&content[..], &signature.0].concat().into(),
             digest,
             signature,
-            certificate: certificate.map(Box::new),
         }
     }
 
-    /// What a family key signs to admit the relay of this identity.
-    pub fn family_statement(network: &Network, identity: PublicKey) -> Statement {
-        network.statement(Purpose::Family, Period(0), Digest(identity.0))
+    fn family_statement(&self, network: &Network) -> Statement {
+        network.statement(Purpose::Family, Period(0), Digest(self.profile.identity.0))
     }
 }
 
@@ -96,7 +81,6 @@ pub struct SignedDescriptor {
     bytes: Bytes,
     digest: Digest,
     signature: Signature,
-    certificate: Option<Box<RelayCertificate>>,
 }
 
 impl SignedDescriptor {
@@ -108,9 +92,8 @@ impl SignedDescriptor {
         let (content, signature) = bytes
             .split_last_chunk()
             .ok_or(DescriptorError::TooShort(bytes.len()))?;
-        let (descriptor, certificate) = decode(content, Spelling::Unknown, bytes.len())?;
+        let descriptor = decode(content, Spelling::Unknown, bytes.len())?;
         Ok(Self {
-            certificate,
             descriptor,
             digest: Digest::of(content),
             signature: Signature(*signature),
@@ -122,17 +105,15 @@ impl SignedDescriptor {
     /// Those who accepted it have checked its signature and its spelling. Its signature is left blank.
     pub fn from_certificate(content: &[u8], digest: Digest) -> Result<Self, DescriptorError> {
         let signature = Signature([0; 64]);
-        let (descriptor, certificate) = decode(content, Spelling::Checked, content.len())?;
         Ok(Self {
-            descriptor,
-            certificate,
+            descriptor: decode(content, Spelling::Checked, content.len())?,
             bytes: [content, &signature.0].concat().into(),
             digest,
             signature,
         })
     }
 
-    /// Checks its signature, its family's consent, and who signed any [certificate](Self::certificate).
+    /// Checks its signature and its family's consent.
     pub fn verify(&self, network: &Network) -> Result<(), DescriptorError> {
         match self.claims(network) {
             Some(claims) if verify_all_by_zip_215(&claims) => Ok(()),
@@ -168,30 +149,20 @@ impl SignedDescriptor {
             family_proof,
             ..
         } = &self.descriptor;
-        let signer = self.certificate().map_or(profile.identity, |it| it.key);
+        let mut keys = [profile.identity].into_iter().chain(profile.family);
+        if keys.any(|key| key.has_small_order()) {
+            return None;
+        }
         let statement = network.statement(Purpose::Descriptor, Period(0), self.digest);
-        let mut claims = vec![(signer, statement, self.signature)];
-        if let Some(certificate) = self.certificate() {
-            claims.push((
-                profile.identity,
-                certificate.statement(network),
-                certificate.signature,
-            ));
-        }
+        let own = (profile.identity, statement, self.signature);
         match (profile.family, family_proof) {
-            (None, None) => {}
-            (Some(family), Some(proof)) => {
-                let statement = Descriptor::family_statement(network, profile.identity);
-                claims.push((family, statement, *proof));
-            }
-            _ => return None,
+            (None, None) => Some(vec![own]),
+            (Some(family), Some(proof)) => Some(vec![
+                own,
+                (family, self.descriptor.family_statement(network), *proof),
+            ]),
+            _ => None,
         }
-        (!claims.iter().any(|(key, ..)| key.has_small_order())).then_some(claims)
-    }
-
-    /// That of the key which signed it, if that isn't the identity key.
-    pub fn certificate(&self) -> Option<&RelayCertificate> {
-        self.certificate.as_deref()
     }
 
     /// What it says.
@@ -239,30 +210,20 @@ enum Spelling {
     Checked,
 }
 
-fn decode(
-    content: &[u8],
-    spelling: Spelling,
-    bytes: usize,
-) -> Result<(Descriptor, Option<Box<RelayCertificate>>), DescriptorError> {
-    let joined = |(mut descriptor, capabilities, key): (Descriptor, Capabilities, _)| {
-        descriptor.profile.extras = Extras::new(&capabilities, key);
-        descriptor
-    };
+fn decode(content: &[u8], spelling: Spelling, bytes: usize) -> Result<Descriptor, DescriptorError> {
     match content {
         [] => Err(DescriptorError::TooShort(bytes)),
-        [VERSION, rest @ ..] => Ok((decode_exactly(rest, spelling)?, None)),
+        [VERSION, rest @ ..] => decode_exactly(rest, spelling),
         [EXTRAS_VERSION, rest @ ..] => {
-            let descriptor = joined(decode_exactly(rest, spelling)?);
+            let (mut descriptor, capabilities, key): (Descriptor, Capabilities, _) =
+                decode_exactly(rest, spelling)?;
+            descriptor.profile.extras = Extras::new(&capabilities, key);
             match descriptor.profile.extras.is_empty() {
                 true => Err(DescriptorError::Spelling),
-                false => Ok((descriptor, None)),
+                false => Ok(descriptor),
             }
         }
-        [CERTIFIED_VERSION, rest @ ..] => {
-            let (parts, certificate) = decode_exactly(rest, spelling)?;
-            Ok((joined(parts), Some(certificate)))
-        }
-        [1, rest @ ..] => Ok((decode_exactly::<DescriptorV1>(rest, spelling)?.into(), None)),
+        [1, rest @ ..] => decode_exactly::<DescriptorV1>(rest, spelling).map(Into::into),
         [version, ..] => Err(DescriptorError::Version(*version)),
     }
 }
@@ -286,9 +247,7 @@ pub enum DescriptorError {
     TooLarge(usize),
     #[error("the descriptor has {0} bytes, too few to hold a signature")]
     TooShort(usize),
-    #[error(
-        "the descriptor has format version {0}, and this release reads 1 to {CERTIFIED_VERSION}"
-    )]
+    #[error("the descriptor has format version {0}, and this release reads 1 to {EXTRAS_VERSION}")]
     Version(u8),
     #[error(
         "the descriptor has format version 1, which is no longer taken; upgrade the agent from release 0.1"
@@ -296,8 +255,6 @@ pub enum DescriptorError {
     Outdated,
     #[error("this network uses merge version {0}, which lists no capabilities or second key")]
     NoExtras(u32),
-    #[error(transparent)]
-    Certificate(#[from] RelayCertificateError),
     #[error("the descriptor can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error("the descriptor is not in its one allowed encoding")]

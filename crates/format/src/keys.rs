@@ -96,8 +96,6 @@ pub enum Purpose {
     Testimony,
     /// An authority says that it held a certificate while its keys still proved it.
     Renewal,
-    /// A relay's identity key certifies a signing key.
-    RelayCertificate,
 }
 
 impl Purpose {
@@ -127,7 +125,6 @@ impl Purpose {
             Self::Introduction => "introduction",
             Self::Testimony => "testimony",
             Self::Renewal => "renewal",
-            Self::RelayCertificate => "relay-certificate",
         }
     }
 }

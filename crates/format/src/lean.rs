@@ -19,7 +19,7 @@ pub type LeanBody = Body<LeanEntry>;
 ///
 /// It dereferences to [its other fields](LeanFields), which seldom change, and which clones share until one is written
 /// to. So a list that follows another takes 16 bytes for an entry, even with a new weight. See
-/// `journal/bugs/clients/a-client-holds-one-copy-of-an-entry.md` and `journal/speed/a-new-weight-copies-nothing.md`.
+/// `journal/a-client-holds-one-copy-of-an-entry.md` and `journal/a-new-weight-copies-nothing.md`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeanEntry {
     /// Relay or cache.
@@ -124,10 +124,9 @@ impl LeanEntry {
     /// branches on each would wait for them one at a time. Loads that nothing depends on wait together.
     #[inline]
     pub fn preload(&self) {
-        // The two texts keep their lengths behind their pointers, so this loads them too.
-        let texts = (self.policy.as_str().len() ^ self.version.as_str().len()) as u8;
+        let policy = self.policy.as_str().as_ptr().addr() as u8;
         std::hint::black_box(
-            texts ^ self.id.0[0] ^ self.onion_key.0[16] ^ u8::from(self.family.is_some()),
+            policy ^ self.id.0[0] ^ self.onion_key.0[16] ^ u8::from(self.family.is_some()),
         );
     }
 

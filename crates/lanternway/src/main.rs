@@ -10,7 +10,6 @@ mod node;
 mod operator;
 mod output;
 mod relay;
-mod scan;
 mod signals;
 mod spool;
 mod up;
@@ -52,12 +51,6 @@ enum Command {
     /// Get a relay listed: make its keys, answer probes, upload, and check the receipt
     #[command(after_help = relay::EXAMPLE)]
     Relay(relay::Options),
-    /// Measure the relays through the network's router, and keep an authority's bandwidth file
-    #[command(after_help = scan::EXAMPLE)]
-    Scan(scan::Options),
-    /// Make relays' identities on an offline machine, and renew their signing keys there
-    #[command(subcommand, after_help = relay::keys::EXAMPLE)]
-    RelayKeys(relay::keys::Command),
     #[command(flatten)]
     Operator(operator::Command),
     #[command(flatten)]
@@ -73,7 +66,7 @@ impl Command {
     /// run for its result, and waits for the reader.
     fn serves_others(&self) -> bool {
         match self {
-            Self::Node(_) | Self::Up(_) | Self::Archive(_) | Self::Scan(_) => true,
+            Self::Node(_) | Self::Up(_) | Self::Archive(_) => true,
             Self::Mirror(options) => !options.once,
             Self::Relay(options) => options.runs_until_stopped(),
             _ => false,
@@ -116,12 +109,9 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Node(node::Command::Authority { .. } | node::Command::Cache { .. })
             | Command::Client(_)
             | Command::Mirror(_)
-            | Command::Relay(_)
     ) {
         lanternway_allocator::return_freed_memory_at_once();
     }
-    let follows = matches!(command, Command::Client(client::Command::Follow(_)));
-    signals::install(follows || command.serves_others())?;
     if command.serves_others() {
         spool::start()?;
     }
@@ -133,8 +123,6 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             Command::Archive(options) => archive::run(options, output).await,
             Command::Mirror(options) => mirror::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
-            Command::Scan(options) => scan::run(options, output).await,
-            Command::RelayKeys(command) => relay::keys::run(command, output),
             Command::Operator(command) => operator::run(command, output),
             Command::Client(command) => client::run(command, output).await,
             Command::Inspect(command) => inspect::run(command, output).await,

@@ -1,8 +1,5 @@
 //! `lanternway relay`: a relay's directory agent.
 
-mod host;
-pub mod keys;
-
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,54 +7,26 @@ use anyhow::ensure;
 use clap::{ArgGroup, Args};
 use lanternway_format::{Capabilities, Contact, ExitPolicy, Fingerprint, Nickname, Standing, Word};
 use lanternway_net::Endpoint;
-use lanternway_relay::{HostConfig, Outcome, RelayConfig, Settings};
+use lanternway_relay::{Outcome, Relay, Settings};
 use serde_json::json;
 
 use crate::output::{Output, remark};
 use crate::signals;
 
-pub const EXAMPLE: &str = "Examples:
-  lanternway relay --network demo/network.toml --dir my-relay --listen 127.0.0.1:9001 --once
-  lanternway relay --config /etc/lanternway/relays.toml";
-
-const OF_ONE_RELAY: [&str; 18] = [
-    "network",
-    "dir",
-    "listen",
-    "addresses",
-    "probe_port",
-    "identity_key",
-    "onion_key",
-    "second_key",
-    "capabilities",
-    "relay_version",
-    "contact",
-    "nickname",
-    "bandwidth",
-    "exit_policy",
-    "family_key",
-    "authority",
-    "ending",
-    "timeout",
-];
+pub const EXAMPLE: &str = "Example:
+  lanternway relay --network demo/network.toml --dir my-relay --listen 127.0.0.1:9001 --once";
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("ending").args(["once", "leave", "retire"])))]
 pub struct Options {
-    /// Run all the relays in this file, which takes the place of the other options
-    #[arg(long, value_name = "FILE", conflicts_with_all = OF_ONE_RELAY)]
-    config: Option<PathBuf>,
-    /// Only check that file, and show what it says of each relay
-    #[arg(long, requires = "config", conflicts_with_all = OF_ONE_RELAY)]
-    check: bool,
     /// The network file
-    #[arg(long, value_name = "FILE", required_unless_present = "config")]
-    network: Option<PathBuf>,
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
     /// The folder for the relay's keys and its last receipt; made if it is missing
-    #[arg(long, required_unless_present = "config")]
-    dir: Option<PathBuf>,
+    #[arg(long)]
+    dir: PathBuf,
     /// Where to answer probes: HOST:PORT, where port 0 is any free one
-    #[arg(long, value_name = "ADDR", value_parser = Settings::parse_listen, required_unless_present_any = ["config", "leave", "retire"])]
+    #[arg(long, value_name = "ADDR", value_parser = host_and_port, required_unless_present_any = ["leave", "retire"])]
     listen: Option<String>,
     /// The address to announce, if not --listen. Give it twice for IPv4 and IPv6
     #[arg(long = "address", value_name = "ADDR")]
@@ -88,7 +57,7 @@ pub struct Options {
     #[arg(long, default_value = "Unnamed")]
     nickname: Nickname,
     /// What the relay can carry, in kB/s
-    #[arg(long, value_name = "KB/S", default_value_t = Settings::DEFAULT_BANDWIDTH)]
+    #[arg(long, value_name = "KB/S", default_value_t = 1000)]
     bandwidth: u32,
     /// The ports that it connects to as an exit, such as accept:80,443
     #[arg(long, value_name = "POLICY", default_value = "reject:1-65535")]
@@ -127,23 +96,19 @@ impl Options {
     }
 
     async fn run(&self, output: &Output) -> anyhow::Result<()> {
-        let Some((network, dir)) = self.network.as_ref().zip(self.dir.clone()) else {
-            let config = HostConfig::load(self.config.as_ref().expect("required without them"))?;
-            return match self.check {
-                true => host::check(&config, output),
-                false => host::run(config, output).await,
-            };
-        };
-        let (network, standing) = (lanternway_files::read_network(network)?, self.standing());
-        let config = RelayConfig {
-            dir,
-            identity_key: self.identity_key.clone(),
-            second_key: self.second_key.clone(),
-            capabilities: self.capabilities.clone().unwrap_or_default(),
-            authority: self.authority.clone(),
-            settings: self.settings(),
-        };
-        let relay = config.open(network, standing == Standing::Active).await?;
+        let (network, standing) = (
+            lanternway_files::read_network(&self.network)?,
+            self.standing(),
+        );
+        let key = self.identity_key.as_deref();
+        let mut relay = Relay::open(network, &self.dir, key, standing == Standing::Active)?
+            .capabilities(self.capabilities.clone().unwrap_or_default());
+        if let Some(file) = &self.second_key {
+            relay = relay.second_key(file);
+        }
+        if let Some(name) = &self.authority {
+            relay.prefer(name.clone()).await?;
+        }
         if let Some(named) = self.retire {
             let id = relay.id();
             ensure!(
@@ -156,10 +121,10 @@ impl Options {
                 .withdraw(standing, self.addresses.clone(), self.timeout)
                 .await?
         } else if self.once {
-            relay.list_once(&config.settings, self.timeout).await?
+            relay.list_once(&self.settings(), self.timeout).await?
         } else {
             let report = |outcome| report(&outcome, standing, output);
-            match relay.stay_listed(&config.settings, report).await? {}
+            match relay.stay_listed(&self.settings(), report).await? {}
         };
         report(&outcome, standing, output);
         Ok(())
@@ -220,4 +185,13 @@ fn report(outcome: &Outcome, standing: Standing, output: &Output) {
         // Not a log line: the exit code doesn't tell, so no log level may hide it.
         remark(format_args!("warning: relay {id} is {state}: {error:#}"));
     }
+}
+
+fn host_and_port(text: &str) -> anyhow::Result<String> {
+    let is_complete = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
+    ensure!(
+        text.rsplit_once(':').is_some_and(is_complete),
+        "expected HOST:PORT, such as 127.0.0.1:9001 or [::1]:9001"
+    );
+    Ok(text.to_owned())
 }

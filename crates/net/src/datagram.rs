@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::seal::{Answer, QUESTION_BYTES, Question, Token};
+use crate::pull::Token;
+use crate::seal::{Answer, QUESTION_BYTES, Question};
 
 /// The length of a question's datagram, and the most of any. Any IPv6 path carries it whole.
 pub const DATAGRAM_BYTES: usize = 1216;

@@ -14,8 +14,6 @@ pub mod datagram;
 mod endpoint;
 pub mod http;
 #[cfg(not(target_family = "wasm"))]
-mod meter;
-#[cfg(not(target_family = "wasm"))]
 mod names;
 pub mod probe;
 pub mod pull;
@@ -39,8 +37,6 @@ pub use http::fetch::Fetch as Direct;
 #[cfg(not(target_family = "wasm"))]
 pub use socks::{ProxyError, Socks5};
 pub use tls::Roots;
-pub use transport::{
-    Connecting, Datagrams, Moving, Opening, Preparing, SentFrom, Stream, Transport,
-};
+pub use transport::{Connecting, Datagrams, Moving, Opening, SentFrom, Stream, Transport};
 #[cfg(not(target_family = "wasm"))]
-pub use {meter::Meter, tcp::Tcp, tcp::Tcp as Direct, transport::Binding};
+pub use {tcp::Tcp, tcp::Tcp as Direct, transport::Binding};

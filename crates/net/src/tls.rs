@@ -1,7 +1,5 @@
 //! TLS to a mirror, over any [`Transport`](crate::Transport).
 
-#[cfg(test)]
-mod tests;
 mod verifier;
 
 use std::io;

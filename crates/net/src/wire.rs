@@ -51,8 +51,6 @@ pub const HEALTH_PATH: &str = "/health";
 pub const METRICS_PATH: &str = "/metrics";
 /// An authority's status, as JSON.
 pub const STATUS_PATH: &str = "/v1/status";
-/// What each authority voted for, as JSON.
-pub const VOTES_PATH: &str = "/v1/votes";
 /// Followed by a period: an authority's evidence for that period's document.
 pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
 /// Followed by [`CHECKPOINT`] or a tile's path: the present log, as <https://c2sp.org/tlog-tiles> has it.
@@ -81,8 +79,6 @@ pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
 pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 /// On a probe, the onion key that the authority would send clients to.
 pub const ONION_KEY: HeaderName = HeaderName::from_static("lanternway-onion-key");
-/// In the answer to a probe: the certificate of the key that signed it, if that isn't the identity key.
-pub const CERTIFICATE: HeaderName = HeaderName::from_static("lanternway-certificate");
 
 /// The most addresses that are read from one [`CACHES`] header.
 pub const MAX_HINTS: usize = 16;

@@ -4,10 +4,6 @@
 //! Only the [`Authority`](crate::Authority) changes this, between its parts' turns. So a part never
 //! sees the committee or the newest document change in the middle of a rule.
 
-mod answers;
-mod distrusted;
-mod founding;
-
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use lanternway_format::{
@@ -16,10 +12,10 @@ use lanternway_format::{
 };
 use lanternway_merge::{Contribution, Draw};
 
-use crate::{Now, Timing, merge_versions::MergeVersions};
-use answers::Answers;
-pub(crate) use distrusted::Distrusted;
-pub(crate) use founding::Founding;
+use crate::{
+    Now, Timing, answers::Answers, founding::Founding, merge_versions::MergeVersions,
+    revocations::Distrusted,
+};
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;

@@ -11,10 +11,22 @@ use lanternway_format::{Body, Height, KeyRecord, Period, PublicKey, Seat};
 
 use crate::{
     Event, Message, Stored, UploadError,
-    context::{Context, Founding},
+    context::Context,
     effects::Effects,
     records::{self, FOUNDING, StartError},
 };
+
+#[derive(Default)]
+pub(crate) struct Founding {
+    /// The seats that have had a document, each with the period of one, in case that is voided.
+    seats: BTreeMap<Seat, Period>,
+    /// The peers that say that they know of seven.
+    sure_peers: BTreeSet<PublicKey>,
+    /// Whether an earlier run has counted the documents on its disk, and no voiding has undone that count.
+    pub has_counted: bool,
+    /// What the last [`Event::Founding`] said.
+    reported: Option<usize>,
+}
 
 impl Founding {
     pub fn restore(cx: &Context, stored: &Stored) -> Result<Self, StartError> {
@@ -34,6 +46,16 @@ impl Founding {
 }
 
 impl Context {
+    /// Whether it has a document, and knows that seven seats have had one.
+    pub fn is_founded(&self) -> bool {
+        self.newest().is_some() && self.founding.seats.len() >= self.founding_holders()
+    }
+
+    /// How many must store an upload until then.
+    pub fn founding_holders(&self) -> usize {
+        (self.committee.quorum() + 1).min(self.committee.members().len())
+    }
+
     /// The refusal of an upload whose time is up.
     pub fn too_few_holders(&self) -> UploadError {
         match self.is_founded() {

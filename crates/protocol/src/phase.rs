@@ -16,21 +16,21 @@ use lanternway_format::Period;
 
 use crate::{
     Waiting,
+    catch_up::CatchUp,
     message::{Recall, Tenure},
 };
 
-/// It holds the [catch-up](crate::catch_up) without knowing it, since that reads parts which take these tokens.
-pub(crate) enum Phase<CatchUp> {
+pub(crate) enum Phase {
     /// It knows that it lacks some of its seat's promises.
-    Lost(Recovery<CatchUp>),
+    Lost(Recovery),
     /// It has started, and peers have yet to show that it lacks none.
-    CatchingUp(Recovery<CatchUp>),
+    CatchingUp(Recovery),
     Ready(Ready),
     Displaced(Displaced),
 }
 
 /// The way to [`Ready`].
-pub(crate) struct Recovery<CatchUp> {
+pub(crate) struct Recovery {
     /// `None` once enough peers have answered. It may still wait for their clocks, or a founder for the fallbacks.
     catch_up: Option<CatchUp>,
     journal: Journal,
@@ -60,13 +60,22 @@ pub(crate) enum Journal {
     GivenUp,
 }
 
-impl<CatchUp> Phase<CatchUp> {
+impl Phase {
     pub fn recovering(recall: Recall, catch_up: CatchUp, journal: Journal) -> Self {
         let catch_up = Some(catch_up);
         match recall.is_lost() {
             true => Self::Lost(Recovery { catch_up, journal }),
             false => Self::CatchingUp(Recovery { catch_up, journal }),
         }
+    }
+
+    /// Starts to catch up anew.
+    pub fn begin(&mut self, recall: Recall, mut catch_up: CatchUp, journal: Journal) {
+        // The operator may have given the order before we knew that we were lost, or had a seat.
+        if self.catch_up().is_some_and(CatchUp::has_given_up) {
+            catch_up.give_up_peers();
+        }
+        *self = Self::recovering(recall, catch_up, journal);
     }
 
     /// Ends its catch-up if that has come to its end, and returns whether it did.
@@ -121,14 +130,14 @@ impl<CatchUp> Phase<CatchUp> {
         self.recovery_mut()?.catch_up.as_mut()
     }
 
-    fn recovery(&self) -> Option<&Recovery<CatchUp>> {
+    fn recovery(&self) -> Option<&Recovery> {
         match self {
             Self::Lost(recovery) | Self::CatchingUp(recovery) => Some(recovery),
             Self::Ready(_) | Self::Displaced(_) => None,
         }
     }
 
-    fn recovery_mut(&mut self) -> Option<&mut Recovery<CatchUp>> {
+    fn recovery_mut(&mut self) -> Option<&mut Recovery> {
         match self {
             Self::Lost(recovery) | Self::CatchingUp(recovery) => Some(recovery),
             Self::Ready(_) | Self::Displaced(_) => None,

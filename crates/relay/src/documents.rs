@@ -1,6 +1,5 @@
 //! The documents from which the agent learns of its listing.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::resume_unwind;
 use std::path::PathBuf;
@@ -15,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use crate::RelayError;
-use crate::proofs::{Prover, Trees};
+use crate::proofs::Prover;
 
 const SET_IT_RIGHT: &str = "set it right, since authorities refuse a date that is two hours off";
 
@@ -24,9 +23,6 @@ pub(crate) struct Documents {
     clock_lead: ClockLead,
     /// The last list in use whose annex has come.
     newest: watch::Sender<Option<Document>>,
-    trees: Trees,
-    /// What came of the latest fetches of missed lists, so that the relays of a host make each once.
-    missed: tokio::sync::Mutex<BTreeMap<Period, Option<LeanDocument>>>,
 }
 
 /// How far this machine's clock is ahead. By a fast clock every document has expired.
@@ -77,22 +73,11 @@ impl Documents {
                 .map_err(|it| RelayError::Client(it.into()))?,
             clock_lead,
             newest: watch::Sender::default(),
-            trees: Trees::default(),
-            missed: Default::default(),
         })
     }
 
     pub fn newest(&self) -> Option<Document> {
         self.newest.borrow().clone()
-    }
-
-    /// The same, while clients would take it.
-    pub fn usable(&self) -> Option<Document> {
-        self.newest().filter(|it| self.is_usable(it.period()))
-    }
-
-    fn is_usable(&self, period: Period) -> bool {
-        self.client.now() <= self.client.network().schedule().usable_until(period)
     }
 
     /// What tells who the authorities are, by the newest list held at that moment, of whatever age.
@@ -162,27 +147,15 @@ impl Documents {
                 }
             }
         };
-        // Twice in a prover's pause, so that its next try is a new one.
-        let forgetting = async {
-            loop {
-                tokio::time::sleep(period / 16).await;
-                self.trees.forget();
-                self.missed.lock().await.clear();
-            }
-        };
         tokio::select! {
             never = following => never,
-            never = forgetting => never,
             never = annexes => never,
         }
     }
 
     /// Gives `prover` each list as soon as it has come, which is before clients switch to it.
-    ///
-    /// A large list takes long enough to delay the answers to probes, if this thread `answers_probes`.
-    pub async fn keep_proved(&self, mut prover: Prover, answers_probes: bool) -> Infallible {
+    pub async fn keep_proved(&self, mut prover: Prover) -> Infallible {
         let mut earlier = None;
-        prover.trees = self.trees.clone();
         loop {
             let lists = self.client.lists();
             let newest = lists.last().map(|list| list.id());
@@ -192,11 +165,8 @@ impl Documents {
                 prover.update(&all);
                 prover
             };
-            let updated = match answers_probes {
-                true => tokio::task::spawn_blocking(update).await,
-                false => Ok(update()),
-            };
-            prover = match updated {
+            // A large list takes long enough to delay the answers to probes.
+            prover = match tokio::task::spawn_blocking(update).await {
                 Ok(prover) => prover,
                 Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
                 Err(_) => std::future::pending().await, // The runtime is shutting down.
@@ -216,17 +186,11 @@ impl Documents {
     ) -> Option<LeanDocument> {
         let schedule = self.client.network().schedule();
         if let Some(in_use) = in_use {
-            let mut fetched = self.missed.lock().await;
-            for period in prover.missed(in_use.period()) {
-                if self.is_usable(period) && !fetched.contains_key(&period) {
-                    let list = crate::missed::fetch(&self.client, &in_use, period).await;
-                    let list = list.inspect_err(|error| {
-                        debug!("no key proof for period {period} yet: {error}")
-                    });
-                    fetched.insert(period, list.ok());
-                }
-                if let Some(Some(list)) = fetched.get(&period) {
-                    return Some(list.clone());
+            let is_usable = |period: &Period| self.client.now() <= schedule.usable_until(*period);
+            for period in prover.missed(in_use.period()).into_iter().filter(is_usable) {
+                match crate::missed::fetch(&self.client, &in_use, period).await {
+                    Ok(list) => return Some(list),
+                    Err(error) => debug!("no key proof for period {period} yet: {error}"),
                 }
             }
         }
@@ -283,7 +247,6 @@ mod tests {
 
     /// The client remembers only the void lists that it held last, and their annexes may never have come.
     #[tokio::test]
-    #[ignore = "long"]
     async fn the_list_in_use_replaces_a_later_one_that_the_client_no_longer_knows_of() {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", server.local_addr().unwrap());

@@ -23,8 +23,6 @@ pub enum RelayError {
     Unspecified(SocketAddr),
     #[error("the probe port and the relay's own are both {0}; two programs can't share a port")]
     SamePort(u16),
-    #[error("the relay in {} has {what} too; each needs its own", other.display())]
-    Taken { what: String, other: PathBuf },
     #[error("there is no authority {name}; they are {known}")]
     NoSuchAuthority { name: Word, known: String },
     #[error("{0}")]

@@ -13,7 +13,7 @@ use lanternway_announce::Identity;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{PublicKey, SecretKey, Signature, Statement};
 
-pub(crate) const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
+const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
 const X25519: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.101.110");
 
 /// Tor pads such a line with zeros to 32 bytes, and the key follows.

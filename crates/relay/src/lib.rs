@@ -1,33 +1,23 @@
 //! A relay's agent towards the Lanternway directory. It carries no traffic itself.
 //!
 //! [`Relay`] holds a folder and a key. It gets the relay listed and keeps it so, or withdraws it.
-//! [`Host`] runs many of them from one file, and [`Master`] certifies their signing keys on an offline machine.
 
 #![warn(missing_docs)]
 
-mod complaints;
-mod condition;
-mod credentials;
 mod documents;
 mod error;
 mod evidence;
 mod farewell;
 mod folder;
-mod host;
 mod key_watch;
 pub mod keys;
 mod missed;
-mod offline;
-mod ports;
 mod proofs;
 mod relay;
 mod settings;
-mod shared;
 
 pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
-pub use host::{Host, HostConfig};
-pub use offline::Master;
 pub use proofs::KeyProofs;
 pub use relay::{Outcome, Relay};
-pub use settings::{RelayConfig, Settings};
+pub use settings::Settings;

@@ -1,47 +1,42 @@
 //! The agent: a probe server, a client and an uploader, run together.
 
-mod serving;
-
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use lanternway_announce::{
-    Acknowledgement, Addresses, Agent, Description, Event, Identity, coming_document,
+    Acknowledgement, Addresses, Agent, Description, Event, Identity, coming_document, describe,
     published_document,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Capabilities, Descriptor, Document, Fingerprint, Network, Period, PublicKey,
-    RelayCertificateError, Standing, Timestamp, Trust, Word,
+    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey, Role,
+    Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
-use tracing::warn;
+use tracing::{info, warn};
 
-use crate::condition::Condition;
-use crate::credentials::{Credentials, KeyFiles};
 use crate::documents::Documents;
 use crate::farewell::Known;
 use crate::folder::Folder;
-use crate::shared::Shared;
-use crate::{KeyProofs, RelayError, Settings, read_evidence};
+use crate::key_watch::{await_other_identity, follow_keys};
+use crate::proofs::Prover;
+use crate::{KeyProofs, RelayError, Settings, keys, read_evidence};
 
 /// One relay's folder and key.
 pub struct Relay {
     network: Arc<Network>,
     folder: Folder,
-    identity: PublicKey,
-    /// As they were when it was opened.
-    credentials: Credentials,
-    files: KeyFiles,
-    host: Option<Arc<Shared>>,
-    condition: Condition,
+    key: Arc<dyn Identity>,
+    key_file: PathBuf,
     may_create: bool,
-    documents: OnceLock<Arc<Documents>>,
+    documents: OnceLock<Documents>,
     authority: Option<Word>,
     proofs: KeyProofs,
     capabilities: Capabilities,
@@ -65,52 +60,33 @@ pub struct Outcome {
 
 impl Relay {
     /// Takes the folder. The identity is in `identity_key`, or else in the folder, where it is made
-    /// if it is missing and `may_create` allows. The same goes for the folder of documents. A `signing.key`
-    /// in the folder takes the identity key's place.
+    /// if it is missing and `may_create` allows. The same goes for the folder of documents.
     pub fn open(
         network: Network,
         dir: &Path,
         identity_key: Option<&Path>,
         may_create: bool,
     ) -> Result<Self, RelayError> {
-        Self::open_on(Arc::new(network), dir, identity_key, may_create)
-    }
-
-    pub(crate) fn open_on(
-        network: Arc<Network>,
-        dir: &Path,
-        identity_key: Option<&Path>,
-        may_create: bool,
-    ) -> Result<Self, RelayError> {
-        let (folder, files) = (Folder::open(dir)?, KeyFiles::new(dir, identity_key));
-        let last = read_evidence(dir).map(|(last, _)| last).ok();
-        if !files.has_signing_key() && !files.identity.exists() {
-            if last.as_ref().is_some_and(|it| it.certificate().is_some()) {
-                let cause = "it is missing, and this relay's identity key is offline; make a new one with `lanternway relay-keys renew`";
-                return Err(FileError::new(&files.signing, cause).into());
-            }
-            if may_create && identity_key.is_none() && !files.family.exists() {
-                config::read_or_create_key(&files.identity)?;
-            }
+        let (network, folder) = (Arc::new(network), Folder::open(dir)?);
+        let own = folder.identity_file();
+        if may_create && identity_key.is_none() && !own.exists() {
+            config::read_or_create_key(&own)?;
         }
-        let owner = last.map(|it| it.profile().identity);
-        let credentials = files.read(&network, owner)?;
-        let own = credentials.identity();
+        let key_file = identity_key.map_or(own, Path::to_owned);
+        let key = keys::read_identity(&key_file)?;
         // It goes on, since replacing the key is also how a relay takes a new identity.
-        if let Some(owner) = owner.filter(|it| *it != own) {
+        let last = read_evidence(dir).map(|(last, _)| last.profile().identity);
+        if let Some(last) = last.ok().filter(|last| *last != key.public()) {
             warn!(
                 "this folder's receipt is for relay {}, but {} holds the key of {}; to keep the earlier identity and its flags, restore its key or name it with --identity-key",
-                owner.id(),
-                credentials.key_file.display(),
-                own.id()
+                last.id(),
+                key_file.display(),
+                key.public().id()
             );
         }
         Ok(Self {
-            identity: own,
-            credentials,
-            files,
-            host: None,
-            condition: Condition::default(),
+            key,
+            key_file,
             may_create,
             documents: OnceLock::new(),
             network,
@@ -120,17 +96,6 @@ impl Relay {
             capabilities: Capabilities::default(),
             second_key: None,
         })
-    }
-
-    /// Makes it one of a host's relays. The host runs what they share, and reads `condition`.
-    pub(crate) fn within(self, host: Arc<Shared>, condition: Condition) -> Self {
-        condition.notes().credentials = Some(self.credentials.clone());
-        Self {
-            documents: host.documents.clone().into(),
-            host: Some(host),
-            condition,
-            ..self
-        }
     }
 
     /// Announces what the relay's software can do, so that a path can require it.
@@ -151,7 +116,7 @@ impl Relay {
 
     /// Its name in the document.
     pub fn id(&self) -> Fingerprint {
-        self.identity.id()
+        self.key.public().id()
     }
 
     /// What the router must send clients where relays prove their keys. [`stay_listed`](Self::stay_listed) fills it.
@@ -195,7 +160,6 @@ impl Relay {
         report: impl Fn(Outcome),
     ) -> Result<Infallible, RelayError> {
         let handle = |event: Event<'_>| {
-            self.condition.note(&event);
             match event {
                 Event::Acknowledged(signed, acknowledgement) => {
                     report(Outcome::new(signed.descriptor(), acknowledgement));
@@ -219,8 +183,7 @@ impl Relay {
         addresses: Vec<Endpoint>,
         limit: Duration,
     ) -> Result<Outcome, RelayError> {
-        let key = self.farewell_key(standing)?;
-        let (identity, documents) = (self.identity, self.documents()?);
+        let (identity, documents) = (self.key.public(), self.documents()?);
         let last = self.folder.last(&self.network, identity)?;
         let mut addresses = match addresses.is_empty() {
             true => Vec::new(),
@@ -267,11 +230,8 @@ impl Relay {
         };
         let has_left = standing == Standing::Leaving
             && (known.listed).is_some_and(|it| it.profile.standing == standing);
-        let mut farewell = (known.farewell(standing)).ok_or(RelayError::Unknown(self.id()))?;
-        // Or the thief of an earlier signing key could undo it.
-        let revision = &mut farewell.profile.revision;
-        *revision = self.credentials.first_revision().max(*revision);
-        let agent = self.agent(key, farewell.into())?;
+        let farewell = known.farewell(standing);
+        let agent = self.agent(farewell.ok_or(RelayError::Unknown(self.id()))?.into())?;
         let outcome = tokio::select! {
             never = documents.follow() => match never {},
             outcome = self.first_receipt(agent, limit) => outcome,
@@ -283,15 +243,114 @@ impl Relay {
         })
     }
 
-    /// The identity key if it is here, since nothing limits that.
-    fn farewell_key(&self, standing: Standing) -> Result<Arc<dyn Identity>, FileError> {
-        let own = self.files.with_identity_key(&self.credentials);
-        let own = own.as_ref().unwrap_or(&self.credentials);
-        if own.expires().is_some() && standing == Standing::Retired {
-            let cause = RelayCertificateError::NeedsIdentity;
-            return Err(FileError::new(&own.key_file, cause));
+    /// Runs `work` beside all that keeps the description true and answers for it.
+    async fn serve<T, F>(
+        &self,
+        settings: &Settings,
+        work: impl FnOnce(Agent) -> F,
+    ) -> Result<T, RelayError>
+    where
+        F: Future<Output = Result<T, RelayError>>,
+    {
+        let noted = std::fs::read_to_string(self.folder.retired_file()).unwrap_or_default();
+        if noted.trim() == self.id().to_string() {
+            return Err(self.retired());
         }
-        own.check(system_time(), 0).map(|()| own.key.clone())
+        let cannot_listen = |cause| RelayError::Listen {
+            address: settings.listen.clone(),
+            cause,
+        };
+        let address = lanternway_net::accept::listen_address(&settings.listen).await;
+        let listener = TcpListener::bind(address.map_err(cannot_listen)?)
+            .await
+            .map_err(cannot_listen)?;
+        let listening = listener.local_addr().map_err(cannot_listen)?;
+        let endpoints = match &settings.addresses[..] {
+            [] if listening.ip().is_unspecified() => {
+                return Err(RelayError::Unspecified(listening));
+            }
+            [] => vec![listening.into()],
+            given => given.to_vec(),
+        };
+        let addresses = Addresses::resolve(self.network.clone(), endpoints).await?;
+        let description =
+            Description::from(self.descriptor(settings, addresses.current(), listening)?);
+        let agent = self.agent(description.clone())?;
+        let probes = agent.responder().serve(listener);
+        let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
+        let period = self.network.schedule().length;
+        let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
+        tokio::select! {
+            never = probes => match never {},
+            never = self.documents()?.keep_proved(prover) => match never {},
+            never = self.documents()?.follow() => match never {},
+            never = addresses.follow(&description) => match never {},
+            never = follow_keys(keys, &description, &log, period) => match never {},
+            error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
+            result = work(agent) => result,
+        }
+    }
+
+    fn descriptor(
+        &self,
+        settings: &Settings,
+        addresses: &[SocketAddr],
+        listening: SocketAddr,
+    ) -> Result<Descriptor, RelayError> {
+        let identity = self.key.public();
+        let mut descriptor = describe(
+            Role::Relay,
+            identity,
+            settings.nickname,
+            addresses,
+            settings.bandwidth,
+        );
+        let profile = &mut descriptor.profile;
+        if settings.onion_key.is_none() {
+            config::read_or_create_key(&self.folder.onion_file())?;
+        }
+        (profile.onion_key, profile.extras) = self.read_keys(settings)?;
+        profile.policy = settings.exit_policy.clone();
+        profile.contact = settings.contact.clone();
+        profile.version = settings
+            .version
+            .as_ref()
+            .unwrap_or(&profile.version)
+            .clone();
+        profile.probe_port = settings
+            .probe_port
+            .map(|port| if port == 0 { listening.port() } else { port });
+        let has_port = |port: &u16| addresses.iter().any(|address| address.port() == *port);
+        match profile.probe_port {
+            Some(port) if has_port(&port) => return Err(RelayError::SamePort(port)),
+            None if !has_port(&listening.port()) => info!(
+                "probes go to the announced port, which must be forwarded to {listening}; if the relay itself has that port, add --probe-port"
+            ),
+            _ => {}
+        }
+        let last = (self.folder.last(&self.network, identity)?).map(|last| last.profile);
+        if last
+            .as_ref()
+            .is_some_and(|last| last.standing == Standing::Retired)
+        {
+            return Err(self.retired());
+        }
+        let used = (last.map(|last| last.revision)).max(self.folder.highest_sent(identity));
+        profile.revision = used.unwrap_or(0).saturating_add(1);
+        if let Some(path) = &settings.family_key {
+            descriptor.join_family(&self.network, &config::read_or_create_key(path)?);
+        }
+        Ok(descriptor)
+    }
+
+    fn read_keys(&self, settings: &Settings) -> Result<(PublicKey, Extras), FileError> {
+        let onion_key = match &settings.onion_key {
+            Some(path) => keys::read_onion_key(path)?,
+            None => self.folder.onion_key()?,
+        };
+        let second = self.second_key.as_deref().map(keys::read_onion_key);
+        let extras = Extras::new(&self.capabilities, second.transpose()?);
+        Ok((onion_key, extras))
     }
 
     /// Notes the retirement in the folder, so that a supervisor's restarts bother no authority.
@@ -303,13 +362,15 @@ impl Relay {
         RelayError::Retired { id, note: path }
     }
 
-    fn agent(&self, key: Arc<dyn Identity>, description: Description) -> Result<Agent, RelayError> {
-        let last = self.folder.last(&self.network, self.identity)?;
-        Ok(Agent::new(self.network.clone(), key, description)
-            .prefer(self.authority.clone())
-            .trusting(self.documents()?.trust())
-            .noting_revisions(self.folder.revision_writer(self.identity))
-            .noting_receipts(last, self.folder.receipt_writer()))
+    fn agent(&self, description: Description) -> Result<Agent, RelayError> {
+        let last = self.folder.last(&self.network, self.key.public())?;
+        Ok(
+            Agent::new(self.network.clone(), self.key.clone(), description)
+                .prefer(self.authority.clone())
+                .trusting(self.documents()?.trust())
+                .noting_revisions(self.folder.revision_writer(self.key.public()))
+                .noting_receipts(last, self.folder.receipt_writer()),
+        )
     }
 
     async fn first_receipt(&self, agent: Agent, limit: Duration) -> Result<Outcome, RelayError> {
@@ -349,14 +410,14 @@ impl Relay {
     }
 
     /// Made at its first use, so that a fault in the settings is named before one in the folder.
-    fn documents(&self) -> Result<&Arc<Documents>, RelayError> {
+    fn documents(&self) -> Result<&Documents, RelayError> {
         if let Some(documents) = self.documents.get() {
             return Ok(documents);
         }
         // Root may withdraw a relay, and its agent couldn't use a folder that root had made.
         let dir = Some(self.folder.documents()).filter(|dir| self.may_create || dir.exists());
         let documents = Documents::open(self.network.clone(), dir)?;
-        Ok(self.documents.get_or_init(|| documents.into()))
+        Ok(self.documents.get_or_init(|| documents))
     }
 
     fn newest(&self) -> Option<Document> {

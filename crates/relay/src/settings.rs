@@ -1,15 +1,12 @@
 //! What an operator says of a relay.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use lanternway_format::{Capabilities, Contact, ExitPolicy, Network, Nickname, Word};
+use lanternway_format::{Contact, ExitPolicy, Nickname, Word};
 use lanternway_net::Endpoint;
 
-use crate::{Relay, RelayError};
-
 /// What to announce, and where to answer probes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Settings {
     /// `HOST:PORT`, where port 0 is any free one.
     pub listen: String,
@@ -31,68 +28,6 @@ pub struct Settings {
     /// A file with the public onion key, which is read again when it changes. By default the
     /// agent keeps a key in its folder.
     pub onion_key: Option<PathBuf>,
-    /// The secret that all relays of one operator share. It is made if it is missing, unless the folder has a
-    /// family certificate.
+    /// The secret that all relays of one operator share. It is made if it is missing.
     pub family_key: Option<PathBuf>,
-}
-
-impl Settings {
-    /// In kB/s, for an operator who gives none.
-    pub const DEFAULT_BANDWIDTH: u32 = 1000;
-
-    /// Checks the form of [`listen`](Self::listen).
-    pub fn parse_listen(text: &str) -> Result<String, &'static str> {
-        match text.rsplit_once(':') {
-            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
-                Ok(text.into())
-            }
-            _ => Err("expected HOST:PORT, such as 127.0.0.1:9001 or [::1]:9001"),
-        }
-    }
-}
-
-/// All that a command line, or a section of a host's file, says of one relay.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RelayConfig {
-    /// Its folder.
-    pub dir: PathBuf,
-    /// See [`Relay::open`].
-    pub identity_key: Option<PathBuf>,
-    /// See [`Relay::second_key`].
-    pub second_key: Option<PathBuf>,
-    /// See [`Relay::capabilities`].
-    pub capabilities: Capabilities,
-    /// See [`Relay::prefer`].
-    pub authority: Option<Word>,
-    /// The rest.
-    pub settings: Settings,
-}
-
-impl RelayConfig {
-    /// [`Relay::open`], with all of this but the settings.
-    pub async fn open(&self, network: Network, may_create: bool) -> Result<Relay, RelayError> {
-        let relay = self.take_folder(Arc::new(network), may_create)?;
-        self.choose_authority(relay).await
-    }
-
-    pub(crate) fn take_folder(
-        &self,
-        network: Arc<Network>,
-        may_create: bool,
-    ) -> Result<Relay, RelayError> {
-        let relay = Relay::open_on(network, &self.dir, self.identity_key.as_deref(), may_create)?;
-        let relay = relay.capabilities(self.capabilities.clone());
-        Ok(match &self.second_key {
-            Some(file) => relay.second_key(file),
-            None => relay,
-        })
-    }
-
-    /// This may need the list.
-    pub(crate) async fn choose_authority(&self, mut relay: Relay) -> Result<Relay, RelayError> {
-        if let Some(name) = &self.authority {
-            relay.prefer(name.clone()).await?;
-        }
-        Ok(relay)
-    }
 }

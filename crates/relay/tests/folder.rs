@@ -43,8 +43,6 @@ async fn uploaded(change: impl FnOnce(&Path)) -> Profile {
         onion_key: None,
         family_key: None,
     };
-    // Programs spawn the agent.
-    let _: &dyn Send = &relay.stay_listed(&settings, |_| {});
     tokio::select! {
         outcome = relay.list_once(&settings, Duration::from_secs(60)) => panic!("{outcome:?}"),
         upload = first_upload(authority) => upload.profile().clone(),

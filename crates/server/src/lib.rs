@@ -6,22 +6,17 @@
 
 #![warn(missing_docs)]
 
-mod allowance;
 mod archive;
 mod checkup;
-mod families;
 mod follow;
 mod metrics;
 mod open_files;
-mod page;
 mod sealing_key;
 mod server;
 mod waking;
 
-pub use allowance::Allowance;
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker};
 pub use checkup::{Checkup, Finding};
-pub use families::Families;
 pub use follow::Follower;
 pub use follow::damaged::refetch_damaged;
 pub use follow::fallbacks::{FallbackNews, ask_fallbacks};
@@ -29,7 +24,6 @@ pub use follow::history::fill_history;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, glances, search_step};
 pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
-pub use page::html_page;
 pub use sealing_key::{read_sealing_key, temporary_sealing_key};
 pub use server::{Carrier, Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};
 pub use waking::only_when_woken;

@@ -13,9 +13,6 @@ pub struct Metrics {
     pub(crate) datagrams_unread: IntCounter,
     pub(crate) datagrams_unreadable: IntCounter,
     pub(crate) sealed_streams: IntCounter,
-    /// Those that asked for nothing. `status` sends them over TCP alone, and must not pass for a client.
-    pub(crate) key_checks: IntCounter,
-    pub(crate) server_visits: IntCounter,
     pub(crate) texts: IntCounter,
     pub(crate) unchanged: IntCounter,
     pub(crate) shed: IntCounter,
@@ -40,7 +37,8 @@ impl Metrics {
     pub const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
 
     pub(crate) fn new() -> Self {
-        let registry = new_registry();
+        let registry =
+            Registry::new_custom(Some("lanternway".into()), None).expect("a valid prefix");
         let gauge = |name, help| register(&registry, IntGauge::new(name, help));
         let counters = |name, help, label| {
             register(
@@ -61,12 +59,7 @@ impl Metrics {
         );
         let sent = IntCounter::new("download_bytes_total", "Body bytes handed to the kernel.");
         let streams = IntCounter::new("sealed_streams_total", "Questions that came over TCP.");
-        let checks = IntCounter::new("key_checks", "Questions that only test the key.");
-        let visits = IntCounter::new("server_visits", "Connections from authorities and caches.");
         Self {
-            // Only for the checkup, since it depends on who asked.
-            server_visits: visits.expect("a valid name"),
-            key_checks: checks.expect("a valid name"),
             sealed_streams: register(&registry, streams),
             deltas: replies.with_label_values(&["delta"]),
             snapshots: replies.with_label_values(&["snapshot"]),
@@ -106,21 +99,13 @@ impl Metrics {
 
     /// All of them in Prometheus's text format. Gauges are at most a second old.
     pub fn render(&self) -> String {
-        render(&self.registry)
+        TextEncoder::new()
+            .encode_to_string(&self.registry.gather())
+            .expect("named, non-empty families")
     }
 }
 
-pub(crate) fn new_registry() -> Registry {
-    Registry::new_custom(Some("lanternway".into()), None).expect("a valid prefix")
-}
-
-pub(crate) fn render(registry: &Registry) -> String {
-    TextEncoder::new()
-        .encode_to_string(&registry.gather())
-        .expect("named, non-empty families")
-}
-
-pub(crate) fn register<M: Collector + Clone + 'static>(
+fn register<M: Collector + Clone + 'static>(
     registry: &Registry,
     metric: prometheus::Result<M>,
 ) -> M {

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use lanternway_client::{Client, Target};
 use tokio::time::timeout;
 
-use crate::tunnel::{Handshake, PATIENCE, Tunnel, read_frame, write_frame};
+use crate::tunnel::{Handshake, PATIENCE, Tunnel, noise, read_frame, write_frame};
 
 /// Enough for all of a client's guards, and as many other failures.
 const MAX_PATHS: usize = 32;
@@ -76,7 +76,7 @@ async fn step(
 }
 
 /// A stream to `address`, through the circuit so far.
-pub async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Result<Tunnel> {
+async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Result<Tunnel> {
     let Some(mut tunnel) = tunnel else {
         return Ok(Box::new(crate::dial(address).await?));
     };
@@ -91,8 +91,10 @@ pub async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Resul
 }
 
 async fn greet(client: &Client, hop: &Target, stream: Tunnel) -> anyhow::Result<Tunnel> {
-    let (handshake, proof) = Handshake::greet(stream, hop.period().0).await?;
-    let keys = client.keys_of(hop, &proof)?;
+    let noise = noise().build_initiator()?;
+    let mut handshake = Handshake { stream, noise };
+    handshake.send(&hop.period().0.to_be_bytes()).await?;
+    let keys = client.keys_of(hop, &handshake.receive().await?)?;
     // Anyone can copy a proof. Only the relay can finish a handshake under the key in it.
     ensure!(
         handshake.noise.get_remote_static() == Some(&keys.onion_key.0),

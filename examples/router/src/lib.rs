@@ -3,7 +3,6 @@
 #![warn(missing_docs)]
 
 mod circuit;
-mod measure;
 mod relay;
 mod tunnel;
 
@@ -12,7 +11,6 @@ use std::net::SocketAddr;
 use tokio::net::TcpStream;
 
 pub use circuit::{BrokenHop, build, connect};
-pub use measure::Measurement;
 pub use relay::{Relay, serve};
 pub use tunnel::Tunnel;
 

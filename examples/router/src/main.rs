@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Parser;
 use lanternway_client::{Client, Network};
-use lanternway_router::{BrokenHop, Measurement, Relay};
+use lanternway_router::{BrokenHop, Relay};
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -37,11 +37,6 @@ enum Command {
         /// An address and a port
         destination: SocketAddr,
     },
-    /// Download through one relay, as the hook of `lanternway scan`
-    #[command(
-        after_help = "Example:\n  lanternway scan --network demo/network.toml --out bandwidth.txt -- lanternway-router measure"
-    )]
-    Measure(Measurement),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -56,7 +51,6 @@ fn main() -> anyhow::Result<()> {
                 state,
                 destination,
             } => connect(&network, &state, destination).await,
-            Command::Measure(it) => it.run().await.map(|bytes| println!("bytes={bytes}")),
         }
     });
     // A read of standard input can't be cancelled.

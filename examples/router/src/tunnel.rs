@@ -27,15 +27,6 @@ pub struct Handshake {
 }
 
 impl Handshake {
-    /// The client's side, and the proof that the relay sent. The caller must check the relay's key.
-    pub async fn greet(stream: Tunnel, period: u64) -> anyhow::Result<(Self, Vec<u8>)> {
-        let noise = noise().build_initiator()?;
-        let mut handshake = Self { stream, noise };
-        handshake.send(&period.to_be_bytes()).await?;
-        let proof = handshake.receive().await?;
-        Ok((handshake, proof))
-    }
-
     pub async fn send(&mut self, payload: &[u8]) -> anyhow::Result<()> {
         let mut message = vec![0; MAX_MESSAGE_BYTES];
         let length = self.noise.write_message(payload, &mut message)?;

@@ -34,10 +34,6 @@ impl<T> Inbox<T> {
         fits
     }
 
-    pub fn is_full(&self) -> bool {
-        self.0.lock().expect("no holder panics").room == 0
-    }
-
     pub fn poll(&self, context: &Context<'_>) -> Poll<T> {
         let mut unread = self.0.lock().expect("no holder panics");
         let Some((item, size)) = unread.items.pop_front() else {

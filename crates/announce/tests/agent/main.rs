@@ -8,7 +8,6 @@ mod listing;
 mod mock;
 mod new_keys;
 mod revoked;
-mod signing_keys;
 mod uploading;
 mod voiding;
 

@@ -160,16 +160,7 @@ pub fn agent_of(
     description: Description,
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
 ) -> Agent {
-    agent_with_key(net, testing::key("relay", 0), description, reply)
-}
-
-pub fn agent_with_key(
-    net: &TestNetwork,
-    key: impl lanternway_announce::Identity,
-    description: Description,
-    reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
-) -> Agent {
-    Agent::new(net.network.clone(), key, description)
+    Agent::new(net.network.clone(), testing::key("relay", 0), description)
         .prefer("authority0".parse().ok())
         .through(Arc::new(Mock(Arc::new(reply))))
 }

@@ -3,8 +3,7 @@
 use http::StatusCode;
 use lanternway_format::{Flags, Period, Schedule};
 use lanternway_net::wire::{STYLE_PATH, document_path};
-use lanternway_server::html_page;
-use maud::{Markup, html};
+use maud::{DOCTYPE, Markup, html};
 
 use super::plot::plot;
 use super::routes::{RELAYS_PATH, SUMMARY_PATH, find};
@@ -31,33 +30,41 @@ pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
     }
     let (found, summary) = (find(shared, parsed), Summary::of(shared));
     let network = shared.store.network();
-    let title = format!("Archive of {}", network.file().name);
-    let body = html! {
-        body {
-            h1 { a href="/" { (title) } }
-            p.note { (summary) " " a href=(SUMMARY_PATH) { "Details" } }
-            @for problem in &summary.problems { p.problem { "Problem: " (problem) "." } }
-            // With the id left in it, no further search would find anything.
-            (form(if is_about_one { "" } else { query }))
-            main {
-                @match &found {
-                    Err((_, cause)) => p.problem { bdi { (cause) } },
-                    Ok(found) => {
-                        @if !found.complete { p.note { "The index is being made, so histories and former relays may be missing." } }
-                        @match &found.relays[..] {
-                            [relay] if is_about_one => (history(relay, found.period.min(until), network.schedule())),
-                            _ => (table(found, query)),
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Archive of " (network.file().name) }
+                link rel="stylesheet" href=(STYLE_PATH);
+                link rel="icon" href="data:,";
+            }
+            body {
+                h1 { a href="/" { "Archive of " (network.file().name) } }
+                p.note { (summary) " " a href=(SUMMARY_PATH) { "Details" } }
+                @for problem in &summary.problems { p.problem { "Problem: " (problem) "." } }
+                // With the id left in it, no further search would find anything.
+                (form(if is_about_one { "" } else { query }))
+                main {
+                    @match &found {
+                        Err((_, cause)) => p.problem { bdi { (cause) } },
+                        Ok(found) => {
+                            @if !found.complete { p.note { "The index is being made, so histories and former relays may be missing." } }
+                            @match &found.relays[..] {
+                                [relay] if is_about_one => (history(relay, found.period.min(until), network.schedule())),
+                                _ => (table(found, query)),
+                            }
+                            p { a href={ (RELAYS_PATH) "?" (query) } { "JSON" } }
                         }
-                        p { a href={ (RELAYS_PATH) "?" (query) } { "JSON" } }
                     }
                 }
             }
         }
     };
-    let head = html! { link rel="stylesheet" href=(STYLE_PATH); };
     (
         found.map_or_else(|(status, _)| status, |_| StatusCode::OK),
-        html_page(&title, head, body),
+        page,
     )
 }
 

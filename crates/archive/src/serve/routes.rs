@@ -4,7 +4,7 @@ use bytes::Bytes;
 use http::{Response, StatusCode, Uri, header};
 use lanternway_format::{Digest, Document, DocumentId, Period};
 use lanternway_net::wire;
-use lanternway_server::{Metrics, text_reply};
+use lanternway_server::text_reply;
 use serde::Serialize;
 use serde_json::json;
 
@@ -25,7 +25,6 @@ pub enum Route {
     Page(String),
     Style,
     Health,
-    Metrics,
     Summary,
     Period(Period),
     Relays(String),
@@ -50,7 +49,6 @@ impl Route {
             "/" => return Some(Self::Page(query())),
             wire::STYLE_PATH => return Some(Self::Style),
             wire::HEALTH_PATH => return Some(Self::Health),
-            wire::METRICS_PATH => return Some(Self::Metrics),
             SUMMARY_PATH => return Some(Self::Summary),
             RELAYS_PATH => return Some(Self::Relays(query())),
             path => path,
@@ -85,11 +83,6 @@ impl Route {
                 summary if summary.problems.is_empty() => text_reply(StatusCode::OK, summary),
                 summary => text_reply(StatusCode::SERVICE_UNAVAILABLE, summary.problems.join("\n")),
             },
-            Self::Metrics => reply(
-                StatusCode::OK,
-                Metrics::CONTENT_TYPE,
-                Summary::of(shared).metrics(),
-            ),
             Self::Summary => json(StatusCode::OK, &Summary::of(shared)),
             Self::Period(period) => {
                 let catalog = shared.store.catalog();

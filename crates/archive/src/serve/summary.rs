@@ -5,7 +5,6 @@ use std::fmt;
 
 use lanternway_format::{DocumentId, Period};
 use lanternway_net::system_time;
-use lanternway_server::Families;
 use serde::Serialize;
 
 use crate::daemon::Shared;
@@ -16,7 +15,6 @@ use crate::locked;
 pub struct Summary {
     oldest: Option<Period>,
     newest: Option<Period>,
-    periods_behind: u64,
     lists: usize,
     with_votes: usize,
     missing: Vec<(Period, Period)>,
@@ -54,8 +52,6 @@ impl Summary {
         Self {
             oldest: chain.first().map(|it| it.period),
             newest,
-            periods_behind: (schedule.period_at(system_time()).0)
-                .saturating_sub(newest.unwrap_or_default().0),
             lists: catalog.lists().len(),
             with_votes: catalog.lists().filter(|it| catalog.has_votes(*it)).count(),
             missing: chain.iter().zip(previous).filter_map(hole).collect(),
@@ -63,51 +59,6 @@ impl Summary {
             splits,
             problems,
         }
-    }
-
-    /// The same for Prometheus. A figure that caches give too has their name for it, so one rule covers both.
-    pub fn metrics(&self) -> String {
-        let missing = self
-            .missing
-            .iter()
-            .map(|(first, last)| (last.0 + 1).saturating_sub(first.0));
-        let families = Families::default();
-        for (name, help, value) in [
-            (
-                "healthy",
-                "Whether /health succeeds.",
-                self.problems.is_empty().into(),
-            ),
-            (
-                "archive_newest_period",
-                "The latest period held.",
-                self.newest.unwrap_or_default().0,
-            ),
-            (
-                "archive_periods_behind",
-                "How far the newest list is behind the clock.",
-                self.periods_behind,
-            ),
-            ("archive_documents", "Documents held.", self.lists as u64),
-            (
-                "archive_documents_with_votes",
-                "Those whose votes are held too.",
-                self.with_votes as u64,
-            ),
-            (
-                "archive_missing_periods",
-                "Periods in the holes of its history.",
-                missing.sum(),
-            ),
-            (
-                "archive_splits",
-                "Periods for which two lists were signed.",
-                self.splits.len() as u64,
-            ),
-        ] {
-            families.gauge(name, help, Some(value as f64));
-        }
-        families.text()
     }
 }
 

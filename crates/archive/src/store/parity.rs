@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::record::{MAX_FILE_BYTES, Record, Shelf};
 
 /// So many files are about 30 periods', so votes get their parity before the authorities drop them. See
-/// `journal/bugs/commands/parity-for-the-archive.md`.
+/// `journal/parity-for-the-archive.md`.
 const MEMBERS: usize = 64;
 const KIND: &str = "parity";
 

@@ -5,6 +5,7 @@ use lanternway_format::{Epoch, Handover, Seat};
 use lanternway_net::Clock;
 
 use super::*;
+use crate::Config;
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -19,15 +20,17 @@ struct Operator {
 impl Operator {
     fn new() -> Self {
         let net = TestNetwork::new(Clock::system().now(), Duration::from_secs(60));
-        let dir = tempfile::tempdir().unwrap();
+        let (dir, port) = (tempfile::tempdir().unwrap(), "127.0.0.1:9".parse().unwrap());
+        let config = Config::new(
+            "network".into(),
+            dir.path().into(),
+            "data".into(),
+            port,
+            port,
+        );
         let signer = net.signers[0].clone();
         Self {
-            state: State::new(
-                net.network.clone(),
-                signer,
-                Default::default(),
-                Clock::system(),
-            ),
+            state: State::new(net.network.clone(), signer, config, Clock::system()),
             folder: KeyFolder::new(dir.path().into()),
             net,
             dir,

@@ -3,10 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use lanternway_files::{config::FileError, read_network};
-use lanternway_monitor::record::{CHANGED_NETWORK, NETWORK_FILE};
 
 use super::{version::LastRead, voids};
-use crate::{Config, state::State};
+use crate::{
+    Config,
+    record::{CHANGED_NETWORK, NETWORK_FILE},
+    state::State,
+};
 
 pub struct NetworkFile {
     path: PathBuf,
@@ -73,7 +76,7 @@ mod tests {
         let state = State::new(
             net.network.clone(),
             net.signers[0].clone(),
-            config.policy(),
+            config,
             Clock::system(),
         );
         let mut problems_with = |text: &str| {

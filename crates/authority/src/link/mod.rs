@@ -18,7 +18,6 @@ mod credential;
 mod dial;
 mod frame;
 mod held;
-mod peers;
 mod roster;
 mod shared;
 #[cfg(test)]
@@ -176,6 +175,22 @@ impl Links {
         of_lane
             .map(|(_, _, traffic)| traffic.sent_bytes.load(Relaxed))
             .sum()
+    }
+
+    /// The peers that the round's messages reach.
+    pub fn linked(&self) -> Vec<PublicKey> {
+        self.peers_where(|channel| channel.traffic.up.load(Relaxed))
+    }
+
+    /// Whether more peers than can lie refuse our signing key as revoked. After a restore from a backup
+    /// nothing else tells us, since documents come over these links.
+    pub fn is_refused_as_revoked(&self) -> bool {
+        self.is_said_by_an_honest_peer(|channel| channel.calls_us_revoked.load(Relaxed))
+    }
+
+    /// Whether more peers than can lie refuse us, since a newer host of our seat is linked to them.
+    pub fn is_outranked(&self) -> bool {
+        self.is_said_by_an_honest_peer(|channel| channel.calls_us_outranked.load(Relaxed))
     }
 
     fn is_said_by_an_honest_peer(&self, says: impl Fn(&Channel) -> bool) -> bool {

@@ -11,7 +11,7 @@ use super::{
 
 /// For each file. `LANTERNWAY_FLIPS` asks for more, and so reaches rarer damage: a run of 20,000
 /// misread nothing. It is unset to keep the tests quick. Set it after changing the store or its
-/// database. See journal/design/one-flipped-bit.md.
+/// database. See journal/one-flipped-bit.md.
 const FLIPS: usize = 150;
 
 /// The part of a table's file that says which commit is the latest.
@@ -163,7 +163,6 @@ fn a_flipped_bit_in_the_records_costs_at_most_the_records() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_journal_with_a_flipped_bit_is_whole_or_gone() {
     flip_and_open(JOURNAL_FILE, StoragePlace::Journal, false);
     flip_and_open(JOURNAL_FILE, StoragePlace::Journal, true);

@@ -7,9 +7,9 @@ use std::path::Path;
 
 use bytes::Bytes;
 use lanternway_files::{
-    checked::Layout,
+    checked,
     config::{self, FileError},
-    pledges::{SUFFIX, files},
+    pledges::{SUFFIX, files, whole_copy},
 };
 use tracing::error;
 
@@ -28,7 +28,7 @@ impl Store {
 pub fn write(folder: &Path, key: &str, value: Option<&[u8]>) -> Result<(), FileError> {
     let path = folder.join(format!("{key}{SUFFIX}"));
     match value {
-        Some(value) => config::write_atomically(&path, &Layout::PLEDGE.wrap(value)),
+        Some(value) => config::write_atomically(&path, &checked::wrap(value).repeat(2)),
         None => folders::remove(&path).and_then(|()| folders::sync(folder)),
     }
 }
@@ -40,7 +40,7 @@ pub fn read_all(folder: &Path) -> Result<Vec<(String, Bytes)>, FileError> {
         if file == value {
             // A bare pledge stays readable if it can't be given its checksums now.
             let _ = write(folder, &key, Some(value));
-        } else if file != Layout::PLEDGE.wrap(value) {
+        } else if file != checked::wrap(value).repeat(2) {
             let path = path.display();
             match write(folder, &key, Some(value)) {
                 Ok(()) => error!("{path} was damaged, and is mended; check the hardware"),
@@ -53,7 +53,7 @@ pub fn read_all(folder: &Path) -> Result<Vec<(String, Bytes)>, FileError> {
 }
 
 fn record_in<'a>(key: &str, path: &Path, file: &'a [u8]) -> Result<&'a [u8], FileError> {
-    (Layout::PLEDGE.content(file))
+    whole_copy(file)
         .or_else(|| migrate::is_bare_pledge(key, file).then_some(file))
         .ok_or_else(|| FileError::new(path, "it is damaged; restore it from a backup"))
 }

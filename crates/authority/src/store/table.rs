@@ -23,10 +23,7 @@ use redb::{
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
-use super::folders;
-
-/// Release 0.4's note of the count of commits and the run, when it last wrote a table's summary.
-const SUMMED_IN: &str = "summed-in";
+use super::{folders, migrate};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
@@ -325,7 +322,7 @@ fn read(path: &Path) -> Result<Content, redb::Error> {
         let stated: Summary = binary::open(&stated).map_err(|error| damaged(&error))?;
         if summary.checksum == stated.checksum {
             summary.commits = stated.commits;
-        } else if !is_summary_outdated(&notes, stated.commits, label.run) {
+        } else if !migrate::is_summary_outdated(&notes, stated.commits, label.run) {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
@@ -353,13 +350,4 @@ fn is_damage(error: &redb::Error) -> bool {
         DatabaseAlreadyOpen | PreviousIo | ValueTooLarge(_) => false,
         _ => true,
     }
-}
-
-/// Whether release 0.1 has run on a table of 0.4. It changes the label and the records, and leaves the summary.
-fn is_summary_outdated(notes: &Notes, commits: u64, run: Timestamp) -> bool {
-    summed_in(notes).is_some_and(|(summed, summed_in)| summed == commits && summed_in < run)
-}
-
-pub fn summed_in(notes: &Notes) -> Option<(u64, Timestamp)> {
-    binary::open(notes.get(SUMMED_IN)?).ok()
 }

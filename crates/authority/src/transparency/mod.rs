@@ -13,11 +13,11 @@ use lanternway_files::keyring::Keyring;
 use lanternway_format::{DocumentId, Height, SecretKey};
 use lanternway_log::{Bundle, Leaves, Origin};
 use lanternway_net::{Backoff, Endpoint, Tcp, http::exchange, wire};
-use lanternway_server::{Allowance, Archive, text_reply};
+use lanternway_server::{Archive, text_reply};
 use rand::seq::SliceRandom as _;
 use tokio::{sync::watch, time::timeout};
 
-use crate::{Config, reply::binary_reply, state::State};
+use crate::{Config, allowance::Allowance, public::binary_reply, state::State};
 pub use folder::Folder as LogFolder;
 use keeper::{Keeper, Sources};
 
@@ -40,9 +40,9 @@ impl Logs {
     pub fn open(
         state: Arc<State>,
         archive: Archive,
-        config: &Config,
-    ) -> (Arc<Self>, impl Future<Output = ()> + Send + use<>) {
-        let Config { keys, data_dir, .. } = config;
+    ) -> (Arc<Self>, impl Future<Output = ()> + Send) {
+        let policy = state.policy.borrow().clone();
+        let Config { keys, data_dir, .. } = &policy.config;
         let key = Keyring::new(keys).checkpoint_key().map_err(|error| {
             format!("{error}; no checkpoint is signed. Restore the file, or delete it to have a new one made, and restart")
         });

@@ -1,6 +1,5 @@
 //! Mirrors: which ones a client knows, and in what order it asks them.
 
-mod bucket;
 mod race;
 mod visit;
 
@@ -12,7 +11,6 @@ use lanternway_net::{Endpoint, EndpointError};
 use rand::seq::SliceRandom as _;
 
 pub(crate) use self::race::Lease;
-use crate::memory::Bucket;
 use crate::{Client, Mirror};
 
 /// A place to get the list from, as a user writes it.
@@ -43,19 +41,17 @@ pub(crate) struct Mirrors {
     spare: Vec<Mirror>,
     /// Whether no server has answered since a mirror last had to stand in.
     are_servers_blocked: bool,
-    pub bucket: Option<Bucket>,
-    /// The last list that came from a mirror to a request that named no base.
-    first_list: Option<DocumentId>,
+    /// The mirrors whose deltas didn't fit the base, which is given with each.
+    misfits: Vec<(Mirror, DocumentId)>,
 }
 
 impl Mirrors {
-    pub fn new(named: Vec<Mirror>, spares_of: Option<&Network>, bucket: Option<Bucket>) -> Self {
+    pub fn new(named: Vec<Mirror>, spares_of: Option<&Network>) -> Self {
         let mut spare = spares_of.map_or(Vec::new(), |network| network.mirrors().into());
         spare.shuffle(&mut crate::random::rng());
         Self {
             named: distinct(named),
             spare,
-            bucket,
             ..Self::default()
         }
     }

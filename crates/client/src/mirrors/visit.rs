@@ -1,7 +1,7 @@
 //! Asking one mirror, and what the client makes of its answer.
 
 use bytes::Bytes;
-use lanternway_codec::mirror::{self, Base, Folder, Head, Update, Want};
+use lanternway_codec::mirror::{self, Folder, Head, Update, Want};
 use lanternway_download::{MirrorVisit, Offence, Prefix};
 use lanternway_format::{Digest, Document, DocumentId, Form, LeanDocument, Period, Trust};
 use lanternway_net::time::Instant;
@@ -10,7 +10,6 @@ use super::Lease;
 use super::race::Haul;
 use crate::annex::{SILENT_PATIENCES, SLOW};
 use crate::assembler::Assembler;
-use crate::memory::Bucket;
 use crate::{Client, Mirror, Progress, Via};
 
 /// A mirror's folder, as this client reads it.
@@ -54,16 +53,7 @@ impl Client {
             Lease::default(),
         );
         let mirrors = self.held().mirrors.in_use();
-        // The request names the period, which beyond a lag of one is more than the bucket.
-        let is_hidden = list.period().next() < self.schedule().period_at(self.now())
-            && self.held().mirrors.first_list != Some(list.id());
         for url in &mirrors {
-            if is_hidden {
-                faults.push(format!(
-                    "{url}: it wasn't asked, as it would learn how old the list is"
-                ));
-                continue;
-            }
             let reader = &mut Reader::new(self, url, &lease);
             match mirror::annex(reader, &trust, list, base, crate::random::random()).await {
                 Ok(whole) => return Some(whole),
@@ -98,15 +88,14 @@ impl<'a> Reader<'a> {
         let asking = Assembler::new(client, wanted, self.lease);
         let (base, held) = (asking.base.as_ref(), asking.newest);
         self.base = base.map(|it| it.id());
-        let has_newer = held > base.map(|it| it.period());
-        // As from a cache, a client that is up to date takes the next list.
-        let target = held.map_or(wanted, |it| it.next().max(wanted));
-        let base = match base {
-            Some(list) => {
-                (client.floor_of(list.id(), target).await).map(|floor| Base { list, floor })
-            }
-            None => None,
+        let is_barred = |id| {
+            client
+                .held()
+                .mirrors
+                .misfits
+                .contains(&(self.mirror.clone(), id))
         };
+        let base = base.filter(|it| !is_barred(it.id()));
         let first_form = if asking.may_ask_for_map {
             Form::Map
         } else {
@@ -116,16 +105,14 @@ impl<'a> Reader<'a> {
         let want = Want {
             trust: &asking.trust,
             base,
-            form: base.map_or(first_form, |it| it.list.form()),
-            wanted: target,
+            form: base.map_or(first_form, |it| it.form()),
+            // As from a cache, a client that is up to date takes the next list.
+            wanted: held.map_or(wanted, |it| it.next().max(wanted)),
             // Otherwise each poll in an outage would bring the same snapshot.
-            takes_stale: base.is_some() || !(has_usable && has_newer),
+            takes_stale: base.is_some() || !has_usable,
             nonce: crate::random::random(),
         };
         let update = mirror::update(self, want).await;
-        if let (None, Ok(Update::List { document, .. })) = (&asking.base, &update) {
-            client.held().mirrors.first_list = Some(document.id());
-        }
         // Another source may have brought a list meanwhile.
         let mut assembler = Assembler {
             began: self.began,
@@ -212,6 +199,8 @@ impl Folder for Reader<'_> {
     }
 
     fn note_misfit(&mut self) {
-        self.client.held().mirrors.bucket = self.base.map(|base| Bucket { base, floor: None });
+        let misfits = &mut self.client.held().mirrors.misfits;
+        misfits.retain(|(_, base)| Some(*base) == self.base);
+        misfits.extend(self.base.map(|base| (self.mirror.clone(), base)));
     }
 }

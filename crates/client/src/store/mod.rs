@@ -8,7 +8,6 @@
 //! | `partial` | The start of a download that was cut short |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
-mod bucket;
 mod chain;
 mod changes;
 mod documents;

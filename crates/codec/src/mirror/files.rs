@@ -60,8 +60,6 @@ impl Snapshot {
 }
 
 /// How to reach a list: deltas in a row, from a snapshot or from any list that they pass through.
-///
-/// Where a client may start from several lists, each delta is followed by the one that undoes it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Recipe<'a> {
     pub network: Digest,

@@ -29,13 +29,13 @@ pub struct Publisher {
     steps: BTreeMap<Period, Step>,
 }
 
-/// The deltas to a document from its parent and back, in each of the [`FORMS`].
+/// The deltas to a document from its parent, in each of the [`FORMS`].
 struct Step {
     to: DocumentId,
     from: DocumentId,
     /// The parent's own parent.
     before: Option<DocumentId>,
-    deltas: [[Vec<u8>; 2]; FORMS.len()],
+    deltas: [Vec<u8>; 2],
 }
 
 impl Publisher {
@@ -74,9 +74,7 @@ impl Publisher {
             for reach in REACHES {
                 let floor = Period(period.0.saturating_sub(reach));
                 let steps = steps.iter().rev().filter(|step| step.to.period > floor);
-                let directions = if reach == 1 { 1 } else { 2 };
-                let steps = steps.flat_map(|step| &step.deltas[index][..directions]);
-                let steps = steps.map(Vec::as_slice).collect();
+                let steps = steps.map(|step| &step.deltas[index][..]).collect();
                 let bytes = Recipe {
                     network,
                     snapshot: None,
@@ -120,13 +118,7 @@ impl Publisher {
                     break;
                 };
                 let bases = loaded.insert(forms_of(&base));
-                let deltas = [0, 1].map(|form| {
-                    let (parent, child) = (&bases[form], &child[form]);
-                    [
-                        encode_lean(Some(parent), child),
-                        encode_lean(Some(child), &parent.with_signatures(Vec::new())),
-                    ]
-                });
+                let deltas = [0, 1].map(|form| encode_lean(Some(&bases[form]), &child[form]));
                 let before = base.body().parent;
                 self.steps.insert(
                     to.period,

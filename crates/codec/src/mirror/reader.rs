@@ -1,11 +1,10 @@
 //! Getting a list, or its annex, from a mirror.
 //!
 //! Every request follows from the period wanted, the bucket of the client's lag, and what the mirror has said. So a
-//! mirror that claims one newest list after another learns no more than that bucket. And each client of a bucket applies
-//! all of its deltas, so a false one is refused by all. See `journal/design/deltas-both-ways.md`.
+//! mirror that claims one newest list after another learns no more than that bucket.
 
 use lanternway_format::{
-    AnyDocument as _, Document, Form, LeanDocument, Period, STALE_PERIODS, Trust, UnverifiedLean,
+    AnyDocument as _, Document, Form, LeanDocument, Period, STALE_PERIODS, Trust,
 };
 
 use super::files::{INDEX_PATH, Index, REACHES, Recipe, annex_path, recipe_path};
@@ -17,8 +16,8 @@ use super::{Error, Flaw, Folder, MAX_TEXT_BYTES};
 pub struct Want<'a> {
     /// What the list is verified by.
     pub trust: &'a Trust,
-    /// Where deltas may start from.
-    pub base: Option<Base<'a>>,
+    /// The list that deltas may start from.
+    pub base: Option<&'a LeanDocument>,
     /// One who asks for the map gets the whole list, unless relays prove their keys.
     pub form: Form,
     /// The period to reach.
@@ -27,20 +26,6 @@ pub struct Want<'a> {
     pub takes_stale: bool,
     /// A random number, which gets a request past a proxy if the mirror doesn't tell the time.
     pub nonce: u32,
-}
-
-/// A list that a client holds, and how much of that a mirror may learn.
-#[derive(Clone, Copy)]
-pub struct Base<'a> {
-    /// The list.
-    pub list: &'a LeanDocument,
-    /// The [`floor`] of its first request. A new one for each period would show when it crosses a bucket's edge.
-    pub floor: Period,
-}
-
-/// The oldest period of the bucket that `held` is in, unless it is too old for any.
-pub fn floor(held: Period, wanted: Period) -> Option<Period> {
-    reach(held, wanted).map(|reach| Period(wanted.0.saturating_sub(reach)))
 }
 
 /// What a mirror had.
@@ -63,12 +48,9 @@ pub enum Update {
 /// Gets the wanted list, or else the nearest that the mirror has.
 pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update, Error<F::Error>> {
     let mut visit = Visit::new(folder, want.nonce);
-    let base = want
-        .base
-        .filter(|it| reach(it.floor, want.wanted).is_some());
-    // For a stale list a shorter reach would do, but that of 1 can't be checked from both its ends.
-    let reach_to = |target: Period| reach(base?.floor, target.max(want.wanted));
-    let path_to = |target| recipe_path(target, want.form, reach_to(target));
+    let bucket = want.base.and_then(|base| reach(base.period(), want.wanted));
+    let floor = bucket.map(|reach| Period(want.wanted.0.saturating_sub(reach)));
+    let path_to = |target| recipe_path(target, want.form, floor.and_then(|it| reach(it, target)));
 
     let (target, bytes) = match visit.look_for(&path_to(want.wanted)).await? {
         Some(bytes) => (want.wanted, bytes),
@@ -78,7 +60,7 @@ pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update,
             let present = visit
                 .time
                 .map(|it| want.trust.network().schedule().period_at(it));
-            let Some(target) = want.choose(&periods, base.map(|it| it.floor), present) else {
+            let Some(target) = want.choose(&periods, floor, present) else {
                 let newest = periods.into_iter().max();
                 return Ok(Update::Nothing { newest });
             };
@@ -87,27 +69,34 @@ pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update,
     };
     let path = path_to(target);
     let recipe = want.read(&bytes, &path)?;
-    let Some(base) = base.filter(|_| recipe.snapshot.is_none()) else {
+    let Some(base) = want.base.filter(|_| recipe.snapshot.is_none()) else {
         return want.start(&mut visit, recipe, target, &path).await;
     };
     visit.folder.hang_up();
-    let is_alone = reach_to(target) == Some(1);
-    let reached = match is_alone {
-        true => want.rebuild(Some(base.list.clone()), &recipe.steps, target),
-        false => want.walk(base, &recipe.steps, target),
-    };
-    let flaw = match reached {
+    if base.period() >= target {
+        return Ok(Update::Nothing {
+            newest: Some(target),
+        });
+    }
+    let is_held = |step: &&[u8]| crate::peek(step).is_ok_and(|it| it.period <= base.period());
+    let steps = &recipe.steps[recipe.steps.partition_point(is_held)..];
+    let first = steps.first().ok_or(Flaw::OtherList);
+    let child = first.and_then(|step| want.advance(Some(base), step, target));
+    let fits = child.is_ok();
+    let flaw = match child.and_then(|child| want.rebuild(Some(child), &steps[1..], target)) {
         Ok(document) => {
             return Ok(Update::List {
                 document,
                 is_from_snapshot: false,
             });
         }
+        // A stale list leaves the base as it is, so a mirror that saw a failure could try each delta in turn.
+        Err(flaw) if target < want.wanted => return Err(flaw.at(&path)),
         Err(flaw) => flaw,
     };
     visit.folder.note_misfit();
-    // The time until another request would tell how many deltas lie between the base and the false one.
-    if !is_alone {
+    // Only a liar's deltas go wrong later, and the time until another request would tell it how many were applied.
+    if fits {
         return Err(flaw.at(&path));
     }
     // The client may hold another list of that period than the mirror does.
@@ -150,10 +139,6 @@ pub async fn annex<F: Folder>(
 fn reach(held: Period, target: Period) -> Option<u64> {
     let lag = target.0.saturating_sub(held.0);
     REACHES.into_iter().find(|reach| lag <= *reach)
-}
-
-fn require(is_as_named: bool) -> Result<(), Flaw> {
-    is_as_named.then_some(()).ok_or(Flaw::OtherList)
 }
 
 impl Want<'_> {
@@ -204,70 +189,20 @@ impl Want<'_> {
         target: Period,
     ) -> Result<LeanDocument, Flaw> {
         for step in steps {
-            list = Some(self.advance(list.as_deref(), step, target)?);
+            list = Some(self.advance(list.as_ref(), step, target)?);
         }
         list.filter(|list| list.period() == target)
             .ok_or(Flaw::OtherList)
     }
 
-    /// Goes from the base back to the floor, and then on to the target, and takes each step in both directions.
-    ///
-    /// So neither the verdict nor the work depends on where the base is.
-    fn walk(&self, base: Base<'_>, steps: &[&[u8]], target: Period) -> Result<LeanDocument, Flaw> {
-        let (pairs, []) = steps.as_chunks() else {
-            return Err(Flaw::OtherList);
-        };
-        let is_held = |step| crate::peek(step).is_ok_and(|it| it.period <= base.list.period());
-        let (behind, ahead) = pairs.split_at(pairs.partition_point(|[on, _]| is_held(on)));
-        let mut oldest = UnverifiedLean::clone(base.list);
-        for [on, back] in behind.iter().rev() {
-            let parent = self.parent_of(&oldest, back)?;
-            require(self.child_of(&parent, on, target)?.id() == oldest.id())?;
-            oldest = parent;
-        }
-        require(oldest.period() <= base.floor || oldest.unverified_body().parent.is_none())?;
-        let mut newest = base.list.clone();
-        for [on, back] in ahead {
-            newest = self.child_of(&newest, on, target)?;
-            self.parent_of(&newest, back)?;
-        }
-        require(newest.period() == target).map(|()| newest)
-    }
-
-    /// It needs no signatures, since its child has its digest.
-    fn parent_of(&self, child: &UnverifiedLean, step: &[u8]) -> Result<UnverifiedLean, Flaw> {
-        let parent = crate::decode_held_within(Some(child), step, MAX_TEXT_BYTES)?;
-        self.check_link(&parent, child).map(|()| parent)
-    }
-
-    fn child_of(
-        &self,
-        parent: &UnverifiedLean,
-        step: &[u8],
-        target: Period,
-    ) -> Result<LeanDocument, Flaw> {
-        let child = self.advance(Some(parent), step, target)?;
-        self.check_link(parent, &child).map(|()| child)
-    }
-
-    /// Each must also be in the form that a client holds it in, since a delta may fit a list and not its map.
-    fn check_link(&self, parent: &UnverifiedLean, child: &UnverifiedLean) -> Result<(), Flaw> {
-        let is_as_held = |list: &UnverifiedLean| match list.unverified_body().proves_keys() {
-            true => list.form() == self.form,
-            false => list.form() == Form::List,
-        };
-        let is_linked = child.unverified_body().parent == Some(parent.id());
-        require(is_linked && is_as_held(parent) && is_as_held(child))
-    }
-
     /// Each list on the way must be signed and later than the last, so a mirror can cause no more work than a true one.
     fn advance(
         &self,
-        base: Option<&UnverifiedLean>,
+        list: Option<&LeanDocument>,
         step: &[u8],
         target: Period,
     ) -> Result<LeanDocument, Flaw> {
-        let period = crate::peek(step)?.period;
+        let (period, base) = (crate::peek(step)?.period, list.map(|it| &**it));
         let trust = match period == target {
             true => self.trust,
             // The client learns nothing from such a list, so it needn't hold against its signers what it knows.
@@ -279,7 +214,9 @@ impl Want<'_> {
                 return Err(crate::DecodeError::OnlyMap.into());
             }
         }
-        require(base.is_none_or(|last| period > last.period()))?;
+        if list.is_some_and(|last| period <= last.period()) {
+            return Err(Flaw::OtherList);
+        }
         Ok(trust.verify(crate::decode_held_within(base, step, MAX_TEXT_BYTES)?)?)
     }
 }

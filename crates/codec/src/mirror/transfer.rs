@@ -22,7 +22,7 @@ pub trait Folder {
     /// Adds the reply's next bytes to `into`. Returns `false` at its end.
     async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, Self::Error>;
 
-    /// Closes the connection. That comes before deltas are applied, since the time to a false one would tell where the base is.
+    /// Closes the connection. That comes before deltas are applied, since their time would tell their number.
     fn hang_up(&mut self) {}
 
     /// The start of this snapshot, if it was [kept](Self::keep).
@@ -36,7 +36,8 @@ pub trait Folder {
     /// Told as a snapshot's bytes come.
     fn progress(&mut self, _received_bytes: usize, _total_bytes: usize) {}
 
-    /// Told that the deltas were false, or that the base is not on their chain. The next request should name no base.
+    /// Told that the mirror's deltas didn't lead from the base to a list. Don't ask it from that base again: by
+    /// spoiling one delta after another, it could find the period held.
     fn note_misfit(&mut self) {}
 }
 

@@ -16,7 +16,6 @@ proptest! {
     #![proptest_config(arbitrary::config(300))]
 
     #[test]
-    #[ignore = "long"]
     fn damage_gives_an_error_or_the_same_body(
         (old, new) in arbitrary::pair(),
         damages in vec(any::<(Index, u8)>(), 40),

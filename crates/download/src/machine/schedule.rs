@@ -137,7 +137,7 @@ impl Offer {
             session.probe(voucher);
         } else if session.links.has_open_spare(voucher) && range != self.unasked() {
             // While those connections open, one range tells whether the caches have queues. Without it, false promises
-            // can hold a client for minutes. See `journal/speed/the-early-range-guards-against-liars.md`.
+            // can hold a client for minutes. See `journal/the-early-range-guards-against-liars.md`.
             self.ask(0, Carrier::Stream, range, session);
         }
     }
@@ -250,10 +250,8 @@ impl Offer {
     fn try_a_voucher(&mut self, session: &mut Session) {
         let outlook = self.outlook(session);
         let is_trying = (self.fetches.iter()).any(|it| !it.was_late && self.is_voucher(it.source));
-        // A try tells nothing if little of its block was missing, so it goes on until it fails or tells a rate.
-        let is_untried = |it: &Holder| it.vouches && !it.is_proved() && !it.has_failed();
-        let untried = (0..self.holders.len()).filter(|it| is_untried(&self.holders[*it]));
-        let Some(holder) = untried.min_by_key(|it| self.holders[*it].was_asked) else {
+        let is_untried = |it: &Holder| it.vouches && !it.was_asked && !it.has_failed();
+        let Some(holder) = self.holders.iter().position(is_untried) else {
             return;
         };
         if is_trying

@@ -14,7 +14,6 @@ use clap::Subcommand;
 use lanternway_files::config;
 use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
 
-pub use self::out::plain_file;
 use crate::output::Output;
 use crate::signals::until_stopped;
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
+use lanternway_authority::monitoring::Status;
 use lanternway_format::{Committee, Epoch, Member, Span, Trust};
-use lanternway_monitor::Status;
 use lanternway_net::{Endpoint, system_time, wire::STATUS_PATH};
 
 use super::{
@@ -165,10 +165,7 @@ async fn ask(server: &Endpoint, founding: &Trust) -> anyhow::Result<Account> {
 fn news(status: &Status) -> BTreeSet<String> {
     let outlook = &status.outlook;
     let figures = [
-        format!(
-            "newest {} {} {:?}",
-            status.newest, status.relays, status.list
-        ),
+        format!("newest {} {}", status.newest, status.relays),
         format!("in use {} {}", outlook.in_use, outlook.usable_until),
         format!("epoch {}", status.epoch),
         format!("spare {} {:?}", outlook.spare(), outlook.level()),

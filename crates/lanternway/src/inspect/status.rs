@@ -1,7 +1,6 @@
 //! `status`: one authority's account of the rounds, and every authority's word on itself.
 
 mod splits;
-mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,10 +8,10 @@ use std::{
 };
 
 use clap::Args;
-use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
-use lanternway_monitor::{
-    Alert, Level, LinkFaults, Peer, Proof, Reboot, Round, SittingOut, Status, Survey,
+use lanternway_authority::monitoring::{
+    Alert, Level, LinkFaults, Peer, Proof, Reboot, Round, SittingOut, Status,
 };
+use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
@@ -23,9 +22,6 @@ use super::{
     table::{joined, or_dash, printable, table},
 };
 use crate::output::Output;
-
-/// More than an honest authority has to say of itself. A liar's would bury the others'.
-const MAX_OWN_ALERTS: usize = 24;
 
 #[derive(Args)]
 pub struct Options {
@@ -39,7 +35,6 @@ struct Report<'a> {
     source: &'a Endpoint,
     #[serde(flatten)]
     status: &'a Status,
-    votes: Option<Survey>,
     answers: Vec<Answer<'a>>,
     /// The servers that can't open the network file's sealing key for them.
     wrong_sealing_keys: Vec<String>,
@@ -86,10 +81,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             reboot_advice: status.map(Status::reboot_advice),
             used_through: status.map(|status| status.used_through),
             has_other_void_periods: status.is_some_and(|status| void(&status.void) != own_void),
-            alerts: alerts
-                .filter(|alert| alert.own)
-                .take(MAX_OWN_ALERTS)
-                .collect(),
+            alerts: alerts.filter(|alert| alert.own).collect(),
         }
     });
     let wrong_sealing_keys = match options.servers.from {
@@ -108,7 +100,6 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         wrong_sealing_keys,
         clocks_ahead_ms,
         source,
-        votes: votes::gather(&accounts, agreed).await,
         status: &with_all_proofs(status, &accounts).await,
         answers: answers.collect(),
     };
@@ -169,11 +160,8 @@ impl fmt::Display for Report<'_> {
             Period(0) => writeln!(f, "It has no document yet\n")?,
             newest => writeln!(
                 f,
-                "Its newest document is of period {newest}, and lists {} relays{}\n",
-                status.relays,
-                status
-                    .list
-                    .map_or_else(String::new, |census| format!(". {census}"))
+                "Its newest document is of period {newest}, and lists {} relays\n",
+                status.relays
             )?,
         }
         self.write_alerts(f)?;
@@ -205,9 +193,6 @@ impl fmt::Display for Report<'_> {
             "Late or missing",
         ];
         writeln!(f, "{}\n", table(&heads, status.rounds.iter().map(round)))?;
-        if let Some(survey) = &self.votes {
-            votes::write(f, survey)?;
-        }
 
         write!(f, "Caches: {}", status.cache_summary())?;
         for cache in status.caches.iter().filter(|cache| !cache.keeps_up()) {

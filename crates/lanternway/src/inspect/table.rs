@@ -2,9 +2,6 @@
 
 use std::fmt::Display;
 
-/// Room for an alert that names every seat of a large committee.
-const MAX_LINE_CHARS: usize = 2000;
-
 /// Columns that line up.
 pub fn table(heads: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
     let mut table = comfy_table::Table::new();
@@ -17,16 +14,13 @@ pub fn table(heads: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Str
     table.trim_fmt()
 }
 
-/// One line of bounded length, with nothing in it that a terminal would obey.
+/// One line, with nothing in it that a terminal would obey.
 pub fn printable(text: impl Display) -> String {
     let escaped = |c: char| match c {
         '"' | '\'' | '\\' => c.to_string(),
         _ => c.escape_debug().to_string(),
     };
-    let text = text.to_string();
-    let mut chars = text.chars();
-    let line: String = chars.by_ref().take(MAX_LINE_CHARS).map(escaped).collect();
-    line + chars.next().map_or("", |_| "...")
+    text.to_string().chars().map(escaped).collect()
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

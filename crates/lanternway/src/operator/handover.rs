@@ -11,7 +11,7 @@ use lanternway_files::config::{self, FileError};
 use lanternway_files::keyring::{
     Keyring, SEALING_KEY_FILE, handover_text, handover_text_to_send, read_handover,
 };
-use lanternway_files::{checked::Layout, founding, pledges};
+use lanternway_files::{founding, pledges};
 use lanternway_format::{
     Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, Network, NextHandover,
     Period, PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
@@ -317,7 +317,7 @@ fn check_no_later_naming(
     let records = pledges::files(keys)?
         .into_iter()
         .filter_map(|(key, _, file)| {
-            let record = Layout::PLEDGE.content(&file)?.to_vec();
+            let record = pledges::whole_copy(&file)?.to_vec();
             Some(((StoragePlace::Keys, key), record.into()))
         });
     let namings = Authority::rival_namings(&records.collect(), network, handover)?;

@@ -14,8 +14,6 @@ use crate::{FETCH, HOUR, Site};
 
 /// Every client that has been refused on a stream says this alike.
 const WILL_WAIT: &str = "lanternway-wait: 30000";
-/// Where a question says how many fragments its padding doesn't pay for.
-const SPARE_OFFSET: usize = 2 + QUESTION_BYTES + 9;
 
 /// The client holds period 9, and the caches have 10.
 fn one_period_behind() -> Site {
@@ -35,8 +33,8 @@ fn exchanges(site: &Site) -> Vec<Seen> {
         if let Seen::Datagram { bytes, .. } = &mut second {
             // Only the last part is short. A client that has fallen further behind sends more.
             let is_third = |seen: &Seen| matches!(seen, Seen::Datagram { bytes: it, .. } if it[..2] == [1, 2] && it[2..10] == bytes[2..10]);
-            let is_short = !rest.iter().any(is_third) && bytes[SPARE_OFFSET] != 0;
-            assert_eq!(bytes.len(), if is_short { 406 } else { DATAGRAM_BYTES });
+            let is_last = !rest.iter().any(is_third);
+            assert_eq!(bytes.len(), if is_last { 406 } else { DATAGRAM_BYTES });
             bytes.resize(DATAGRAM_BYTES, 0);
             bytes[1] = 0;
         }
@@ -47,17 +45,15 @@ fn exchanges(site: &Site) -> Vec<Seen> {
 
 /// Checks that all is sealed, and is the same for every client but for its question. Returns those.
 fn questions(site: &Site) -> Vec<Vec<u8>> {
-    let mut spared = Vec::new();
-    let mut question = |seen| match seen {
+    let question = |seen| match seen {
         Seen::Datagram { bytes, .. } => {
             let (question, padding) = bytes[2..].split_at(QUESTION_BYTES);
             assert_eq!((bytes.len(), &bytes[..2]), (DATAGRAM_BYTES, &[1, 0][..]));
             // Every client says in the same way that it would take a token, and has none.
             let (token, zeros) = padding.split_at(8);
             assert_eq!(token, [0xff; 8]);
-            // Every client says that it reads lines.
-            assert!(zeros[0] == 1 && zeros[2..].iter().all(|byte| *byte == 0));
-            spared.push(bytes[SPARE_OFFSET]);
+            // Every client says that it reads lines, and spares two fragments.
+            assert!(zeros[..2] == [1, 2] && zeros[2..].iter().all(|byte| *byte == 0));
             question.to_vec()
         }
         Seen::Stream { request, reply } => {
@@ -95,12 +91,6 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
             seen => questions.push(question(seen)),
         }
     }
-    // Every client spares two fragments, until two servers have failed it. Then it spares none.
-    let (usual, later): (Vec<u8>, _) = spared.iter().partition(|it| **it == 2);
-    assert!(
-        later.iter().all(|it| *it == 0 && usual.len() >= 2),
-        "{spared:?}"
-    );
     questions
 }
 
@@ -185,7 +175,6 @@ fn a_withheld_annex_keeps_no_old_list_in_the_file() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_list_that_expires_while_its_annex_is_withheld_is_not_left_in_the_file() {
     let site = Site::new(Duration::from_secs(2));
     site.hold(&site.publish(10, 5));

@@ -25,7 +25,6 @@ fn eventually(mut holds: impl FnMut() -> bool) -> bool {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_late_reader_of_a_pipe_gets_the_list_then_in_use_and_a_signal_ends_the_wait() {
     let site = Site::new(Duration::from_secs(1));
     let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
@@ -147,7 +146,6 @@ fn follow_goes_on_when_its_standard_output_is_full() {
 }
 
 #[test]
-#[ignore = "long"]
 fn follow_gets_the_annex_of_a_stale_list_once_the_sources_agree_on_it() {
     let site = Site::new(Duration::from_secs(4));
     let (dir, stale) = (site.folder.path(), site.publish(9, 5));
@@ -183,7 +181,6 @@ fn a_client_looks_at_the_file_only_when_another_has_finished_with_it() {
 
 /// The test is a client that is paused between its look at the file and its write.
 #[test]
-#[ignore = "long"]
 fn a_paused_client_does_not_set_the_file_back() {
     let site = Site::new(HOUR);
     let dir = site.folder.path();
@@ -267,7 +264,6 @@ fn a_list_sent_to_standard_output_in_a_pipe_is_all_that_is_there() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
     let site = Site::new(Duration::from_secs(1));
     let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
@@ -290,7 +286,6 @@ fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
 }
 
 #[test]
-#[ignore = "long"]
 fn follow_goes_on_and_can_be_stopped_when_nobody_reads_what_it_prints() {
     let site = Site::new(Duration::from_secs(1));
     let dir = site.folder.path();
@@ -372,36 +367,4 @@ fn an_outdated_annex_gives_up_its_room_to_the_next_list() {
     let outcome = command.current_dir(site.folder.path()).output().unwrap();
     assert!(outcome.status.success(), "{outcome:?}");
     assert!(site.list() == list.text()[..]);
-}
-
-#[test]
-#[ignore = "needs unshare"]
-fn a_mounted_file_is_left_whole_and_the_error_says_to_mount_its_folder() {
-    let site = Site::new(HOUR);
-    let dir = site.folder.path();
-    site.publish(10, 5);
-    fs::create_dir(dir.join("root")).unwrap();
-    fs::write(dir.join("list.txt"), "old").unwrap();
-    for (mode, advice) in [("rw", "mount its folder"), ("ro", "mount the folder")] {
-        let script = format!(
-            "mount -t tmpfs tmpfs root && touch root/list && mount --bind list.txt root/list \
-             && mount -o remount,bind,{mode} root && exec \"$0\" {}",
-            FETCH.replace("list.txt", "root/list")
-        );
-        let mut container = Command::new("unshare");
-        container.args([
-            "--map-root-user",
-            "--mount",
-            "sh",
-            "-c",
-            &script,
-            crate::support::PROGRAM,
-        ]);
-        let ended = container.current_dir(dir).output().unwrap();
-        assert!(
-            String::from_utf8_lossy(&ended.stderr).contains(advice),
-            "{ended:?}"
-        );
-        assert!(ended.status.code() == Some(1) && site.list() == b"old");
-    }
 }

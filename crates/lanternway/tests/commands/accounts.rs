@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
+use lanternway_authority::monitoring::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Digest, Epoch, Handover, Period, Seat, VoidPeriods, binary};
-use lanternway_monitor::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
 use lanternway_net::{system_time, wire};
 use lanternway_protocol::{Claim, Equivocation, Topic};
-use serde_json::json;
 use tempfile::TempDir;
 
 use crate::stand_in::{GONE, StandIn};
@@ -95,7 +94,6 @@ impl Nine {
             period,
             newest: period,
             relays: 0,
-            list: None,
             merge_version: 4,
             outlook: Outlook {
                 in_use: period,
@@ -192,7 +190,7 @@ fn two_liars_that_tell_each_peer_of_other_links_neither_hide_a_break_nor_add_a_s
     let nine = Nine::new();
     let link = |from: usize, to: usize| {
         let [from, to] = [from, to].map(|seat| format!("authority{seat}").parse().unwrap());
-        lanternway_monitor::Link { from, to }
+        lanternway_authority::monitoring::Link { from, to }
     };
     for (seat, group) in [9, 9, 8, 8, 7, 7, 6, 6].into_iter().enumerate() {
         nine.tell(seat, &[], 0, |status| {
@@ -410,33 +408,4 @@ fn status_proves_a_split_among_the_authorities_and_takes_nobodys_word_for_one() 
     let status = nine.status();
     let alert = "critical: two lists were signed for period 5; authority3, authority4, authority5 signed both";
     assert!(status.contains(alert) && !status.contains(WELL), "{status}");
-}
-
-#[test]
-fn two_liars_neither_misreport_the_votes_nor_fill_the_terminal() {
-    let nine = Nine::new();
-    for seat in 0..9 {
-        let (period, name) = if seat < 2 {
-            (6, "invented")
-        } else {
-            (5, "true")
-        };
-        let table = |rows| json!({ "rows": rows, "total": 1, "disputed": 0, "contested": 0 });
-        let row = json!({ "keyword": "int-param", "name": name, "listed": -5, "votes": [] });
-        let survey = json!({
-            "period": period, "relays": 0, "voters": [], "flags": [],
-            "settings": table(json!([row])), "sanctions": table(json!([])),
-        });
-        nine.servers[seat].serve(wire::VOTES_PATH, serde_json::to_vec(&survey).unwrap());
-        nine.tell(seat, &[], 0, |status| {
-            let flood = (0..200).map(|number| alert(true, &format!("{number:x<9000}")));
-            status.alerts.extend(flood.filter(|_| seat < 2));
-        });
-    }
-    let text = nine.status();
-    assert!(
-        text.contains("int-param true  -5") && !text.contains("invented"),
-        "{text}"
-    );
-    assert!(text.len() < 60_000, "{}", text.len());
 }

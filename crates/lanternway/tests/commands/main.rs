@@ -9,7 +9,6 @@ mod founding;
 mod handover;
 mod log;
 mod merge_order;
-mod relay_keys;
 mod saved;
 mod split;
 mod stand_in;

@@ -61,7 +61,6 @@ impl Running {
 }
 
 #[test]
-#[ignore = "long"]
 fn an_archive_fills_in_what_a_kill_damage_and_refused_writes_cost_and_outlasts_its_network() {
     let mut net = Net::start(0);
     let (dir, node) = (&net.dir().to_owned(), &net.authorities[0].clone());
@@ -206,15 +205,4 @@ fn an_archive_gets_what_another_has_from_before_a_hole() {
     let new = Running::start(dir, &format!("--dir new --also-from {}", old.url));
     let summary = new.await_json("/v1/archive", |it| it["lists"] == 6);
     assert_eq!(summary["missing"], json!([[3, 3], [6, 7]]));
-    let metrics = new.get("/metrics").1;
-    for line in [
-        "archive_documents 6",
-        "archive_missing_periods 3",
-        "archive_splits 0",
-    ] {
-        assert!(
-            metrics.contains(&format!("\nlanternway_{line}\n")),
-            "{metrics}"
-        );
-    }
 }

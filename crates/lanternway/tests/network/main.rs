@@ -15,17 +15,13 @@ mod merge_order;
 mod names;
 mod net;
 mod real_relay;
-mod relay_host;
 mod relays;
 mod rival_chain;
 mod router;
-mod scan;
 mod sealing_keys;
-mod signals;
 #[path = "../commands/stand_in.rs"]
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
 mod unread_logs;
 mod up;
-mod volumes;

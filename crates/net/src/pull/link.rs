@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_format::Form;
 
-use super::flight::FirstFlight;
 use super::pace::{Line, Pace};
+use super::puller::FirstFlight;
 use super::{
     FIRST_BYTES, Id, LEASE, Lost, MAX_RUNS, Pull, Run, Status, Token, Verdict, split_piece,
 };

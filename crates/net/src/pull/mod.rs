@@ -10,7 +10,6 @@
 //!
 //! A client drives one [`Puller`] for each download, and a server one [`Sender`] for each client.
 
-mod flight;
 mod link;
 mod pace;
 mod puller;
@@ -26,12 +25,10 @@ use serde::{Deserialize, Serialize};
 use crate::datagram::{DATAGRAM_BYTES, PIECE, PULL, STATUS};
 use crate::seal::{PieceKey, TAG_BYTES};
 
-pub use crate::seal::Token;
-pub use flight::FirstFlight;
 pub use link::News;
-pub use puller::Puller;
+pub use puller::{FirstFlight, Puller};
 pub use sender::{Loss, Sender};
-pub use token::Tokens;
+pub use token::{Token, Tokens};
 
 /// How much the first pull to a server earns. It fills three pieces, and is a quarter of a usual block.
 pub const FIRST_BYTES: u32 = 3584;

@@ -7,9 +7,7 @@ use lanternway_format::{Form, binary};
 use serde::{Deserialize, Serialize};
 
 use super::{Hint, Outline};
-
-/// What a server sent to an address and port. A client keeps it for one download at most.
-pub type Token = [u8; 8];
+use crate::pull::Token;
 
 /// Every ask has this length, so that it tells nothing.
 pub(super) const ASK_BYTES: usize = 32;
@@ -56,11 +54,6 @@ impl Extent {
 }
 
 impl Ask {
-    /// What a check of the server's key asks. Nothing is newer than its period, so the answer is short.
-    pub fn nothing() -> Self {
-        Self::update(u64::MAX)
-    }
-
     /// Asks for the update from period `held`, or from nothing if it is 0, whole and unpadded.
     pub fn update(held: u64) -> Self {
         Self {

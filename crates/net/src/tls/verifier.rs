@@ -1,8 +1,7 @@
 //! The usual check of a server's certificate, which also takes one that is itself a root.
 //!
 //! `openssl req -x509` marks a self-signed certificate as an authority's. Rustls refuses that from a server, even if the
-//! user has named it as a root, while OpenSSL and Go take it. It lets nobody new in, since whoever has a root's key
-//! could sign any certificate. `journal/design/reviewing-the-tls-verifier.md` has the review.
+//! user has named it as a root, while OpenSSL and Go take it.
 
 use std::sync::Arc;
 
@@ -72,5 +71,40 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.usual.supported_verify_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::pem::PemObject as _;
+
+    use super::*;
+
+    /// For `a.test`, on 2027-01-08 and the 30 days after.
+    const SELF_SIGNED: &str = "\
+-----BEGIN CERTIFICATE-----
+MIIBPzCB8qADAgECAhQUxHA1hNXAdhT5mWHGxtsDPZB21jAFBgMrZXAwDDEKMAgG
+A1UEAwwBYTAeFw0yNzAxMDgxNTM4MTBaFw0yNzAyMDcxNTM4MTBaMAwxCjAIBgNV
+BAMMAWEwKjAFBgMrZXADIQC4kFIX+PLnd4YpmHvdyF4VjBZsxIYyznHMJUHly7ux
+N6NmMGQwHQYDVR0OBBYEFFsGQJjNqU5BQODtI3faveS+L9x7MB8GA1UdIwQYMBaA
+FFsGQJjNqU5BQODtI3faveS+L9x7MA8GA1UdEwEB/wQFMAMBAf8wEQYDVR0RBAow
+CIIGYS50ZXN0MAUGAytlcANBAGjhJVTNrfRxJ/BN/DHw4hMLMLIjfuGB6icY5Xwz
+KzWIqTicMZXmrTaQSVIVI5jO9Tc64PiKccWcEGSwss/w9Qs=
+-----END CERTIFICATE-----
+";
+
+    #[test]
+    fn a_root_that_a_server_shows_as_its_own_must_be_in_date() {
+        let root = CertificateDer::from_pem_slice(SELF_SIGNED.as_bytes()).unwrap();
+        let verifier = Verifier::new(vec![root.clone()], crate::tls::provider()).unwrap();
+        let is_taken_at = |seconds| {
+            let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            let name = "a.test".try_into().unwrap();
+            (verifier.verify_server_cert(&root, &[], &name, &[], now)).is_ok()
+        };
+        let times = [1_790_000_000, 1_800_000_000, 1_810_000_000];
+        assert_eq!(times.map(is_taken_at), [false, true, false]);
     }
 }

@@ -8,7 +8,8 @@ use super::Authority;
 use crate::{
     Message,
     catch_up::CatchUp,
-    message::{Number, Past, Recall, Tenure},
+    message::{Past, Recall},
+    tenure::{Number, Tenure},
 };
 
 /// The members that have shown a newcomer its number since it last began to ask, each with its own number.
@@ -25,7 +26,7 @@ impl Authority {
         }
         self.register_ahead();
         let (cx, effects) = (&self.cx, &mut self.effects);
-        let knowledge = (self.uploads.held(), &self.witness);
+        let knowledge = (&self.held, &self.witness);
         let since = self.phase.catch_up().and_then(CatchUp::ahead_since);
         let is_due = match (since, self.phase.catch_up_mut()) {
             (Some(since), Some(ahead)) => {

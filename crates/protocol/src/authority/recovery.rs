@@ -6,9 +6,10 @@ use super::{Authority, messages::may_answer};
 use crate::{
     Event, Loss, Message,
     catch_up::CatchUp,
-    message::{Dated, Number, Past, Recall, Tenure},
+    message::{Dated, Past, Recall},
     offence::{Offence, require},
     phase::{Displaced, Journal, Phase},
+    tenure::{Number, Tenure},
     uploads::Rate,
     witness,
 };
@@ -52,7 +53,7 @@ impl Authority {
         let has_newest = cx.newest_period() >= cx.network().schedule().round_at(cx.now.wall);
         let may_lack_document = !has_newest && !self.fallbacks_checked;
         let has_caught_up = |catch_up: &mut CatchUp| {
-            let knowledge = (self.uploads.held(), &self.witness);
+            let knowledge = (&self.held, &self.witness);
             catch_up.tick(
                 cx,
                 effects,
@@ -64,7 +65,9 @@ impl Authority {
         };
         if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
-            self.uploads.handle_caught_up(cx, effects);
+            self.spreader.start_again(cx, effects, &self.held);
+            self.reserve.handle_caught_up(cx, effects);
+            self.reposter.start_again(cx, &self.held, &self.reserve);
         }
         // One with an empty folder is a founder only if no fallback has a document either.
         let is_founder = self.memory.recall() == Recall::Blank;
@@ -234,7 +237,7 @@ impl Authority {
 
     pub(super) fn begin_catch_up(&mut self, journal: Journal) {
         let nonce = self.nonces.next();
-        let catch_up = CatchUp::of_seat(&self.cx, nonce, &self.memory, self.uploads.undone());
+        let catch_up = CatchUp::of_seat(&self.cx, nonce, &self.memory, &self.held.undone);
         self.phase.begin(self.memory.recall(), catch_up, journal);
         self.sign_tenure();
         if let Some(number) = self.memory.number() {
@@ -269,7 +272,7 @@ impl Authority {
         let question = (nonce, cx.newest_period());
         let uploads = match peer.named.take() {
             Some((nonce, newest, uploads)) if (nonce, newest) == question => uploads,
-            _ => self.uploads.for_catch_up(cx, seat, is_lost),
+            _ => (self.reposter).hand_on(self.held.for_catch_up(cx, seat, is_lost)),
         };
         if self.memory.recall() == Recall::Kept {
             peer.named = Some((nonce, cx.newest_period(), uploads.clone()));
@@ -279,7 +282,7 @@ impl Authority {
         let bytes = uploads.len() * size_of::<Digest>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
-        let newcomer = self.uploads.undone().only_newcomer(cx, from);
+        let newcomer = self.held.undone.only_newcomer(cx, from);
         let mut tenures = self.witness.tenures(cx, &from, newcomer);
         tenures.extend(self.tenure.filter(|_| self.phase.ready().is_ok()));
         let past = Past {
@@ -288,7 +291,7 @@ impl Authority {
             number: self.memory.number(),
             tenures,
             vote: self.witness.vote_of(&from),
-            voided: self.uploads.undone().tell(cx, self.seating.pending()),
+            voided: self.held.undone.tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
         let answer = Message::Holdings {
@@ -327,13 +330,6 @@ impl Authority {
         };
         self.peers.entry(from).or_default().newest = newest;
         let newest = newest.map_or(Period(0), |id| id.period);
-        catch_up.handle_holdings(
-            &self.cx,
-            self.uploads.held(),
-            from,
-            (nonce, newest),
-            uploads,
-            past,
-        )
+        catch_up.handle_holdings(&self.cx, &self.held, from, (nonce, newest), uploads, past)
     }
 }

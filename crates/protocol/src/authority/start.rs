@@ -10,9 +10,10 @@ use crate::{
     bodies::Coded,
     catch_up::CatchUp,
     clock::Clocks,
-    context::{Context, Distrusted, Founding},
+    context::Context,
     effects::Effects,
     fetch::Fetcher,
+    founding::Founding,
     memory::Memory,
     message::SignedVote,
     nonces::Nonces,
@@ -20,9 +21,9 @@ use crate::{
     phase::Phase,
     proofs::Proofs,
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
-    revocations::Revocations,
+    revocations::{Distrusted, Revocations},
     round::Round,
-    uploads::{Undone, Uploads},
+    uploads::{Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Spreader, Stamper, Undone},
     witness::Witness,
 };
 
@@ -77,8 +78,12 @@ impl Authority {
         let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
         let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
-        let uploads = Uploads::restore(&cx, &mut effects, &stored, undone)?;
-        let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, uploads.undone());
+        let mut held = Holdings::restore(&cx, &mut effects, &stored, undone)?;
+        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
+        let mut reposter = Reposter::default();
+        reposter.start_again(&cx, &held, &reserve);
+        let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
+        let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, &held.undone);
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
             seating,
@@ -98,7 +103,14 @@ impl Authority {
             round,
             must_recount: false,
             reported: Reported::default(),
-            uploads,
+            origin: Origin::default(),
+            acceptor: Acceptor::default(),
+            ledger,
+            held,
+            reserve,
+            reposter,
+            stamper: Stamper::restore(&cx, &stored)?,
+            spreader: Spreader::default(),
             fetcher: Fetcher::default(),
             coded: Coded::default(),
             parts: Parts::default(),

@@ -7,12 +7,13 @@ use crate::{
     Loss, StoragePlace, Stored,
     context::Context,
     effects::Effects,
-    message::{Number, Recall, SignedVote},
+    message::{Recall, SignedVote},
     phase::Journal,
     records::{
         self, COPIED, ENTERED, FIRST_ROUND, JOURNALED_MARKER, MARKER, MEMORY, REGISTERED,
         StartError, VOTE,
     },
+    tenure::Number,
 };
 
 /// What the other two places and the driver say of the data folder.

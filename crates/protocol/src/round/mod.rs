@@ -46,7 +46,7 @@ use crate::{
     offence::{Offence, require},
     phase,
     records::{self, BODY, ROUND, Record, StartError, VOTE},
-    uploads::{Proof, Uploads},
+    uploads::{Holdings, Proof, Spreader},
 };
 use claims::Claims;
 use tally::Votes;
@@ -273,7 +273,8 @@ impl Round {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        uploads: &Uploads,
+        held: &Holdings,
+        spreader: &Spreader,
         fetcher: &mut Fetcher,
     ) {
         self.journal_prepared_bodies(cx, effects);
@@ -284,7 +285,7 @@ impl Round {
         let body = |digest| bodies.get(&digest).map(|(body, _)| body);
         effects.timed(self.progress.period, Work::Check, |effects| {
             self.votes
-                .tick(cx, effects, uploads, fetcher, &wanted, body)
+                .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
         });
         self.note_usable(cx);
     }

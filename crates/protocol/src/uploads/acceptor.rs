@@ -10,8 +10,7 @@ use lanternway_format::{
 };
 
 use super::{
-    Dropped, Holdings, Ledger, Target,
-    dates::MAX_DRIFT,
+    Dropped, Ledger, Target,
     ledger::{Admitted, Source},
     quota::PeerQuotas,
     renewals::{Proven, Renewals},
@@ -26,6 +25,9 @@ use crate::{
     offence::{Offence, require},
     phase::Permit,
 };
+
+/// How far a batch's height and period may be from ours.
+pub(super) const MAX_DRIFT: u64 = lanternway_format::MAX_BATCH_LEAD;
 
 /// How long descriptors whose probes have answered wait for the rest of their batch.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
@@ -63,7 +65,6 @@ pub(crate) enum Offer<'a> {
     Renewal {
         renewal: &'a Renewal,
         dropped: &'a Dropped,
-        held: &'a Holdings,
     },
 }
 
@@ -143,14 +144,8 @@ impl Acceptor {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
             let proven = match offer {
                 Offer::Signed(batch) => well_signed(cx, &mut self.signed, batch),
-                Offer::Renewal {
-                    renewal,
-                    dropped,
-                    held,
-                } => {
-                    let mut proven = self.renewals.handle(cx, effects, dropped, renewal)?;
-                    proven.retain(|it| !ledger.is_replaced(held, &it.descriptor));
-                    proven
+                Offer::Renewal { renewal, dropped } => {
+                    self.renewals.handle(cx, effects, dropped, renewal)?
                 }
             };
             for Proven {

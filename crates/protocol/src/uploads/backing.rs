@@ -16,9 +16,10 @@ use lanternway_format::{Digest, Period, PublicKey};
 
 use crate::{
     Message,
+    certified::Date,
     context::Context,
     effects::{Effects, Mark},
-    message::{Date, Question},
+    message::Question,
 };
 
 /// How many of one origin's certificates are remembered. An honest one has far fewer under way.

@@ -13,17 +13,14 @@ use lanternway_format::{Body, Entry, Fingerprint, Height, Period, Profile, Stand
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
-use super::probes::listed;
+use super::{ledger::listed, reserve::DOCUMENTS_KEPT};
 use crate::{
     Action, Stored,
+    certified::Date,
     context::Context,
     effects::Effects,
-    message::Date,
     records::{self, DROPPED, Record, StartError, WATCH},
 };
-
-/// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
-pub(super) const DOCUMENTS_KEPT: u64 = 168;
 
 /// As many as the annex has retired keys. Past that the oldest are forgotten.
 const MAX_NOTES: usize = 100_000;

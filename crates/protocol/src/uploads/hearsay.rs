@@ -15,9 +15,10 @@ use lanternway_format::{Digest, Period, binary::BinaryError};
 
 use crate::{
     Certified, Stored,
+    certified::Dated,
     context::Context,
     effects::Effects,
-    message::{Certificate, Dated},
+    message::Certificate,
     records::{self, HEARSAY, Record, SETTLED, StartError},
 };
 

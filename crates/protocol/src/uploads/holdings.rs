@@ -18,13 +18,13 @@ use lanternway_format::{
     binary::{self, BinaryError},
 };
 
-use super::{Bundle, Proof, Undone, dates::may_recover, proof::oldest};
+use super::{Bundle, Proof, Reserve, Undone, may_recover, proof::oldest, reposter::Missing};
 use crate::{
     Certified, Stored,
-    certified::Basis,
+    certified::{Basis, Date, Dated},
     context::Context,
     effects::Effects,
-    message::{Certificate, Date, Dated},
+    message::Certificate,
     records::{self, FETCHED, Record, STAMPED, StartError},
 };
 
@@ -55,12 +55,6 @@ pub(crate) struct Holdings {
     pub undone: Undone,
 }
 
-/// A stamped certificate, and the relay and rank of each of its uploads that the newest document lacks.
-pub(super) struct Missing {
-    pub certificate: Certificate,
-    pub uploads: Vec<(Fingerprint, u64)>,
-}
-
 /// One certified descriptor. Only what is needed to choose among them is kept in decoded form.
 pub(crate) struct Upload {
     pub relay: Fingerprint,
@@ -84,10 +78,6 @@ impl Upload {
     /// Whether that one would prove it in a vote on our newest document.
     pub fn is_proven(&self, cx: &Context) -> bool {
         self.proof().is_good(cx)
-    }
-
-    pub(super) fn is_stamped(&self) -> bool {
-        self.stamped().next().is_some()
     }
 
     fn stamped(&self) -> impl Iterator<Item = &Arc<Proof>> {
@@ -233,12 +223,7 @@ impl Holdings {
 
     /// Drops what a new document has made needless, and what it has voided or made expire. What was stamped
     /// goes to the reserve, which keeps it for as long as it is owed.
-    pub fn prune(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        reserve: impl FnOnce(&mut Effects, &mut dyn Iterator<Item = Certificate>),
-    ) {
+    pub fn prune(&mut self, cx: &Context, effects: &mut Effects, reserve: &mut Reserve) {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
         self.basis = Basis::of(newest);
         let alive = self.proofs.values().filter(|proof| {
@@ -271,7 +256,7 @@ impl Holdings {
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
         let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
         let stamped = unused.values().filter(|it| it.stamped_from.is_some());
-        reserve(effects, &mut stamped.map(|it| it.stored()));
+        reserve.add(cx, effects, stamped.map(|it| it.stored()));
         for record in unused.into_keys() {
             effects.forget(record);
         }
@@ -427,7 +412,7 @@ impl Holdings {
     /// The relay and rank of each unlisted upload that we have stamped.
     pub(super) fn stamped_ranks(&self) -> impl Iterator<Item = (Fingerprint, u64)> {
         let unlisted = self.unlisted.iter().map(|digest| &self.uploads[digest]);
-        (unlisted.filter(|it| it.is_stamped())).map(|it| (it.relay, it.rank))
+        (unlisted.filter(|it| it.stamped().next().is_some())).map(|it| (it.relay, it.rank))
     }
 
     /// The stamped uploads that the newest document lacks, though they were due before its period.

@@ -3,7 +3,6 @@
 mod charges;
 mod dead_ends;
 mod farewells;
-mod signing_keys;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,9 +19,9 @@ use lanternway_merge::{
 
 use super::{
     Holdings, Target,
-    holdings::Upload,
-    probes::{Probes, listed, needs_probe},
-    retirements::{MAX_ASKED_KEYS, Retirements},
+    probes::{Probes, needs_probe},
+    repeats::MAX_ASKED_KEYS,
+    retirements::Retirements,
     revisions::{self, Revisions},
     senders::Sender,
     waiting::{WaitingList, WaitingUpload},
@@ -176,7 +175,6 @@ impl Ledger {
             false => cx.now.wall,
         };
         admission::check(descriptor.descriptor(), cx.network(), posted)?;
-        signing_keys::check(cx, descriptor, posted)?;
         let is_listed_retired = (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id));
         match profile.standing {
             Standing::Retired if is_listed_retired => return self.restate(descriptor, part),
@@ -190,7 +188,7 @@ impl Ledger {
             return Err(UploadError::Rejected);
         }
         let listed = listed(cx, profile);
-        self.check_revision(descriptor, listed, cx.height(), source)?;
+        self.check_revision(descriptor, listed, cx.height())?;
         let overtaken_by = self.revisions.overtaken_by(&revisions::key(descriptor));
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
             return Err(UploadError::Revision { known });
@@ -235,31 +233,16 @@ impl Ledger {
         keys.filter(|id| self.is_retired(cx, *id)).collect()
     }
 
-    /// Whether we have stamped a later descriptor of its relay, and so will see to it that that is listed.
-    pub fn is_replaced(&self, held: &Holdings, descriptor: &SignedDescriptor) -> bool {
-        descriptor.profile().standing != Standing::Retired
-            && (self.revisions.later_than(revisions::key(descriptor)))
-                .any(|later| held.get(later).is_some_and(Upload::is_stamped))
-    }
-
     /// Refuses a descriptor that the merge may pass over for another, unless that came after this very one.
     /// A receipt would promise what no document will show.
-    ///
-    /// A renewed one came before any higher revision. Liars could show that to two of us again and again, and
-    /// never have it listed, so it bars the renewal only once it [replaces](Self::is_replaced) it.
     fn check_revision(
         &self,
         descriptor: &SignedDescriptor,
         listed: Option<&Entry>,
         height: Height,
-        source: Source,
     ) -> Result<(), UploadError> {
         let (id, revision, digest) = revisions::key(descriptor);
-        let taken = match source.is_renewal() {
-            true => self.revisions.highest_up_to(id, revision),
-            false => self.revisions.highest(id),
-        };
-        let known = taken.max(listed.map(|entry| entry.profile.revision));
+        let known = (self.revisions.highest(id)).max(listed.map(|entry| entry.profile.revision));
         let Some(known) = known.filter(|known| *known >= revision) else {
             return Ok(());
         };
@@ -288,7 +271,7 @@ impl Ledger {
     ) -> Result<Admitted, UploadError> {
         let (profile, part) = (descriptor.profile(), source.part());
         let (id, listed) = (profile.identity.id(), listed(cx, profile));
-        if self.new_revisions.get(&id) >= Some(&self.most_new_revisions(descriptor)) {
+        if self.new_revisions.get(&id) >= Some(&MAX_WAITING_REVISIONS) {
             return Err(UploadError::TooOften);
         }
         let earlier = self.waiting.of(id);
@@ -475,4 +458,8 @@ fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
         is_refunded: false,
         is_covered: false,
     }
+}
+
+pub(super) fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
+    cx.newest_body()?.entry(&profile.identity)
 }

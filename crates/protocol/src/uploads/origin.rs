@@ -1,7 +1,5 @@
 //! Takes relays' uploads, checks them, and gathers them into batches.
 
-mod repeats;
-
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -15,20 +13,21 @@ use lanternway_format::{
 };
 
 use super::{
-    Ledger, Target,
+    Ledger, Pace, Target,
+    acceptor::MAX_DRIFT,
     copies::Carried,
-    dates::heading,
-    ledger::{Admitted, Source},
+    ledger::{Admitted, Source, listed},
     pace::Pacer,
-    probes::{listed, needs_probe},
+    probes::needs_probe,
     queue::{Queue, Queued},
     quota::{OwnQuota, Purse},
     receipts::Receipts,
+    repeats::Repeats,
     senders::Sender,
+    stamper::highest_safe_date,
     tickets::Tickets,
 };
-use crate::{Pace, UploadError, context::Context, effects::Effects, message::Batch};
-use repeats::Repeats;
+use crate::{UploadError, context::Context, effects::Effects, message::Batch};
 
 /// The time between batches that aren't full, for each batch under way. A batch costs the same
 /// signatures at any size, so slow peers get fewer and fuller ones.
@@ -362,5 +361,20 @@ impl Origin {
             descriptors: uploads.iter().map(|each| each.bytes().clone()).collect(),
         };
         self.receipts.open(cx, effects, batch, probed);
+    }
+}
+
+/// Our seat, and the period and height that we date a batch with, or why we can give no receipt.
+pub(super) fn heading(
+    cx: &Context,
+    next: Option<Period>,
+) -> Result<(Seat, Period, Height), UploadError> {
+    let next = next.ok_or(UploadError::NotReady)?;
+    let (_, seat) = cx.signer(next).ok_or(UploadError::NotReady)?;
+    // After several gaps nobody stamps a batch of our own height, but peers accept one that is a little lower.
+    let height = highest_safe_date(cx).map_or(cx.height(), |it| it.min(cx.height()));
+    match cx.height() <= height.after(MAX_DRIFT) {
+        true => Ok((seat, next, height)),
+        false => Err(UploadError::Gaps),
     }
 }

@@ -13,6 +13,20 @@ use crate::context::Context;
 /// A batch, its acceptances, its certificate and its stamps each cross the links.
 const CROSSINGS: u32 = 4;
 
+/// What the links to a quorum have lately shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pace {
+    /// How much more each may be given on the uploads' lane.
+    pub room_bytes: usize,
+    /// How long messages queue on them, or zero if they aren't full.
+    pub wait: Duration,
+}
+
+impl Pace {
+    /// How often a driver reports it, at most. What was sent on one report is on the links by the next.
+    pub const INTERVAL: Duration = Duration::from_millis(50);
+}
+
 impl Context {
     /// How long a batch that began now would queue on the links.
     pub(super) fn batch_delay(&self) -> Duration {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lanternway_format::{Entry, Flags, Profile, Seat, Standing};
 use lanternway_merge::continues;
 
-use super::Target;
+use super::{Target, ledger::listed};
 use crate::{Action, context::Context, effects::Effects};
 
 #[derive(Default)]
@@ -70,8 +70,4 @@ pub(super) fn needs_probe(cx: &Context, profile: &Profile) -> bool {
     let is_running =
         |it: &Entry| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile);
     profile.standing != Standing::Retired && !listed(cx, profile).is_some_and(is_running)
-}
-
-pub(super) fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
-    cx.newest_body()?.entry(&profile.identity)
 }

@@ -10,9 +10,9 @@ use lanternway_format::{Digest, Handover, Period, SignedDescriptor, binary};
 
 use crate::{
     Certified,
-    certified::Basis,
+    certified::{Basis, Date},
     context::Context,
-    message::{Certificate, Date},
+    message::Certificate,
     records::Record,
 };
 

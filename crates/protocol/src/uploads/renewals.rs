@@ -11,12 +11,13 @@ use lanternway_format::{
     Digest, Revoked, Seat, SignedDescriptor, Standing, admission::MAX_DATE_ERROR,
 };
 
-use super::{Dropped, dates::MAX_DRIFT};
+use super::{Dropped, acceptor::MAX_DRIFT};
 use crate::{
     CertificateError, Certified, Message,
+    certified::Date,
     context::Context,
     effects::Effects,
-    message::{Date, Renewal},
+    message::Renewal,
     offence::{Offence, require},
 };
 

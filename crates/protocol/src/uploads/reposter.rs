@@ -22,17 +22,15 @@ use lanternway_format::{
 };
 
 use super::{
-    Dropped, Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Stamper,
-    dates::{heading, may_recover, may_stamp},
-    holdings::Missing,
-    receipts::Receipts,
+    Dropped, Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Stamper, may_recover,
+    origin::heading, receipts::Receipts, stamper::may_stamp,
 };
 use crate::{
     Certified, Message,
-    certified::Basis,
+    certified::{Basis, Dated},
     context::Context,
     effects::Effects,
-    message::{Batch, Dated, Renewal},
+    message::{Batch, Certificate, Renewal},
 };
 
 /// Posts take at most this part of our share, so that liars who leave our votes out can't crowd out our relays.
@@ -47,6 +45,12 @@ pub(crate) struct Reposter {
     asked: BTreeMap<Digest, Asked>,
     /// What is owed, where a peer that catches up would take its certificate.
     to_hand_on: BTreeMap<Dated, Arc<Proof>>,
+}
+
+/// A stamped certificate, and the relay and rank of each of its uploads that the newest document lacks.
+pub(super) struct Missing {
+    pub certificate: Certificate,
+    pub uploads: Vec<(Fingerprint, u64)>,
 }
 
 struct Post {
@@ -72,24 +76,24 @@ impl Reposter {
         for each in &mut missing {
             (each.uploads).retain(|(relay, rank)| named.get(relay) < Some(rank));
         }
-        let missing = missing.into_iter().chain(held.missing(cx));
-        let missing = Vec::from_iter(missing.map(|it| it.open(cx)));
-        // An earlier upload could be listed before the one that replaces it. But we may be the only holder of the
-        // later one, so that stands in only while its certificate proves it.
-        let proven = missing.iter().flat_map(|(certified, owed)| {
-            let proven = owed.iter().filter(|it| certified.proves(cx, it.digest()));
-            proven.map(relay_and_rank)
-        });
-        let best = highest_ranks(proven.chain(named));
-        for (certified, mut owed) in missing {
+        // An earlier upload could be listed before the one that replaces it.
+        let reserved = missing.iter().flat_map(|it| it.uploads.iter().copied());
+        let best = highest_ranks(reserved.chain(named));
+        missing.extend(held.missing(cx));
+        for each in missing {
+            let certified = Certified::unchecked(&each.certificate, cx.committee.quorum())
+                .expect("read before");
+            let mut owed = certified.descriptors.clone();
+            owed.retain(|it| {
+                let (relay, rank) = (it.profile().identity.id(), it.profile().rank());
+                // No batch may have a descriptor of version 1.
+                each.uploads.contains(&(relay, rank)) && best[&relay] == rank && !it.is_version_1()
+            });
             if !owed.is_empty() {
                 self.note_to_hand_on(cx, held, &certified, &owed);
             }
             // Hearsay that is proven ends as we catch up, and we post nothing before that.
-            owed.retain(|it| {
-                let (relay, rank) = relay_and_rank(it);
-                best.get(&relay) <= Some(&rank) && !reserve.hearsay.has(certified.dated(it))
-            });
+            owed.retain(|it| !reserve.hearsay.has(certified.dated(it)));
             let since = owed
                 .iter()
                 .map(|it| reserve.hearsay.held_since(certified.dated(it)));
@@ -235,22 +239,6 @@ fn highest_ranks(uploads: impl Iterator<Item = (Fingerprint, u64)>) -> BTreeMap<
     highest
 }
 
-fn relay_and_rank(descriptor: &SignedDescriptor) -> (Fingerprint, u64) {
-    let profile = descriptor.profile();
-    (profile.identity.id(), profile.rank())
-}
-
-impl Missing {
-    fn open(&self, cx: &Context) -> (Certified, Vec<SignedDescriptor>) {
-        let certified =
-            Certified::unchecked(&self.certificate, cx.committee.quorum()).expect("read before");
-        let mut owed = certified.descriptors.clone();
-        // No batch may have a descriptor of version 1.
-        owed.retain(|it| self.uploads.contains(&relay_and_rank(it)) && !it.is_version_1());
-        (certified, owed)
-    }
-}
-
 impl Post {
     fn bytes(&self) -> usize {
         self.certified.bytes_of(&self.certified.descriptors)
@@ -259,10 +247,9 @@ impl Post {
 
 impl Asked {
     fn about(descriptor: &SignedDescriptor) -> Self {
-        let (relay, rank) = relay_and_rank(descriptor);
         Self {
-            relay,
-            rank,
+            relay: descriptor.profile().identity.id(),
+            rank: descriptor.profile().rank(),
             witnesses: BTreeSet::new(),
         }
     }

@@ -19,20 +19,23 @@ use lanternway_format::{
 };
 
 use super::{
-    Dropped, Ground, Holdings, RECOVERED, dropped::DOCUMENTS_KEPT, hearsay::Hearsay,
-    holdings::Missing,
+    Dropped, Ground, Holdings, RECOVERED, hearsay::Hearsay, reposter::Missing,
+    stamper::is_too_far_ahead,
 };
 use crate::{
     Certified, Evidence, Stored, Topic,
+    certified::{Date, Dated},
     context::Context,
     effects::Effects,
-    message::{Certificate, Date, Dated},
+    message::Certificate,
     records::{self, RESERVE, Record, STAMPED, StartError, WATCH},
 };
 
-/// The most that is kept for longer because it is still owed, and the most that is kept as spares.
-/// Each is 150,000 ordinary uploads in full batches.
-const MAX_EXTRA_BYTES: usize = 32 << 20;
+/// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
+pub(super) const DOCUMENTS_KEPT: u64 = 168;
+
+/// The most that is kept for longer because it is still owed. That is 150,000 ordinary uploads in full batches.
+const MAX_OVERDUE_BYTES: usize = 32 << 20;
 
 /// The period and height of the document that made us drop it, and a certificate.
 type Reserved = (Period, Height, Certificate);
@@ -61,8 +64,6 @@ struct Upload {
     standing: Standing,
     /// Whether our newest document should show it, and doesn't.
     is_owed: bool,
-    /// None of our documents has owed it from this height on. That isn't stored, so a restart counts afresh.
-    shown_since: Height,
 }
 
 impl Reserve {
@@ -100,7 +101,7 @@ impl Reserve {
                 let sealed = stored[&record.clone().into_name()].clone();
                 reserve
                     .lots
-                    .push(Lot::new(cx, record, sealed, height, &certified));
+                    .push(Lot::new(record, sealed, height, &certified));
             }
         }
         reserve.mark_owed(cx);
@@ -122,15 +123,14 @@ impl Reserve {
             let sealed =
                 Bytes::from(binary::seal(&(period, height, certificate)).into_boxed_slice());
             effects.store_sealed(record.clone(), sealed.clone());
-            self.lots
-                .push(Lot::new(cx, record, sealed, height, &certified));
+            self.lots.push(Lot::new(record, sealed, height, &certified));
         }
         self.dropped.handle_document(cx, effects);
         self.mark_owed(cx);
         for each in Vec::from_iter(self.missing()) {
             self.hearsay.review(cx, effects, each.certificate);
         }
-        self.thin_out(cx, effects);
+        self.thin_out(effects, height);
     }
 
     /// Must precede the holding of what a catch-up has recovered. A liar could otherwise take our word away by
@@ -211,50 +211,41 @@ impl Reserve {
         for upload in self.lots.iter_mut().flat_map(|lot| &mut lot.uploads) {
             let from_rank = (upload.relay, upload.rank)..=(upload.relay, u64::MAX);
             upload.is_owed &= left.range(from_rank).next().is_none();
-            if upload.is_owed {
-                upload.shown_since = body.height.next();
-            }
         }
     }
 
     /// Forgets what is old and not owed, and what a later upload of the same relay stands in for. A voiding that takes
     /// back the earlier takes back the later too. So the reserve grows with the relays, and not with their uploads.
-    ///
-    /// But we may be the only holder of the later one, and the third of the earlier. So that stays as a *spare*
-    /// until its listing is [firm](firm_height).
-    fn thin_out(&mut self, cx: &Context, effects: &mut Effects) {
+    fn thin_out(&mut self, effects: &mut Effects, height: Height) {
         (self.lots).sort_by_key(|lot| Reverse((lot.dropped_at, lot.date)));
-        let firm = firm_height(cx);
         let mut later = BTreeMap::<Fingerprint, Vec<(u64, Date)>>::new();
-        let mut copies = BTreeMap::<Digest, Date>::new();
-        let (mut spare_bytes, mut overdue_bytes) = (0, 0);
+        for Lot { date, uploads, .. } in &mut self.lots {
+            uploads.retain(
+                |&Upload {
+                     descriptor,
+                     relay,
+                     rank,
+                     ..
+                 }| {
+                    let date = *date;
+                    let kept = later.entry(relay).or_default();
+                    let is_needed = !kept.iter().any(|it| it.0 >= rank && it.1.outlasts(date));
+                    // Hearsay may be false, so it stands in for nothing.
+                    if is_needed && !self.hearsay.has(Dated { descriptor, date }) {
+                        kept.push((rank, date));
+                    }
+                    is_needed
+                },
+            );
+        }
+        let mut overdue_bytes = 0;
         let is_needless = |lot: &mut Lot| {
-            let (date, mut is_spare) = (lot.date, true);
-            lot.uploads.retain(|upload| {
-                let descriptor = upload.descriptor;
-                let kept = later.entry(upload.relay).or_default();
-                let is_replaced =
-                    (kept.iter()).any(|it| it.0 >= upload.rank && it.1.outlasts(date));
-                let is_copy = copies.get(&descriptor).is_some_and(|it| it.outlasts(date));
-                // Hearsay may be false, so it stands in for nothing.
-                if !is_copy && !self.hearsay.has(Dated { descriptor, date }) {
-                    copies.insert(descriptor, date);
-                    kept.extend((!is_replaced).then_some((upload.rank, date)));
-                }
-                is_spare &= is_replaced;
-                !is_replaced || (!is_copy && firm < Some(upload.shown_since))
-            });
-            let is_old = lot.dropped_at.after(DOCUMENTS_KEPT) < cx.height();
-            if lot.uploads.is_empty() || (is_old && !lot.is_owed()) {
-                return true;
+            let is_old = lot.dropped_at.after(DOCUMENTS_KEPT) < height;
+            if is_old && lot.is_owed() {
+                overdue_bytes += lot.sealed.len();
+                return overdue_bytes > MAX_OVERDUE_BYTES;
             }
-            let bytes = match (is_spare, is_old) {
-                (true, _) => &mut spare_bytes,
-                (false, true) => &mut overdue_bytes,
-                (false, false) => return false,
-            };
-            *bytes += lot.sealed.len();
-            *bytes > MAX_EXTRA_BYTES
+            is_old || lot.uploads.is_empty()
         };
         for lot in self.lots.extract_if(.., is_needless) {
             effects.forget(lot.record);
@@ -262,21 +253,8 @@ impl Reserve {
     }
 }
 
-/// The height up to which not even a disk snapshot beside the liars can undo our documents, if the newest shows one.
-/// It does if more than a quorum voted for it, since they all had its parent.
-fn firm_height(cx: &Context) -> Option<Height> {
-    let newest = (cx.newest_body()).filter(|it| it.voters.len() > cx.committee.quorum())?;
-    Some(cx.document(newest.parent?.digest)?.body().final_height())
-}
-
 impl Lot {
-    fn new(
-        cx: &Context,
-        record: Record,
-        sealed: Bytes,
-        dropped_at: Height,
-        certified: &Certified,
-    ) -> Self {
+    fn new(record: Record, sealed: Bytes, dropped_at: Height, certified: &Certified) -> Self {
         let profiles = certified
             .descriptors
             .iter()
@@ -292,7 +270,6 @@ impl Lot {
                 rank: it.rank(),
                 standing: it.standing,
                 is_owed: false,
-                shown_since: cx.height(),
             })),
         }
     }
@@ -339,4 +316,9 @@ pub fn reserve_void_evidence(
         }
     }
     Ok(())
+}
+
+/// Whether a certificate of this date is handed on, and taken, in catching up.
+pub(crate) fn may_recover(cx: &Context, date: Date) -> bool {
+    !is_too_far_ahead(cx, date) || date.may_follow_void(cx.network())
 }

@@ -1,4 +1,4 @@
-//! The ways out of an authority's waits, with six honest authorities and the rest silent.
+//! The ways out of the waits that `docs/protocol.md` lists, with six honest authorities and the rest silent.
 
 use lanternway_format::{Epoch, Period, Purpose, testing};
 use lanternway_protocol::{
@@ -55,7 +55,6 @@ fn after_losing_each_step(deaf: &'static [u8], then: impl Fn(&mut Nine)) {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_round_ends_though_every_message_of_one_step_was_lost() {
     for deaf in [SIX, &[0], &[0, 1, 6]] {
         after_losing_each_step(deaf, |_| {});
@@ -63,7 +62,6 @@ fn a_round_ends_though_every_message_of_one_step_was_lost() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_round_ends_though_all_six_restart_while_they_wait_at_one_step() {
     for deaf in [SIX, &[0], &[0, 1, 6]] {
         after_losing_each_step(deaf, |nine| {

@@ -22,7 +22,7 @@ use lanternway_codec::DecodeError;
 use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust, VerifyError};
 use lanternway_net::http::HttpError;
 use lanternway_net::wire::NOW_QUERY;
-use lanternway_net::{Backoff, Endpoint, Meter, wire};
+use lanternway_net::{Backoff, Endpoint, wire};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -44,7 +44,6 @@ pub struct Follower {
     archive: Archive,
     gate: Gate,
     own_address: Option<Endpoint>,
-    meter: Meter,
     trust: Mutex<Trust>,
     /// Set once a whole search has found nothing newer, and a source has said so, or the clock did
     /// when the search began or ended.
@@ -95,17 +94,10 @@ impl Follower {
             archive,
             gate,
             own_address: own_address.map(Endpoint::from),
-            meter: Meter::default(),
             trust: Mutex::new(Trust::new(network)),
             confirmed: watch::Sender::new(false),
             has_heard: watch::Sender::new(false),
         }
-    }
-
-    /// Counts its traffic with `meter`.
-    #[must_use]
-    pub fn with_meter(self, meter: Meter) -> Self {
-        Self { meter, ..self }
     }
 
     /// Follows new documents, and fetches the history behind them.
@@ -438,7 +430,7 @@ impl Follower {
     }
 
     fn transfers(&self) -> Transfers {
-        Transfers::new(self.step() * SNAPSHOT_STEPS, self.meter.clone())
+        Transfers::new(self.step() * SNAPSHOT_STEPS)
     }
 
     fn current(&self) -> Period {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use http::StatusCode;
-use lanternway_net::http::{Body, HttpError, get, send, within};
-use lanternway_net::{Endpoint, Meter, wire};
+use lanternway_net::http::{Body, HttpError, get, send};
+use lanternway_net::{Endpoint, Tcp, wire};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::SourceError;
@@ -39,7 +39,6 @@ pub(super) struct Request<'a> {
 pub(super) struct Transfers {
     /// How long a body has the link to itself, and how long it may pause and still be moving.
     patience: Duration,
-    meter: Meter,
     running: Mutex<Vec<Weak<Turn>>>,
     /// Held while a body is checked. Several sources send the same one at once, and the first good copy ends the rest.
     pub(super) checking: tokio::sync::Mutex<()>,
@@ -52,10 +51,9 @@ struct Turn {
 }
 
 impl Transfers {
-    pub(super) fn new(patience: Duration, meter: Meter) -> Self {
+    pub(super) fn new(patience: Duration) -> Self {
         Self {
             patience,
-            meter,
             running: Mutex::default(),
             checking: tokio::sync::Mutex::default(),
         }
@@ -67,8 +65,9 @@ impl Transfers {
         request: Request<'_>,
     ) -> Result<Option<Bytes>, SourceError> {
         loop {
-            let reply = send(&self.meter, request.source, get(request.path));
-            let reply = within(&self.meter, request.source, request.patience, reply).await??;
+            let reply = send(&Tcp, request.source, get(request.path));
+            let reply = (timeout(request.patience, reply).await)
+                .map_err(|_| HttpError::Timeout(request.patience))??;
             let body = match reply.status() {
                 StatusCode::OK => reply.into_body(),
                 StatusCode::NO_CONTENT => return Ok(None),

@@ -4,7 +4,6 @@ mod body;
 mod carrier;
 mod conditions;
 mod datagrams;
-mod door;
 mod downloads;
 mod old_texts;
 mod origins;
@@ -45,7 +44,7 @@ use hyper::service::service_fn;
 use lanternway_format::Introduction;
 use lanternway_net::accept::{self, Report, Room};
 use lanternway_net::seal::SealingKey;
-use lanternway_net::{Meter, wire};
+use lanternway_net::wire;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
@@ -53,7 +52,6 @@ use crate::{Archive, Metrics, only_when_woken, raise_open_files_limit};
 use body::Paced;
 pub use carrier::Carrier;
 use carrier::{Bound, Listener};
-use door::Door;
 use downloads::Downloads;
 use progress::Progress;
 use routes::Download;
@@ -151,7 +149,6 @@ pub struct Server {
     introduce: Box<Introduce>,
     downloads: Downloads,
     limits: Limits,
-    meter: Meter,
 }
 
 struct Service<R> {
@@ -160,7 +157,6 @@ struct Service<R> {
     downloads: Downloads,
     routes: R,
     limits: Limits,
-    meter: Meter,
     http: http1::Builder,
 }
 
@@ -184,7 +180,6 @@ impl Server {
             introduce: Box::new(|| None),
             downloads: Downloads::new(archive, uplink),
             limits,
-            meter: Meter::default(),
         })
     }
 
@@ -206,7 +201,6 @@ impl Server {
             introduce: Box::new(|| None),
             downloads,
             limits,
-            meter: Meter::default(),
         }
     }
 
@@ -221,15 +215,6 @@ impl Server {
     pub fn with_cores(mut self, cores: usize) -> Self {
         self.downloads.workers = Workers::new(cores.saturating_sub(1));
         self
-    }
-
-    /// Counts its traffic with `meter`.
-    #[must_use]
-    pub fn with_meter(mut self, meter: Meter) -> Self {
-        if let Bound::Kernel(_, datagrams) = &mut self.bound {
-            datagrams.meter = meter.clone();
-        }
-        Self { meter, ..self }
     }
 
     /// Sends what `introduce` gives with each refusal of a question that was sealed to another key.
@@ -281,7 +266,6 @@ impl Server {
             downloads: self.downloads,
             routes,
             limits: self.limits,
-            meter: self.meter,
             http,
         });
         let (listener, port) = self.bound.start();
@@ -311,10 +295,7 @@ where
                 .uplink
                 .charge(Unqueued::Handshake, HANDSHAKE_BYTES);
             let progress = Progress::new(self.downloads.roll.party(peer.ip()), waiting);
-            if !matches!(progress.party, scheduler::Party::Client(_)) {
-                metrics.server_visits.inc();
-            }
-            let socket = Socket::new(socket, progress.clone(), self.meter.clone());
+            let socket = Socket::new(socket, progress.clone());
             self.clone().converse(socket, peer, progress)
         };
         let report = |report: Report| {
@@ -322,8 +303,7 @@ where
             metrics.evicted.inc_by(report.evicted as u64);
             self.update_gauges(report.open);
         };
-        let door = Door::new(listener, &self.downloads.uplink);
-        accept::run(room, || door.accept(), serve, report).await
+        accept::run(room, || listener.accept(), serve, report).await
     }
 
     async fn converse(

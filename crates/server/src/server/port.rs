@@ -9,7 +9,6 @@ use std::task::{Context, Poll};
 
 use lanternway_files::take_over;
 use lanternway_format::admission::{Prefix, Width};
-use lanternway_net::Meter;
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
@@ -75,19 +74,13 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
         tracing::debug!("the kernel won't sort datagrams by kind: {error}");
     }
     let arrivals = Arrivals::new(each.iter().map(|(socket, _)| socket))?.into();
-    let sockets = DatagramSockets {
-        each,
-        arrivals,
-        meter: Meter::default(),
-    };
-    Ok((stream, sockets))
+    Ok((stream, DatagramSockets { each, arrivals }))
 }
 
 /// The UDP sockets of one port.
 pub(super) struct DatagramSockets {
     each: Vec<(Socket, UdpSocketState)>,
     arrivals: Mutex<Arrivals<SOCKETS>>,
-    pub(super) meter: Meter,
 }
 
 /// A UDP port in use.
@@ -183,9 +176,6 @@ impl DatagramSockets {
             }
         }
         arrivals.count(batch.count);
-        for slot in &batch.slots[..batch.count] {
-            self.meter.count_datagrams(slot.len);
-        }
     }
 
     /// Reads until the batch is full, or the socket is dry.
@@ -217,10 +207,7 @@ impl DatagramSockets {
             };
             match state.try_send(socket.into(), &transmit) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => drop(sockets.next()),
-                _sent_or_lost => {
-                    self.meter.count_datagrams(length);
-                    left = rest;
-                }
+                _sent_or_lost => left = rest,
             }
         }
     }

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use hyper::rt::ReadBufCursor;
-use lanternway_net::{Meter, Stream};
+use lanternway_net::Stream;
 use rustix::fs::sendfile;
 use socket2::SockRef;
 use tokio::io::{AsyncRead as _, AsyncWrite as _, Interest, ReadBuf};
@@ -31,7 +31,6 @@ pub(super) struct Socket {
     /// Takes the place of both in a simulation.
     carried: Option<Box<dyn Stream>>,
     progress: Arc<Progress>,
-    meter: Meter,
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
@@ -41,8 +40,7 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(socket: Accepted, progress: Arc<Progress>, meter: Meter) -> Self {
-        meter.count_connection();
+    pub(super) fn new(socket: Accepted, progress: Arc<Progress>) -> Self {
         let (fresh, carried) = match socket {
             Accepted::Kernel(socket) => (Some(socket), None),
             Accepted::Carried(stream) => (None, Some(stream)),
@@ -52,7 +50,6 @@ impl Socket {
             registered: None,
             carried,
             progress,
-            meter,
             unread: Bytes::new(),
             hides_end: false,
             is_blocked: false,
@@ -72,7 +69,6 @@ impl Socket {
                 let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
                 ready!(self.poll_io(context, Interest::READABLE, read))?
             };
-            self.meter.count_stream(length);
             self.unread = Bytes::copy_from_slice(&buffer[..length]);
         }
         Poll::Ready(Ok(!self.unread.is_empty()))
@@ -181,10 +177,7 @@ impl hyper::rt::Write for Socket {
         self.is_blocked = poll.is_pending();
         (self.progress).leave_to_kernel(self.is_blocked && self.carried.is_none());
         match poll {
-            Poll::Ready(Ok(written)) => {
-                self.meter.count_stream(written);
-                self.progress.wrote();
-            }
+            Poll::Ready(Ok(_)) => self.progress.wrote(),
             Poll::Ready(Err(_)) => {}
             Poll::Pending => self.progress.blocked(),
         }

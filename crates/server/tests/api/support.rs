@@ -1,5 +1,5 @@
-use std::net::SocketAddr;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,6 @@ use lanternway_net::http::{exchange, get};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::{Clock, Tcp};
 use lanternway_server::{Archive, Gate, Limits, Metrics, Server, text_reply};
-use lanternway_testnet::Ports;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -50,10 +49,11 @@ pub fn server_key() -> SealingKey {
     SealingKey::from_secret([7; 32])
 }
 
-/// An address that neither another test nor the kernel gives out while this process lives.
 pub fn free_address() -> SocketAddr {
-    static PORTS: LazyLock<Mutex<Ports>> = LazyLock::new(Mutex::default);
-    PORTS.lock().unwrap().free().unwrap()
+    TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap()
 }
 
 /// A server that echoes what is posted to it, as an authority stands in for these tests.

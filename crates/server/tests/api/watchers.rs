@@ -79,12 +79,12 @@ impl Crowd {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_watch_costs_one_agreement_however_often_it_comes_and_its_call_lets_the_client_join() {
+async fn a_watch_costs_one_agreement_however_long_it_lasts_and_its_call_lets_the_client_join() {
     let mut crowd = Crowd::new(&Wire::with_server(), [client(2, 2)]);
     for _ in 0..10 {
         assert_eq!(crowd.begin().await, 1);
+        sleep(WATCH_LEASE / 2).await;
     }
-    sleep(WATCH_LEASE / 2).await;
     assert_eq!(crowd.wire.agreements.load(Relaxed), 1);
     let [Progress::Called(token)] = crowd.publish().await[..] else {
         panic!("no call");
@@ -97,7 +97,7 @@ async fn a_watch_costs_one_agreement_however_often_it_comes_and_its_call_lets_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn nobody_is_called_who_is_unproved_has_left_or_has_outstayed_the_lease() {
+async fn nobody_is_called_who_is_unproved_has_left_or_has_stopped_renewing() {
     for case in ["unproved", "left", "stopped"] {
         let mut crowd = Crowd::new(&Wire::with_server(), [client(2, 2)]);
         crowd.watch().await;
@@ -114,7 +114,7 @@ async fn nobody_is_called_who_is_unproved_has_left_or_has_outstayed_the_lease() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn calls_keep_pace_with_the_link_but_a_new_watch_draws_one_at_once() {
+async fn calls_keep_pace_with_the_link_but_a_renewal_draws_one_at_once() {
     let (wire, gate) = Wire::with_closed_server(Limits {
         capacity_kb_s: 100,
         ..Limits::default()
@@ -133,7 +133,6 @@ async fn calls_keep_pace_with_the_link_but_a_new_watch_draws_one_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "long"]
 async fn one_range_has_half_of_the_watches_at_most() {
     let (wire, mut confirmed) = (Wire::with_server(), 0);
     for first in (1..33_000).step_by(250) {

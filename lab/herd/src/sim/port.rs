@@ -67,10 +67,6 @@ impl Port {
         }
     }
 
-    pub(super) fn is_backlog_full(&self) -> bool {
-        self.connections.is_full()
-    }
-
     pub(super) fn handle_connection(&self, from: SocketAddrV4, stream: tcp::Stream) {
         self.connections.push((from, stream), 1);
     }

@@ -358,8 +358,7 @@ impl Tap {
     }
 
     fn reach(&mut self, period: Period, step: Step) {
-        let is_due = |it: &(Period, Step)| it.0 == period && it.1.is_due_at(step);
-        for (_, step) in self.armed.extract_if(is_due) {
+        if self.armed.remove(&(period, step)) {
             self.supervisor.report(&Report::Step(period, step));
             let _ = self.supervisor.go.recv();
         }

@@ -3,7 +3,6 @@
 use super::*;
 
 #[test]
-#[ignore = "long"]
 fn an_upgrade_from_0_4_loses_nothing() {
     let histories: &[&[Step]] = &[
         &[Run0_4],
@@ -43,7 +42,6 @@ fn data_of_0_3_is_a_loss_once() {
 }
 
 #[test]
-#[ignore = "long"]
 fn every_backup_of_0_4_is_a_loss() {
     with_each_tool(|tool| {
         let [data, more, both] = [Data, DataAndLastRun, Both].map(|what| Restore(what, tool));
@@ -69,7 +67,6 @@ fn every_backup_of_0_4_is_a_loss() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_backup_from_before_going_back_to_0_3_is_a_loss() {
     with_each_tool(|tool| {
         let [records, data, both] = [Records, Data, Both].map(|what| Restore(what, tool));
@@ -90,7 +87,6 @@ fn a_backup_from_before_going_back_to_0_3_is_a_loss() {
 }
 
 #[test]
-#[ignore = "long"]
 fn earlier_data_on_a_standby_of_this_release_is_a_loss() {
     with_each_tool(|tool| {
         for run in [Run0_3, Run0_4] {

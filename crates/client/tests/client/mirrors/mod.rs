@@ -1,9 +1,7 @@
 //! A client behind a censor, in virtual time.
 
 mod faults;
-mod hostile;
 mod imports;
-mod lags;
 mod privacy;
 mod site;
 
@@ -285,7 +283,7 @@ async fn clients_far_behind_get_through_a_handover_and_the_revocation_of_every_k
         let mut body = test.body(
             Period(period),
             history.last(),
-            (0..1200).map(entry).collect(),
+            (0..600).map(entry).collect(),
         );
         body.keys
             .iter_mut()
@@ -314,7 +312,6 @@ async fn clients_far_behind_get_through_a_handover_and_the_revocation_of_every_k
         .holding(history[5].clone())
         .build()
         .unwrap();
-    client.refresh().await.expect_err("its deltas don't fit");
     let error = client.refresh().await.unwrap_err().to_string();
     assert!(error.contains("who have handed over"), "{error}");
 }

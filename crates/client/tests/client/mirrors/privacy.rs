@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use lanternway_format::Digest;
+
 use super::*;
 use crate::mock::{Cache, Conduct, Content};
 
 #[tokio::test(start_paused = true)]
-#[ignore = "long"]
 async fn all_of_a_bucket_ask_alike_whatever_the_mirror_has() {
     for (newest, oldest) in [(100, 85), (100, 95), (97, 85), (98, 96), (101, 85)] {
         let scene = Scene::new(&[]);
@@ -46,10 +47,11 @@ async fn a_false_delta_after_a_true_one_draws_no_further_request() {
     let scene = Scene::new(&[]);
     scene.publish(100);
     let path = "v1/list/100/list-12.bin";
-    let mut deltas = scene.deltas(path);
-    let last_signed = deltas.len() - 2;
-    *deltas[last_signed].last_mut().unwrap() ^= 1;
-    scene.set_deltas(path, deltas);
+    let mut file = scene.net.a.state().files.remove(path).unwrap();
+    file.truncate(file.len() - size_of::<Digest>());
+    *file.last_mut().unwrap() ^= 1;
+    file.extend(Digest::of(&file).0);
+    scene.net.a.state().files.insert(path.into(), file);
     let client = scene.from(&[A]).holding(scene.list(90)).build().unwrap();
     let error = client.refresh().await.unwrap_err().to_string();
     assert!(error.contains("does not verify"), "{error}");

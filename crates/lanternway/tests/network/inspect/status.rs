@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use lanternway_files::config;
 use lanternway_format::{KeyCertificate, Period, PublicKey, SecretKey, Signer};
-use lanternway_net::seal::{Ask, Question};
-use lanternway_net::{http, system_time, wire};
+use lanternway_net::system_time;
 use lanternway_testnet::{Ports, Process};
 use serde_json::{Value, json};
 
 use super::{NETWORK, assert_has, await_alert, await_status, get, items, move_authority5};
-use crate::net::{Net, await_some, request};
+use crate::net::{Net, await_some};
 use crate::support::{command, fail, run, succeed};
 
 /// Who was missing in a round, and at which step.
@@ -28,7 +27,6 @@ fn missing(round: &Value) -> Vec<(&str, &str)> {
 }
 
 #[test]
-#[ignore = "long"]
 fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -92,7 +90,6 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_link_that_is_broken_one_way_is_named_everywhere_and_ends_the_leave_to_reboot() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -125,7 +122,6 @@ fn a_link_that_is_broken_one_way_is_named_everywhere_and_ends_the_leave_to_reboo
 }
 
 #[test]
-#[ignore = "long"]
 fn an_authority_that_wakes_from_a_pause_calls_no_period_missed_and_no_port_closed() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -160,7 +156,6 @@ pub fn give_key_with_20_days_left(node: &lanternway_testnet::Node) {
 }
 
 #[test]
-#[ignore = "long"]
 fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     let mut net = Net::start(2);
     let (all, caches) = (net.authorities.clone(), net.testnet.caches().to_vec());
@@ -236,9 +231,7 @@ fn check_names_of_metrics(node: &lanternway_testnet::Node) {
     let read = |path| {
         std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
     };
-    let mut used = names(&read("packaging/alerts.yml"));
-    // An authority has none of these. `.ci/monitoring` finds them at a relay's agent and a capped cache.
-    used.retain(|name| !name.starts_with("relay_") && !name.starts_with("traffic_"));
+    let used = names(&read("packaging/alerts.yml"));
     assert!(
         used.len() > 5 && used.is_subset(&served),
         "{used:?} {served:?}"
@@ -272,25 +265,6 @@ fn a_flood_of_one_route_is_refused_and_leaves_the_others_working() {
 }
 
 #[test]
-#[ignore = "long"]
-fn clients_that_all_come_over_tcp_raise_an_alert_and_checks_of_the_key_do_not() {
-    let net = Net::alone();
-    let node = &net.authorities[0];
-    let key = net.testnet.network().sealing_key(&node.url).unwrap();
-    // The first is what `status` asks, in release 0.4 too.
-    for (held, is_alert) in [(u64::MAX, false), (1, true)] {
-        for _ in 0..110 {
-            let question = Question::new(&key, &Ask::update(held)).unwrap();
-            let post = || http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
-            await_some("an answer", || {
-                request(&node.url, post()).filter(|it| it.status().is_success())
-            });
-        }
-        assert_eq!(get(node, "/health").1.contains("none over UDP"), is_alert);
-    }
-}
-
-#[test]
 fn a_servers_text_cannot_drive_the_terminal() {
     let net = Net::alone();
     let mut status: Value =
@@ -319,7 +293,6 @@ fn a_servers_text_cannot_drive_the_terminal() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_misconfigured_authority_says_so_on_its_page_in_its_health_and_in_its_log() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();

@@ -29,7 +29,6 @@ fn handover_cut_off(pledgers: u8, down: &[u8]) {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_handover_that_four_or_five_have_released_loses_no_period() {
     handover_cut_off(5, &[]);
     handover_cut_off(4, &[]);
@@ -41,7 +40,6 @@ fn a_handover_that_three_of_eight_have_released_loses_no_period() {
 }
 
 #[test]
-#[ignore = "long"]
 fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
     handover_cut_off(1, &[6, 7, 8]);
     handover_cut_off(2, &[6, 7, 8]);
@@ -135,7 +133,6 @@ fn a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest
 /// confirmations a second before the cut. The liars help in the old committee up to the commits, and show their
 /// releases to one member at the worst moment.
 #[test]
-#[ignore = "long"]
 fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
     const SIX: [u8; 6] = [0, 1, 2, 3, 4, 5];
     let ranked = Rig::new().handover(ROUND + 2, 0);

@@ -5,13 +5,12 @@ use std::io::Read;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, Bytes};
-use lanternway_files::checked::Layout;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, Period, limits::MAX_DELTA_BYTES};
 
 use super::{ArchiveError, Disk};
 
-const MAGIC: &[u8] = Layout::DOCUMENT_HEADER.first_line;
+const MAGIC: &[u8] = b"lanternway archive\n";
 /// A snapshot whose header has no checksum.
 const FORMAT_1: u8 = 1;
 const SNAPSHOT_FORMAT: u8 = 2;
@@ -61,12 +60,13 @@ impl Disk {
             file.put_slice(&base.snapshot.0);
         }
         file.put_slice(encoded);
-        let mut header = Vec::new();
+        let mut header = MAGIC.to_vec();
         header.put_u8(base.map_or(SNAPSHOT_FORMAT, |_| DELTA_FORMAT));
         header.put_slice(&self.network.0);
         header.put_u64(parent.0);
         header.put_slice(&Digest::of(&file[HEADER_BYTES..]).0);
-        file[..HEADER_BYTES].copy_from_slice(&Layout::DOCUMENT_HEADER.wrap(&header));
+        header.put_slice(&Digest::of(&header).0);
+        file[..HEADER_BYTES].copy_from_slice(&header);
         Ok(config::write_atomically(path, &file)?)
     }
 
@@ -98,8 +98,8 @@ impl Disk {
             return Err(damaged(path, "it has no header"));
         };
         let (format, network) = (fields.get_u8(), take_digest(&mut fields));
-        let is_whole = |header| Layout::DOCUMENT_HEADER.content(header).is_some();
-        let bytes = if file.get(..HEADER_BYTES).is_some_and(is_whole) {
+        let checksum = Digest::of(&file[..FIELDS_BYTES]);
+        let bytes = if file[FIELDS_BYTES..].starts_with(&checksum.0) {
             HEADER_BYTES
         } else if format == FORMAT_1 && !is_damaged_copy(&network, &self.network) {
             FIELDS_BYTES

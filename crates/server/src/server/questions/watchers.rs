@@ -39,20 +39,25 @@ struct Watcher<'a> {
     peer: Peer,
     id: Id,
     ask: Ask,
-    began: Instant,
+    renewed: Instant,
     _seat: Seat<'a>,
 }
 
 impl<'a> Questions<'a> {
-    /// What opens the question and then answers, if the watch has a seat.
+    /// What opens the question and then answers, if the watch is a new one.
     pub(in crate::server) fn watch(
         &self,
         peer: Peer,
         question: Question,
     ) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
-        let id = datagram::question_id(&question);
+        let (id, rank) = (datagram::question_id(&question), rank(peer));
         if !peer.is_proved {
             self.answer_knock(peer, id);
+            return None;
+        }
+        let known = self.watchers.all().remove(&rank);
+        if let Some(watcher) = known.filter(|it| it.id == id) {
+            self.confirm_or_call(watcher);
             return None;
         }
         let seat = self.watchers.seats.take(peer.party())?;
@@ -62,7 +67,7 @@ impl<'a> Questions<'a> {
                     peer,
                     id,
                     ask: opened.ask.clone(),
-                    began: Instant::now(),
+                    renewed: Instant::now(),
                     _seat: seat,
                 });
             }
@@ -74,7 +79,7 @@ impl<'a> Questions<'a> {
         let mut newest = self.downloads.archive.subscribe();
         loop {
             let has_changed = timeout(WATCH_LEASE / 4, newest.changed()).await.is_ok();
-            (self.watchers.all()).retain(|_, it| it.began.elapsed() < WATCH_LEASE);
+            (self.watchers.all()).retain(|_, it| it.renewed.elapsed() < WATCH_LEASE);
             if has_changed {
                 self.call_in_turn().await;
             }
@@ -85,7 +90,7 @@ impl<'a> Questions<'a> {
         let (archive, uplink) = (&self.downloads.archive, &self.downloads.uplink);
         // A client polls each guard within a fifth of a period, and then leaves its old watch without a word.
         let (now, fresh) = (Instant::now(), archive.schedule().length / 5);
-        let turn = |(rank, it): (&Rank, &Watcher<'_>)| (now - it.began > fresh, *rank);
+        let turn = |(rank, it): (&Rank, &Watcher<'_>)| (now - it.renewed > fresh, *rank);
         let ranks = BTreeSet::from_iter(self.watchers.all().iter().map(turn));
         let mut due = Instant::now();
         for (_, rank) in ranks {
@@ -111,11 +116,12 @@ impl<'a> Questions<'a> {
     }
 
     /// One whose list has come meanwhile is called out of turn.
-    fn confirm_or_call(&self, watcher: Watcher<'a>) {
+    fn confirm_or_call(&self, mut watcher: Watcher<'a>) {
         let Watcher { peer, id, .. } = watcher;
         if sealed::item(self.downloads, &watcher.ask).is_some() {
             return self.call(peer, id);
         }
+        watcher.renewed = Instant::now();
         self.watchers.all().insert(rank(peer), watcher);
         self.advise(peer, Unqueued::Knock, &datagram::placed(id, Duration::ZERO));
     }

@@ -91,8 +91,6 @@ impl Connection {
         match segment {
             Segment::Reset => end.fail(ErrorKind::ConnectionReset),
             _ if is_gone => self.send(network, &ends, side, Segment::Reset, now),
-            // Linux then drops the handshake's packets, and the client sends them again.
-            _ if port.as_ref().is_some_and(|port| port.is_backlog_full()) => {}
             Segment::Open => self.greet(network, &mut ends, side, now),
             Segment::Opened if is_open(end) => {}
             Segment::Opened => {

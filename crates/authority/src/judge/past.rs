@@ -1,0 +1,83 @@
+//! Whom the operator's lists name: a relay by what it states, and a sanctioned one by what it had too.
+
+use lanternway_format::{Body, Entry, Flags, Profile, Selectors};
+use lanternway_merge::sanctions;
+
+use crate::{Config, Pattern, config::Patterns};
+
+/// What the newest document holds against an identity. An authority keeps none of it itself, so it judges
+/// alike after a lost disk or a hand-over.
+#[derive(Default)]
+pub(crate) struct Past {
+    /// The sanctions that it is under, or was when it was dropped.
+    pub imposed: Flags,
+    /// What it had at each recorded hit.
+    hits: Vec<Selectors>,
+    /// What it is listed with.
+    listed: Option<Selectors>,
+}
+
+/// Why a list names a relay.
+#[derive(Clone, Copy)]
+pub(crate) enum Naming {
+    /// By its identity, or by a family or address that it states.
+    Now,
+    /// By what it is listed with, and is about to change before any sanction. It can learn of a pattern before
+    /// the next vote, so that counts. Its upload is still taken, or four operators could tie it to an address.
+    AsListed,
+    /// By this pattern, which it matched when it was sanctioned.
+    Earlier(Pattern),
+}
+
+impl Past {
+    pub fn of(list: Option<&Body>, profile: &Profile) -> Self {
+        if let Some(entry) = list.and_then(|list| list.entry(&profile.identity)) {
+            return Self::of_entry(entry);
+        }
+        let record = list.and_then(|list| list.sanctioned(profile.identity.id()));
+        record.map_or_else(Self::default, |record| Self {
+            imposed: sanctions(record.flags),
+            hits: record.hits.iter().map(|hit| hit.selectors).collect(),
+            listed: None,
+        })
+    }
+
+    pub fn of_entry(entry: &Entry) -> Self {
+        Self {
+            imposed: sanctions(entry.flags),
+            hits: entry.hits().map(|hit| hit.selectors).collect(),
+            listed: Some(Selectors::of(&entry.profile)),
+        }
+    }
+
+    /// Why the list behind a sanction, `Valid` or `BadExit`, names the relay that now has this profile.
+    pub fn naming(&self, config: &Config, sanction: Flags, profile: &Profile) -> Option<Naming> {
+        let list = match sanction {
+            Flags::VALID => &config.reject,
+            _ => &config.bad_exits,
+        };
+        if list.name(profile) {
+            return Some(Naming::Now);
+        }
+        let by_hit = self.hits.iter().find_map(|it| list.matching(*it).next());
+        let as_listed = self.listed.and_then(|it| list.matching(it).next());
+        let naming = match by_hit.or(as_listed)? {
+            // A relay that was sanctioned as it arrived has no hit on record until the next document.
+            pattern if by_hit.is_some() || self.imposed.contains(sanction) => {
+                Naming::Earlier(pattern)
+            }
+            _ => Naming::AsListed,
+        };
+        (!config.pardoned.have_id(profile.identity.id())).then_some(naming)
+    }
+
+    /// Whether a pattern names it as it is listed, and names none of its recorded hits.
+    pub fn is_hit(&self, config: &Config) -> bool {
+        let has_new = |list: &Patterns| {
+            let recorded = || self.hits.iter().flat_map(|hit| list.matching(*hit));
+            let mut naming = self.listed.into_iter().flat_map(|it| list.matching(it));
+            naming.any(|pattern| recorded().all(|known| known != pattern))
+        };
+        has_new(&config.reject) || has_new(&config.bad_exits)
+    }
+}

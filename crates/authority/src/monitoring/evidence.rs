@@ -1,0 +1,179 @@
+//! Keeps the votes and uploads behind recent documents on the disk, a file for each period.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, Weak},
+};
+
+use bytes::Bytes;
+use lanternway_files::{checked, config::FileError};
+use lanternway_format::{Network, Period, Trust, binary};
+use lanternway_protocol::{Evidence, StartError, Stored, reserve_void_evidence};
+use lanternway_server::Archive;
+
+use super::Merged;
+use crate::state::State;
+
+/// The most evidence that is kept, in all, and so the most for one period.
+pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
+
+/// Two days, at hourly periods.
+const KEPT_PERIODS: usize = 48;
+
+pub struct EvidenceFolder {
+    folder: PathBuf,
+    /// Readers of one period share its bytes, so slow ones hold no more memory than the folder does.
+    being_sent: Mutex<BTreeMap<Period, Weak<[u8]>>>,
+    /// The merge that was last searched, so that searches repeat it once a period.
+    searched: Mutex<Option<Arc<Merged>>>,
+}
+
+impl EvidenceFolder {
+    pub fn new(data_dir: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            folder: data_dir.join("evidence"),
+            being_sent: Mutex::default(),
+            searched: Mutex::default(),
+        })
+    }
+
+    /// Saves the evidence for each new document. Blocks its thread while it writes.
+    pub async fn save_each(self: Arc<Self>, state: Arc<State>) {
+        let mut list = state.list.subscribe();
+        while list.changed().await.is_ok() {
+            let unsaved = state.record().unsaved_evidence.clone();
+            for (period, evidence) in unsaved {
+                let saved = self.save(period, &binary::seal(&evidence));
+                let mut record = state.record();
+                if record.note("evidence", saved).is_some() {
+                    record.unsaved_evidence.remove(&period);
+                }
+            }
+        }
+    }
+
+    /// Adds to the stored records the uploads of the documents that this start voids.
+    pub fn reserve_void(&self, stored: &mut Stored, network: &Network) -> Result<(), StartError> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let periods = files.filter_map(|file| file.file_name().to_str()?.parse().ok().map(Period));
+        let read = |period| binary::open(&self.read(period)?).ok();
+        reserve_void_evidence(stored, network, periods, read)
+    }
+
+    pub fn get(&self, state: &State, period: Period) -> Option<Bytes> {
+        let mut being_sent = self.being_sent.lock().expect("no holder panics");
+        being_sent.retain(|_, bytes| bytes.strong_count() > 0);
+        if let Some(bytes) = being_sent.get(&period).and_then(Weak::upgrade) {
+            return Some(Bytes::from_owner(bytes));
+        }
+        let unsaved = state.record().unsaved_evidence.get(&period).cloned();
+        let bytes: Arc<[u8]> = match unsaved {
+            Some(evidence) => binary::seal(&evidence),
+            None => self.read(period)?,
+        }
+        .into();
+        being_sent.insert(period, Arc::downgrade(&bytes));
+        Some(Bytes::from_owner(bytes))
+    }
+
+    /// The period's document with its votes, if they and the parent are all here.
+    pub fn merged(&self, state: &State, archive: &Archive, period: Period) -> Option<Arc<Merged>> {
+        let mut searched = self.searched.lock().expect("no holder panics");
+        searched.take_if(|merged| merged.document.period() != period);
+        if searched.is_none() {
+            let evidence: Evidence = binary::open(&self.get(state, period)?).ok()?;
+            let document = archive.load(period).ok()??;
+            let parent = match document.body().parent {
+                Some(parent) => Some(archive.load(parent.period).ok()??),
+                None => None,
+            };
+            let founders = Trust::new(state.network.clone());
+            let trust = Merged::trust_for(founders, &document, parent.as_ref()).ok()?;
+            let recomputed = evidence.recompute(&trust, parent.as_deref()).ok()?;
+            *searched = Some(Arc::new(Merged {
+                document,
+                parent,
+                recomputed,
+                trust,
+            }));
+        }
+        searched.clone()
+    }
+
+    /// Damaged evidence isn't offered, so an audit takes a peer's copy.
+    fn read(&self, period: Period) -> Option<Vec<u8>> {
+        let path = Some(self.path(period)).filter(|path| path.exists())?;
+        let read = checked::read(&path, MAX_EVIDENCE_BYTES as u64);
+        read.inspect_err(|error| tracing::warn!("{error}")).ok()
+    }
+
+    fn save(&self, period: Period, evidence: &[u8]) -> Result<(), FileError> {
+        let failed = |error| FileError::new(&self.folder, error);
+        fs::create_dir_all(&self.folder).map_err(failed)?;
+        checked::write(&self.path(period), evidence)?;
+        self.prune(period).map_err(failed)
+    }
+
+    /// Periods after `newest` were signed under wrong clocks, and must not crowd out the present.
+    fn prune(&self, newest: Period) -> std::io::Result<()> {
+        let mut sizes = BTreeMap::new();
+        for file in fs::read_dir(&self.folder)? {
+            let file = file?;
+            match file.file_name().to_string_lossy().parse() {
+                Ok(period) => drop(sizes.insert(Period(period), file.metadata()?.len())),
+                // Half written when the process was killed, or set aside as damaged.
+                Err(_) => fs::remove_file(file.path())?,
+            }
+        }
+        sizes.retain(|period, _| *period <= newest);
+        let mut total_bytes = 0;
+        for (newer, (period, bytes)) in sizes.into_iter().rev().enumerate() {
+            total_bytes += bytes;
+            if newer >= KEPT_PERIODS || total_bytes > MAX_EVIDENCE_BYTES as u64 {
+                fs::remove_file(self.path(period))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, period: Period) -> PathBuf {
+        self.folder.join(period.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_folder_keeps_the_newest_periods_that_fit() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let evidence_folder = EvidenceFolder::new(data_dir.path());
+        let kept = || (1..=60).filter(|period| evidence_folder.path(Period(*period)).exists());
+        for period in 1..=50 {
+            evidence_folder.save(Period(period), b"votes").unwrap();
+        }
+        assert!(kept().eq(3..=50));
+
+        let large = fs::File::create(evidence_folder.path(Period(51))).unwrap();
+        large
+            .set_len(MAX_EVIDENCE_BYTES as u64 - 2 * (5 + checked::OVERHEAD_BYTES as u64))
+            .unwrap();
+        evidence_folder.save(Period(52), b"votes").unwrap();
+        assert!(kept().eq(50..=52));
+    }
+
+    #[test]
+    fn damaged_evidence_is_not_offered() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let folder = EvidenceFolder::new(data_dir.path());
+        folder.save(Period(1), b"votes").unwrap();
+        assert_eq!(folder.read(Period(1)).unwrap(), b"votes");
+        let mut bytes = fs::read(folder.path(Period(1))).unwrap();
+        bytes[23] ^= 1;
+        fs::write(folder.path(Period(1)), bytes).unwrap();
+        assert_eq!(folder.read(Period(1)), None);
+    }
+}
