@@ -1,6 +1,7 @@
 """Which honest authorities could reach each other, going by the faults that were caused."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import combinations
 
@@ -25,6 +26,8 @@ MOST_SIT_OUT_SKEWS = 3
 CATCH_UP_SKEWS = 3
 # One that has lost its disk or is new to its seat asks a quorum of peers after this long, unless all answer.
 RECEIPT_WINDOW_MS = 10_000
+# A round has room for a vote this late: a skew for its clock, and one for a hand-over.
+LATEST_VOTE_SKEWS = 2
 
 
 @dataclass
@@ -40,7 +43,9 @@ class Availability:
         self._history = history
         self._network = history.network
         self._needed_bits_per_second = 8000 * ROUND_BYTES_PER_ENTRY * max(entries, 1) / self._network.round_ms
-        self._last_vote_ms = {(vote.node, vote.period): vote.time_ms for vote in history.all(Vote)}
+        self._votes: dict[str, list[Vote]] = defaultdict(list)
+        for vote in history.all(Vote):
+            self._votes[vote.node].append(vote)
         self._forgetful_starts = [
             start for start in history.all(Started) if start.journal == "lost" or start.disk in ("old", "empty")
         ]
@@ -63,18 +68,13 @@ class Availability:
             and not self._is_lost(name, period, start_ms, end_ms)
             and self._is_seated(name, period, start_ms, end_ms)
         ]
-        links = {
+        broken = [
             (a, b)
             for a, b in combinations(up, 2)
-            if self._is_linked(a, faults[a], b, faults[b])
-            and max(clocks[a] + clocks[b]) - min(clocks[a] + clocks[b]) <= self._network.skew_ms
-        }
-        return {
-            name
-            for group in combinations(up, self._network.quorum)
-            if links.issuperset(combinations(group, 2))
-            for name in group
-        }
+            if not self._is_linked(a, faults[a], b, faults[b])
+            or max(clocks[a] + clocks[b]) - min(clocks[a] + clocks[b]) > self._network.skew_ms
+        ]
+        return {name for name in up if is_in_a_quorum(name, set(up), broken, self._network.quorum)}
 
     def heals(self, start_ms: int, end_ms: int) -> list[int]:
         """The moments at which a fault or a loss ended."""
@@ -97,14 +97,19 @@ class Availability:
         )
         earliest_ms -= min(STARTING_MS, network.skew_ms) + min(max([0, *errors]), network.skew_ms)
         earliest_ms = max(earliest_ms, network.cut_ms(period) - MOST_SIT_OUT_SKEWS * network.skew_ms)
-        voted_ms = self._last_vote_ms.get((name, period), 0)
+        voted_ms = max((vote.time_ms for vote in self._votes[name] if vote.period == period), default=0)
         return any(
             start.node == name and earliest_ms <= start.time_ms <= end_ms and voted_ms < start.time_ms
             for start in self._forgetful_starts
         )
 
     def _is_lost(self, name: str, period: int, start_ms: int, end_ms: int) -> bool:
-        voted_ms = self._last_vote_ms.get((name, period), 0)
+        """A vote shows that a loss was over at the start only if it came as soon as any other may."""
+        last_ms = start_ms + LATEST_VOTE_SKEWS * self._network.skew_ms
+        prompt = (
+            vote.time_ms for vote in self._votes[name] if vote.period == period and vote.time_ms <= last_ms
+        )
+        voted_ms = max(prompt, default=0)
         return any(
             loss.node == name and voted_ms < loss.time_ms <= end_ms and start_ms < loss.end_ms
             for loss in self._losses
@@ -117,9 +122,8 @@ class Availability:
         times = [(s.node, s.time_ms) for s in self._forgetful_starts if s.disk in ("old", "empty")] + [
             (f.node, max(f.time_ms, starts.get(f.node, 0))) for f in history.all(Fault) if f.kind == "take-over"
         ]
-        votes = [(name, voted_ms) for (name, _), voted_ms in self._last_vote_ms.items()]
         losses = [
-            Loss(node, ms, min((at for name, at in votes if name == node and at > ms), default=math.inf))
+            Loss(node, ms, min((it.time_ms for it in self._votes[node] if it.time_ms > ms), default=math.inf))
             for node, ms in times
             if node in history.honest_authorities
         ]
@@ -160,3 +164,11 @@ class Availability:
             all(fault.kind != "partition" for fault in on_link)
             and delay_ms <= TOLERATED_DELAY * self._network.period_ms
         )
+
+
+def is_in_a_quorum(name: str, group: set[str], broken: list[tuple[str, str]], quorum: int) -> bool:
+    """One end of each broken link must go. That makes 1,024 tries at 21 of 31, in place of 44 million."""
+    if name not in group or len(group) < quorum:
+        return False
+    broken = [link for link in broken if group.issuperset(link)]
+    return not broken or any(is_in_a_quorum(name, group - {end}, broken, quorum) for end in broken[0])

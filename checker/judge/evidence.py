@@ -77,8 +77,16 @@ def of_rounds(history: History, catalogue: Catalogue) -> Iterator[Gap]:
             # One with a fault, or just after one, may give no answer.
             is_well = not history.faults(name, top_ms - 2 * network.period_ms, next_cut_ms)
             has_list = first_served_ms.get(name, top_ms) < top_ms
-            if is_well and has_list and next_cut_ms <= history.end_ms and (name, period) not in asked:
+            is_missing = is_well and has_list and next_cut_ms <= history.end_ms and (name, period) not in asked
+            if is_missing and has_caught_up(history, name, top_ms):
                 yield "in-use", f"{name} has none in period {period}"
+
+
+def has_caught_up(history: History, name: str, time_ms: int) -> bool:
+    """It answers no client until then, and that may wait for others' faults to end."""
+    starts = (it.time_ms for it in history.all(Started) if it.node == name and it.time_ms <= time_ms)
+    started_ms = max(starts, default=0)
+    return any(vote.node == name and started_ms <= vote.time_ms <= time_ms for vote in history.all(Vote))
 
 
 def of_processes(history: History) -> Iterator[Gap]:

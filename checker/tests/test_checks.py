@@ -1,11 +1,13 @@
 """Each check catches a doctored history, and lets the nearest honest one pass."""
 
 from dataclasses import replace
+from itertools import combinations
+from random import Random
 
 import pytest
 from sample import NAMES, Sample, sha256
 
-from judge.availability import Availability
+from judge.availability import Availability, is_in_a_quorum
 from judge.history import read_history
 from judge.on_time import recovery_ms
 
@@ -188,6 +190,45 @@ def test_a_round_must_finish_once_the_lost_have_had_their_wait(run: Sample) -> N
     run.fault(NAMES[6:7], "silence", run.cut(4) + 7000, run.cut(5))
     run.restart(NAMES[:1], run.cut(4) - 10_000, "lost", "empty")
     assert run.failures() == {"recovery"}
+
+
+@pytest.mark.parametrize(
+    ("voted_ms", "served_ms", "failures"),
+    [(4000, 15_001, {"on-time"}), (4001, 19_001, set()), (4001, 19_002, {"recovery"}), (20_000, 26_000, set())],
+)
+def test_one_that_waited_for_a_sixth_peer_counts_from_its_vote(
+    run: Sample, voted_ms: int, served_ms: int, failures: set[str]
+) -> None:
+    run.fault(NAMES[6:], "silence", run.cut(4) - 31_000, run.cut(5))
+    run.restart(NAMES[:1], run.cut(4) - 30_000, "lost", "old")
+    run.find(event="vote", node=NAMES[0], period=4)[0]["time_ms"] = run.cut(4) + voted_ms
+    for served in run.find(event="served", period=4):
+        served["time_ms"] = run.cut(4) + served_ms
+    assert run.failures() == failures
+
+
+def test_a_late_vote_excuses_nothing_once_its_wait_was_over(run: Sample) -> None:
+    run.restart(NAMES[:1], run.cut(4) - 30_000, "lost", "old")
+    run.fault(NAMES[6:], "silence", run.cut(4), run.cut(5))
+    run.find(event="vote", node=NAMES[0], period=4)[0]["time_ms"] = run.cut(4) + 20_000
+    run.unpublish(4)
+    assert "on-time" in run.failures()
+
+
+@pytest.mark.parametrize(("pairs", "members"), [(0, 31), (10, 31), (11, 0)])
+def test_a_quorum_is_found_among_31_seats(pairs: int, members: int) -> None:
+    names = [str(seat) for seat in range(31)]
+    broken = [(names[2 * n], names[2 * n + 1]) for n in range(pairs)]
+    assert sum(is_in_a_quorum(name, set(names), broken, 21) for name in names) == members
+
+
+def test_the_search_for_a_quorum_agrees_with_trying_them_all() -> None:
+    lot = Random(1)
+    for _ in range(200):
+        broken = lot.sample(list(combinations(NAMES, 2)), lot.randrange(9))
+        sixes = [six for six in combinations(NAMES, 6) if set(broken).isdisjoint(combinations(six, 2))]
+        found = {name for name in NAMES if is_in_a_quorum(name, set(NAMES), broken, 6)}
+        assert found == {name for six in sixes for name in six}
 
 
 def test_a_newcomer_that_has_voted_counts_in_its_first_period(run: Sample) -> None:

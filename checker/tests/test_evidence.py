@@ -31,3 +31,16 @@ def test_a_start_needs_an_end_before_it(run: Sample) -> None:
 def test_a_pause_does_not_excuse_a_node_that_votes(run: Sample) -> None:
     run.add(run.cut(2), NAMES[0], "fault", id=1, kind="pause")
     assert "on-time" in run.failures()
+
+
+def test_one_that_still_waits_for_its_peers_need_not_say_what_is_in_use(run: Sample) -> None:
+    run.restart(NAMES[:1], run.cut(2) + 20_000, "lost", "old")
+    run.fault(NAMES[6:], "silence", run.cut(2) + 20_000, run.cut(5))
+    run.unpublish(3)
+    run.unpublish(4)
+    run.remove(event="in-use", during=4)
+    run.in_use(4, 2, NAMES[1:])
+    assert "lacks `in-use`" in run.judge()["on-time"].examples[-1]
+    for period in (3, 4):
+        run.remove(event="vote", node=NAMES[0], period=period)
+    assert run.failures() == set()

@@ -39,6 +39,15 @@ struct Seen {
     whole: Option<UnverifiedDocument>,
 }
 
+/// The first time that a node was seen to have a document.
+struct Sighting {
+    period: Period,
+    time: Timestamp,
+    text: Bytes,
+    /// From the last one seen.
+    update: Option<Bytes>,
+}
+
 impl Observer {
     /// Where a node that binds this address is reached from its own host.
     pub fn endpoint(mut listen: SocketAddr) -> SocketAddr {
@@ -62,8 +71,7 @@ impl Observer {
         // Also in the warm-up, and after the last round while clients may still be asking.
         for period in (first.0 + 1..).map(Period) {
             sleep_until(schedule.cut(period)).await;
-            // A round goes on until the next cut, and its document must then still be stored and fetched.
-            let left = (schedule.cut(period.next()) + schedule.length / 12).since(system_time());
+            let left = schedule.cut(period.next()).since(system_time());
             let both = async {
                 tokio::try_join!(self.watch(period, &mut newest), self.ask_in_use(period))
             };
@@ -78,31 +86,18 @@ impl Observer {
 
     async fn watch(&self, period: Period, newest: &mut Seen) -> anyhow::Result<()> {
         let (schedule, path) = (self.stage.schedule(), wire::document_path(period.0));
-        let mut update = None;
-        let (mut time, mut text) = loop {
-            match self.wait_for(period, newest, &mut update).await {
-                Ok(Some(reply)) => break reply,
+        let (before, mut text) = loop {
+            let before = newest.text.clone();
+            match self.wait_for(period, newest).await {
+                Ok(Some(sighting)) => {
+                    self.keep(&sighting, newest).await?;
+                    if sighting.period == period {
+                        break (before, sighting.text);
+                    }
+                }
                 _ => sleep(RETRY).await,
             }
         };
-        let before = std::mem::replace(
-            newest,
-            Seen {
-                period,
-                text: Some(text.clone()),
-                whole: None,
-            },
-        );
-        self.record(time, period, &text)?;
-        if let Some(bodies) = &self.bodies {
-            let rebuild = || lanternway_codec::apply(before.whole.as_ref()?, &update?).ok();
-            newest.whole = match block_in_place(rebuild) {
-                None => self.with_annex(period, &text).await.ok(),
-                rebuilt => rebuilt,
-            };
-            let keep = |whole: &UnverifiedDocument| bodies.annex(period, &whole.annex_text());
-            block_in_place(|| newest.whole.iter().try_for_each(keep))?;
-        }
         // The last look is long after the top, to keep out of the clients' way.
         for again in [
             schedule.deadline(period),
@@ -115,8 +110,8 @@ impl Observer {
             if let Ok(Answer::Text(began, served)) = self.port.look(&path).await
                 && served != text
             {
-                (time, text) = (began, served);
-                self.record(time, period, &text)?;
+                text = served;
+                self.record(began, period, &text)?;
             }
             if self.bodies.is_some() && again == schedule.deadline(period) {
                 self.record_work(period).await;
@@ -127,7 +122,7 @@ impl Observer {
                     .filter(|line| line.starts_with(b"relay "))
                     .count();
                 let (delta_bytes, snapshot_bytes) =
-                    block_in_place(|| sizes(before.text.as_deref(), &text));
+                    block_in_place(|| sizes(before.as_deref(), &text));
                 self.recorder.record(Event::Sizes {
                     period,
                     relays,
@@ -136,6 +131,28 @@ impl Observer {
                 });
             }
         }
+        Ok(())
+    }
+
+    async fn keep(&self, sighting: &Sighting, newest: &mut Seen) -> anyhow::Result<()> {
+        let (period, text) = (sighting.period, &sighting.text);
+        self.record(sighting.time, period, text)?;
+        let mut whole = None;
+        if let Some(bodies) = &self.bodies {
+            let (base, update) = (newest.whole.as_ref(), sighting.update.as_ref());
+            whole = match block_in_place(|| lanternway_codec::apply(base?, update?).ok()) {
+                None => self.with_annex(period, text).await.ok(),
+                rebuilt => rebuilt,
+            };
+            let keep = |whole: &UnverifiedDocument| bodies.annex(period, &whole.annex_text());
+            block_in_place(|| whole.iter().try_for_each(keep))?;
+        }
+        // This comes last, so that a look which the next cut interrupts is made again.
+        *newest = Seen {
+            period,
+            text: Some(text.clone()),
+            whole,
+        };
         Ok(())
     }
 
@@ -184,43 +201,43 @@ impl Observer {
         }
     }
 
-    /// One try. A saturated node rightly refuses megabytes of text, so then its delta counts.
-    async fn wait_for(
-        &self,
-        period: Period,
-        newest: &Seen,
-        update: &mut Option<Bytes>,
-    ) -> anyhow::Result<Option<(Timestamp, Bytes)>> {
-        let path = wire::document_path(period.0);
+    /// One try. It may bring an earlier period's document, since a round may end at the next cut, and its
+    /// document be served any time later. A saturated node rightly refuses megabytes of text, so then its delta counts.
+    async fn wait_for(&self, open: Period, newest: &Seen) -> anyhow::Result<Option<Sighting>> {
         let next = http::send(
             &Tcp,
             &self.port.server,
             http::get(&wire::next_path(newest.period.0)),
         );
         let (reply, time) = (timeout(LONGEST_WAIT, next).await??, system_time());
-        if reply.status() != StatusCode::OK
-            || wire::number(reply.headers(), &wire::PERIOD) != Some(period.0)
-        {
+        let named = wire::number(reply.headers(), &wire::PERIOD).map(Period);
+        let is_awaited =
+            |it: &Period| reply.status() == StatusCode::OK && newest.period < *it && *it <= open;
+        let Some(period) = named.filter(is_awaited) else {
             // The reply names only the newest document, which may already be a later one.
-            return self.port.get(&path).await;
-        }
-        let update = update.insert(reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?);
-        if let Some(Some((_, text))) = self.port.get_if_quick(&path).await {
-            return Ok(Some((time, text)));
-        }
-        block_in_place(|| {
-            let base = newest
-                .text
-                .as_deref()
-                .map(UnverifiedLean::parse)
-                .transpose()?;
-            Ok(Some((
+            let served = self.port.get(&wire::document_path(open.0)).await?;
+            return Ok(served.map(|(time, text)| Sighting {
+                period: open,
                 time,
-                decode_lean(base.as_ref(), lean_part(update)?)?
-                    .text()
-                    .clone(),
-            )))
-        })
+                text,
+                update: None,
+            }));
+        };
+        let update = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
+        let text = match self.port.get_if_quick(&wire::document_path(period.0)).await {
+            Some(Some((_, text))) => text,
+            _ => block_in_place(|| {
+                let base = newest.text.as_deref().map(UnverifiedLean::parse);
+                let rebuilt = decode_lean(base.transpose()?.as_ref(), lean_part(&update)?)?;
+                anyhow::Ok(rebuilt.text().clone())
+            })?,
+        };
+        Ok(Some(Sighting {
+            period,
+            time,
+            text,
+            update: Some(update),
+        }))
     }
 
     fn record(&self, time: Timestamp, period: Period, text: &[u8]) -> anyhow::Result<()> {
