@@ -1,8 +1,12 @@
 """The `log`, `parts` and `int-param` lines of merge version 5, among programs of release 0.4."""
 
+import base64
 import shutil
 import subprocess
 import sys
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from .record_release import period_of, succeed
 from .test_operators import configure
@@ -14,6 +18,13 @@ from .testnet import Testnet, lines, sleep_until, wait_for
 def last_entry(file: bytes) -> bytes:
     """Release 0.4 takes the `parts` line for a part of this one."""
     return file[: file.index(b"\nparts ")].splitlines()[-1].split()[1]
+
+
+def identity_after(entry: bytes) -> bytes:
+    while True:
+        key = Ed25519PrivateKey.generate()
+        if key.public_key().public_bytes_raw() > base64.b64decode(entry + b"=="):
+            return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
 
 
 def fetch_by_each_release_from_each(net: Testnet, via: str) -> bytes:
@@ -68,11 +79,12 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
 
     configure(early, 'int_params = { bias = "unset" }')
     net.upload("capable", early[0], *extras)
-    before, count = last_entry(file), 0
-    while last_entry(file) == before:
-        for number in range(count, count := 2 * count + 8):
-            net.upload(f"relay{number}", late[0])
-        file = fetch_by_each_release_from_each(net, "delta")
+    before = last_entry(file)
+    (net.folder / "last.pem").write_bytes(identity_after(before))
+    net.upload("last", late[0], "--identity-key", net.folder / "last.pem")
+    for number in range(7):
+        net.upload(f"relay{number}", late[0])
+    wait_for("a new last entry", lambda: last_entry(fetch_by_each_release_from_each(net, "delta")) != before)
     file = fetch_by_each_release_from_each(net, "delta")
     assert lines(file, "int-param") == [["floor", "0"]]
     assert b" can=udp\nsecond-key BwcH" in file

@@ -1,16 +1,16 @@
 //! Waves of clients against real download servers, with and without a bad cache among them.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Digest, Document, Period, Role};
+use lanternway_format::{Digest, Document, Period, Role, UnverifiedLean};
 use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::{
     BadCache, Behind, Caches, Clients, Generator, Medium, Popularity, Setup, Shard, Via,
-    WaveRecord, bad_cache,
+    WaveRecord, bad_cache, sim,
 };
 use lanternway_net::http::{Request, StatusCode};
 use lanternway_net::seal::{Hint, SealingKey};
@@ -42,10 +42,44 @@ impl Rig {
         for _ in 0..4 {
             listeners.push(TcpListener::bind(ports.free().unwrap()).await.unwrap());
         }
-        let caches: Vec<_> = listeners
-            .iter()
-            .map(|one| one.local_addr().unwrap())
-            .collect();
+        let caches = listeners.iter().map(|one| one.local_addr().unwrap());
+        let rig = Self::new(caches.collect(), Medium::Direct, ports);
+        let address = ([127, 0, 0, 1], 0).into();
+        let server = Server::bind(address, rig.archive.clone(), Limits::default()).unwrap();
+        for (index, listener) in listeners.into_iter().enumerate() {
+            let how = rig.conduct(index);
+            tokio::spawn(bad_cache::serve(listener, server.local_addr(), key(), how));
+        }
+        serve(server.with_key(key()));
+        rig
+    }
+
+    /// The same in virtual time, where no answer is late because the machine is busy.
+    fn simulate() -> Self {
+        let network = sim::Network::new(1);
+        let [own, caches @ ..] =
+            [1, 2, 3, 4, 5].map(|it| SocketAddrV4::new(Ipv4Addr::LOCALHOST, it));
+        let medium = Medium::Simulated(network.clone());
+        let mut rig = Self::new(caches.map(Into::into).into(), medium, Ports::default());
+        // A generator would fetch its documents from these over real sockets.
+        rig.setup.honest_caches.clear();
+        let key = || key().dangerously_unsealed();
+        for (index, public) in caches.into_iter().enumerate() {
+            let (clock, how) = (rig.setup.clock.clone(), rig.conduct(index));
+            tokio::spawn(bad_cache::simulate(
+                network.clone(),
+                clock,
+                [public, own],
+                key(),
+                how,
+            ));
+        }
+        let (port, archive) = (network.bind(own), rig.archive.clone());
+        serve(Server::carried(port, own.into(), archive, Limits::default(), 1).with_key(key()));
+        rig
+    }
+
+    fn new(caches: Vec<SocketAddr>, medium: Medium, ports: Ports) -> Self {
         let test = TestNetwork::with(system_time() - PERIOD * 3, PERIOD, |file| {
             file.fallbacks = caches
                 .iter()
@@ -59,31 +93,19 @@ impl Rig {
         });
         let documents = history(&test, &caches);
 
-        let folder = tempfile::tempdir().unwrap();
-        let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+        let (folder, clock) = (tempfile::tempdir().unwrap(), Clock::system());
+        let archive = if let Medium::Simulated(network) = &medium {
+            clock.run_from(test.network.schedule().valid_after(NOW));
+            let (archive, worker) =
+                Archive::open_stepped(folder.path(), &test.network, clock.clone()).unwrap();
+            tokio::spawn(network.clone().run(move || worker.catch_up()));
+            archive
+        } else {
+            Archive::open(folder.path(), &test.network, clock.clone()).unwrap()
+        };
         for document in &documents[..3] {
             archive.insert(document.clone()).unwrap();
         }
-        let server = Server::bind(
-            ([127, 0, 0, 1], 0).into(),
-            archive.clone(),
-            Limits::default(),
-        );
-        let server = server.unwrap().with_key(key());
-        let first_cache = watch::Sender::new(None);
-        for (index, listener) in listeners.into_iter().enumerate() {
-            let how = if index == 0 {
-                first_cache.subscribe()
-            } else {
-                watch::channel(None).1
-            };
-            tokio::spawn(bad_cache::serve(listener, server.local_addr(), key(), how));
-        }
-        server.gate().open();
-        tokio::spawn(
-            server.serve(|_: Request<Bytes>| async { text_reply(StatusCode::NOT_FOUND, "no") }),
-        );
-
         let setup = Setup {
             network: test.network,
             honest_caches: caches[1..].to_vec(),
@@ -91,16 +113,23 @@ impl Rig {
             authorities: Vec::new(),
             seed: 1,
             shard: Shard { index: 0, count: 1 },
-            medium: Medium::Direct,
-            clock: Clock::system(),
+            medium,
+            clock,
         };
         Self {
             setup,
             archive,
             documents,
-            first_cache,
+            first_cache: watch::Sender::new(None),
             _folder: folder,
             _ports: ports,
+        }
+    }
+
+    fn conduct(&self, cache: usize) -> watch::Receiver<Option<Arc<Misconduct>>> {
+        match cache {
+            0 => self.first_cache.subscribe(),
+            _ => watch::channel(None).1,
         }
     }
 
@@ -124,6 +153,12 @@ impl Rig {
             .filter(|one| one.period == NOW.0 && one.held.file == file);
         assert_eq!(right.map(|one| one.count).sum::<u64>(), count, "{record}");
     }
+}
+
+fn serve(server: Server) {
+    server.gate().open();
+    let no_routes = |_: Request<Bytes>| async { text_reply(StatusCode::NOT_FOUND, "no") };
+    tokio::spawn(server.serve(no_routes));
 }
 
 /// The sealing key of all four caches.
@@ -213,9 +248,13 @@ async fn clients_that_never_get_the_document_wait_for_ever() {
 }
 
 /// Runs a wave whose first cache is bad, and checks that every client gets the list.
-async fn wave_with(how: BadCache) -> (Rig, WaveRecord) {
-    let rig = Rig::start().await;
+async fn wave_with(rig: &Rig, how: BadCache, clients: &Clients) -> WaveRecord {
     let generator = Generator::new(rig.setup.clone());
+    if rig.setup.honest_caches.is_empty() {
+        for document in &rig.documents {
+            generator.add(UnverifiedLean::clone(document)).unwrap();
+        }
+    }
     let own = Hint {
         address: rig.setup.caches[0],
         second: None,
@@ -229,22 +268,38 @@ async fn wave_with(how: BadCache) -> (Rig, WaveRecord) {
     rig.first_cache.send_replace(Some(conduct.into()));
     rig.publish();
 
-    let record = rig.wave(&generator, &clients()).await;
+    let record = rig.wave(&generator, clients).await;
     rig.assert_all_hold_the_signed_file(&record, 100);
-    (rig, record)
+    record
 }
 
+/// On a busy machine, clients leave the bad cache before it has answered. So faults are counted in virtual time.
 async fn assert_clients_get_past(how: BadCache, fault: &str) {
-    let (rig, record) = wave_with(how).await;
+    let get_past = async move |rig: Rig, clients: Clients| {
+        let record = wave_with(&rig, how, &clients).await;
+        let from_bad = record
+            .refreshes
+            .iter()
+            .find(|one| one.source == Some(rig.setup.caches[0]));
+        assert_eq!(from_bad, None);
+        record
+    };
+    get_past(Rig::start().await, clients()).await;
+    // A warm client gets its delta from the next guard before it has read a false snapshot.
+    let mut counted = clients();
+    if how == BadCache::FiveSignatures {
+        counted.cold = 1.0;
+    }
+    let simulated = tokio::task::spawn_blocking(move || {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(async { get_past(Rig::simulate(), counted).await })
+    });
+    let record = simulated.await.unwrap();
     assert!(
         record.faults.get(fault).is_some_and(|count| *count >= 10),
         "{record}"
     );
-    let from_bad = record
-        .refreshes
-        .iter()
-        .find(|one| one.source == Some(rig.setup.caches[0]));
-    assert_eq!(from_bad, None);
 }
 
 #[tokio::test]
@@ -276,7 +331,7 @@ async fn clients_get_past_five_signatures() {
 #[tokio::test]
 async fn clients_get_past_a_reply_without_end() {
     // A sealed reply states its length, so what follows a true update is never read.
-    let (_, record) = wave_with(BadCache::Expanding).await;
+    let record = wave_with(&Rig::start().await, BadCache::Expanding, &clients()).await;
     assert!(record.warm.wire_bytes < 85 * 2000, "{record}");
 }
 

@@ -358,7 +358,8 @@ impl Tap {
     }
 
     fn reach(&mut self, period: Period, step: Step) {
-        if self.armed.remove(&(period, step)) {
+        let is_due = |it: &(Period, Step)| it.0 == period && it.1.is_due_at(step);
+        for (_, step) in self.armed.extract_if(is_due) {
             self.supervisor.report(&Report::Step(period, step));
             let _ = self.supervisor.go.recv();
         }

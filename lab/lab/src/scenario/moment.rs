@@ -64,6 +64,14 @@ pub enum Step {
     Publish,
 }
 
+impl Step {
+    /// Whether a fault that waits for this step comes at `reached`. An authority that its peers overtake
+    /// skips steps, and must meet its fault all the same. Only a leader proposes, so that isn't skipping.
+    pub fn is_due_at(self, reached: Self) -> bool {
+        self == reached || self > Self::Propose && self < reached
+    }
+}
+
 /// What a moment is counted from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -178,6 +186,12 @@ mod tests {
         assert_eq!(moment("deadline - 2s"), Ok((Anchor::Deadline, -2000)));
         assert_eq!(moment("top+0.5p"), Ok((Anchor::Top, 30_000)));
         assert_eq!(moment("commit+5ms"), Ok((Anchor::Step(Step::Commit), 5)));
+    }
+
+    #[test]
+    fn a_fault_at_a_skipped_step_comes_at_the_next() {
+        assert!(Step::Commit.is_due_at(Step::Commit) && Step::Commit.is_due_at(Step::Sign));
+        assert!(!Step::Commit.is_due_at(Step::Prepare) && !Step::Propose.is_due_at(Step::Prepare));
     }
 
     #[test]
