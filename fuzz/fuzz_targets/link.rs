@@ -86,12 +86,15 @@ fn run(input: &[u8]) {
             assert_eq!(Some(&bytes[..]), expected.next());
         }
     };
+    // The host's number stays the same, or the last input's connection might outrank this one's.
+    let (lane, rest) = input.split_at(input.len().min(1));
+    let written = [lane, &0u128.to_be_bytes(), rest].concat();
     RUNTIME.block_on(async {
         let socket = TcpStream::connect(rig.address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         socket.set_zero_linger().unwrap();
         let connecting = rig.connector.connect(rig.address.ip().into(), socket);
-        let mut sending = pin!(exchange(connecting.await.unwrap(), input));
+        let mut sending = pin!(exchange(connecting.await.unwrap(), &written));
         // The listener stops reading while earlier messages wait.
         while timeout(Duration::from_millis(1), &mut sending)
             .await

@@ -37,7 +37,12 @@ fn serve(datagrams: &[u8]) {
         let Some(pull) = Pull::parse(&datagram).filter(|pull| pull.fits(BODY.len())) else {
             continue;
         };
-        assert_eq!(Pull::parse(&pull.to_bytes()).as_ref(), Some(&pull));
+        let mut again = Pull::parse(&pull.to_bytes()).expect("it reads what it writes");
+        // With nothing lost there is no last piece, so its number isn't sent.
+        if pull.lost.bytes == 0 {
+            again.lost.last = pull.lost.last;
+        }
+        assert_eq!(again, pull);
         let first = pull.unproved_run(datagram.len());
         let status = Status {
             id: pull.id,

@@ -3,7 +3,7 @@
 #![no_main]
 
 use lanternway_format::{Digest, DocumentId, Period, Seat, Testimony};
-use lanternway_fuzz::OPEN;
+use lanternway_fuzz::CLOSED;
 
 const NONCE: Digest = Digest([7; 32]);
 const SAID: Testimony = Testimony {
@@ -16,11 +16,11 @@ const SAID: Testimony = Testimony {
 };
 
 fn read(input: &[u8]) -> Option<Testimony> {
-    Testimony::verify(input, &OPEN.trust(), Seat(0), &NONCE, Period(3))
+    Testimony::verify(input, &CLOSED.trust(), Seat(0), &NONCE, Period(3))
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let answer = SAID.sign(&OPEN.network, &OPEN.signers[0], &NONCE);
+    let answer = SAID.sign(&CLOSED.network, &CLOSED.signers[0], &NONCE);
     assert_eq!(read(&answer), Some(SAID));
     vec![answer]
 }

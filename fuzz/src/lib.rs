@@ -26,6 +26,9 @@ pub const SEATS: u8 = 4;
 /// A network in which the fuzzer holds every key.
 pub static OPEN: LazyLock<TestNetwork> = LazyLock::new(|| network(|_| true));
 
+/// One in which it holds none. Only here can a target check that nothing passes but what was signed.
+pub static CLOSED: LazyLock<TestNetwork> = LazyLock::new(|| network(|_| false));
+
 /// Runs servers only while an input is being tried.
 pub static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
