@@ -6,6 +6,7 @@ Example: lab/sim/prove.py mutants --only no-lock
 
 import argparse
 import re
+import shutil
 import subprocess
 import sys
 from collections.abc import Callable
@@ -91,25 +92,34 @@ def named_mutants(names: list[str]) -> list[Patch]:
     return [patch for patch in patches if patch.name in names]
 
 
-def first_failure(simulator: Path, patch: Patch) -> str | None:
-    """The check that catches a mutant, and the run in which it does."""
-    if patch.script:
-        arguments = ["replay", str(HERE / "scripts" / f"{patch.script}.toml")]
-    else:
-        arguments = [*patch.families, f"--seeds={MUTANT_SEEDS}", "--max-failures=1"]
+def failures(simulator: Path, arguments: list[str]) -> list[tuple[str, str, str]]:
+    """The family, seed and check of each."""
     output = subprocess.run([simulator, *arguments], check=False, capture_output=True, text=True).stdout
-    failures = re.findall(r"^FAILED (\S+)(?: --first (\d+))?: (\w+)", output, re.MULTILINE)
-    if not failures:
-        return None
-    family, seed, check = min(failures, key=lambda failure: (int(failure[1] or 0), failure[0]))
-    return f"{check} | {patch.script or f'{family} {seed}'}"
+    return re.findall(r"^FAILED (\S+)(?: --first (\d+))?: (\w+)", output, re.MULTILINE)
+
+
+def first_failure(mutant: Path, unedited: Path, patch: Patch) -> str | None:
+    """The check that catches a mutant, and the run in which it does. A run that fails anyway shows nothing."""
+    if patch.script:
+        replay = ["replay", str(HERE / "scripts" / f"{patch.script}.toml")]
+        found = failures(mutant, replay)
+        return f"{found[0][2]} | {patch.script}" if found and not failures(unedited, replay) else None
+    first = 0
+    while first < MUTANT_SEEDS:
+        seeds = [f"--first={first}", f"--seeds={MUTANT_SEEDS - first}", "--max-failures=1"]
+        found = sorted(failures(mutant, [*patch.families, *seeds]), key=lambda it: (int(it[1]), it[0]))
+        for family, seed, check in found:
+            if not failures(unedited, [family, f"--first={seed}"]):
+                return f"{check} | {family} {seed}"
+        first = int(found[0][1]) + 1 if found else MUTANT_SEEDS
+    return None
 
 
 def mutants(folder: Path, only: list[str]) -> bool:
-    scratch, all_caught = Scratch(folder), True
+    scratch, fast, all_caught = Scratch(folder), read_patches("fast-signatures.toml"), True
+    unedited = Path(shutil.copy(scratch.build(fast, runs_long=False), folder / "unedited"))
     for patch in named_mutants(only) or read_patches("mutants.toml"):
-        simulator = scratch.build([*read_patches("fast-signatures.toml"), patch], runs_long=False)
-        failure = first_failure(simulator, patch)
+        failure = first_failure(scratch.build([*fast, patch], runs_long=False), unedited, patch)
         print(f"| {patch.rule} | `{patch.name}` | {failure or 'SURVIVED |'} |", flush=True)
         all_caught &= failure is not None
     return all_caught

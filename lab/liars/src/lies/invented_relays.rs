@@ -6,11 +6,11 @@ use std::{
     net::{Ipv4Addr, SocketAddrV4},
 };
 
-use lanternway_format::{Digest, Flags, PublicKey, Seat, testing};
+use lanternway_format::{Digest, Flags, PublicKey, Seat, SignedDescriptor, testing};
 use lanternway_merge::{Newcomer, Opinion, Vote};
 use lanternway_protocol::{
     Message,
-    message::{Acceptance, Batch, Certificate},
+    message::{Acceptance, Certificate},
 };
 use rand::Rng as _;
 
@@ -62,37 +62,39 @@ impl Behaviour for InventedRelays {
         Some(
             cabal.rewrite_vote(letter, (Lie::InventedRelays, 0), |cabal, vote| {
                 // A vote that names the counterfeit can't be merged, so every other one names only true certificates.
-                for old in cabal.certificates.clone().into_values() {
-                    name(cabal, vote, old);
+                vote.uploads.clear();
+                for (upload, old) in one_for_each_relay(cabal) {
+                    name(cabal, vote, upload, old);
                 }
                 let Some((certificate, newcomer)) = invent(cabal) else {
                     return;
                 };
                 vote.newcomers.push(newcomer);
                 if cabal.agreed("counterfeit").random() {
-                    name(cabal, vote, certificate);
+                    name(cabal, vote, newcomer.upload, certificate);
                 }
             }),
         )
     }
 }
 
-/// Names a certificate's uploads in a vote, and serves it to whoever asks for one of them.
-fn name(cabal: &mut Cabal, vote: &mut Vote, certificate: Certificate) {
-    let Batch {
-        header,
-        descriptors,
-    } = &certificate.batch;
-    for (digest, _) in
-        (header.descriptors.iter().zip(descriptors)).filter(|(_, slot)| !slot.is_empty())
-    {
-        vote.uploads.push(*digest);
-        let forgeries = &mut cabal.round(cabal.period).forgeries;
-        forgeries.insert(
-            any_certificate(*digest),
-            Message::Certificate(certificate.clone()),
-        );
+/// True certificates of any age. A vote that names a relay twice is refused before anything else in it matters.
+fn one_for_each_relay(cabal: &Cabal) -> Vec<(Digest, Certificate)> {
+    let mut by_relay = BTreeMap::new();
+    for old in cabal.certificates.values() {
+        let slots = (old.batch.descriptors.iter()).zip(&old.batch.header.descriptors);
+        for upload in slots.flat_map(|(slot, it)| SignedDescriptor::from_certificate(slot, *it)) {
+            by_relay.insert(upload.profile().identity, (upload.digest(), old.clone()));
+        }
     }
+    by_relay.into_values().collect()
+}
+
+/// Names an upload in a vote, and serves this certificate to whoever asks for it.
+fn name(cabal: &mut Cabal, vote: &mut Vote, upload: Digest, certificate: Certificate) {
+    vote.uploads.push(upload);
+    let forgeries = &mut cabal.round(cabal.period).forgeries;
+    forgeries.insert(any_certificate(upload), Message::Certificate(certificate));
 }
 
 fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {

@@ -124,6 +124,15 @@ impl Draw {
             [left_out; HOSTS],
             &[Class::Hold],
         );
+        // Slow clocks alone keep no holder out of the round, and a leaver answers at once. So here the four go unheard.
+        if self.plan.seed % 12 == 8 {
+            let is_holder = |host| host == leaver || slow.contains(host);
+            self.lose(
+                cut(from) - Duration::from_secs(10)..cut(from) + schedule().length / 4,
+                std::array::from_fn(|host| Hosts::ALL.filter(|_| is_holder(host))),
+                &[Class::CatchUp, Class::Fetch, Class::Vote, Class::Propose],
+            );
+        }
     }
 
     /// The member that leaves and three others help to make the document that settles a hand-over, but
