@@ -153,14 +153,15 @@ impl Retries {
             0
         };
         let poll_interval = poll_interval(schedule);
+        // All witnesses must be heard before the top, if that is still ahead. A try that began before the
+        // deadline has asked none, however late it ends.
+        let soon = time_to_top(schedule, last.wanted, now).map(|time| time / 4);
+        let has_more_to_hear = (1..Witnesses::ALL.count).contains(&asked)
+            || soon.is_some() && self.witnesses_asked(schedule, now) == 0;
         let wait = match self.unanswered.checked_sub(1) {
-            None if (1..Witnesses::ALL.count).contains(&asked) => {
-                // The rest must be heard before the top, if that is still ahead.
-                let soon = time_to_top(schedule, last.wanted, now).map(|time| time / 4);
-                (poll_interval / 2)
-                    .min(soon.unwrap_or(Duration::MAX))
-                    .min(MAX_WITNESS_INTERVAL)
-            }
+            None if has_more_to_hear => (poll_interval / 2)
+                .min(soon.unwrap_or(Duration::MAX))
+                .min(MAX_WITNESS_INTERVAL),
             // A poll costs one guard one short reply.
             None if has_usable => poll_interval,
             None => poll_interval.min(MAX_BACKOFF_WITHOUT_A_LIST),

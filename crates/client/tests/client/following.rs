@@ -149,6 +149,24 @@ async fn one_honest_fallback_of_eight_brings_the_list_by_its_top_whatever_the_ot
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_try_that_begins_just_before_the_deadline_leaves_the_witnesses_time_before_the_top() {
+    let (world, links) = (World::new((10..18).map(address)), Links::default());
+    let next = world.only(&world.document(101));
+    for number in (1..4).chain(10..17) {
+        links.put(number, Cache::new(&next, Silent));
+    }
+    links.put(0, Cache::new(&world.up_to(100), Honest));
+    links.put(17, Cache::new(&next, Honest));
+    // Most clients draw an earlier moment than this, and so ask as soon as they start.
+    let deadline = world.test.network.schedule().deadline(Period(101));
+    world.sleep_until(deadline - Duration::from_millis(2)).await;
+    let clients = followers_of(listing(&world.test, 100, 0..4), &world, &links, 400);
+    world.sleep_until(world.top_of(101)).await;
+    let is_late = |client: &&Client| client.newest_period() < Some(Period(101));
+    assert_eq!(clients.iter().filter(is_late).count(), 0);
+}
+
 /// A proxy whose packets to the first four caches are dropped.
 struct WithoutGuards(Links);
 
