@@ -28,6 +28,8 @@ struct State {
     /// The latest first.
     probers: VecDeque<(Word, Instant)>,
     withheld: Option<String>,
+    /// When it last began to answer again.
+    resumed: Option<Instant>,
     /// Whether anybody notes probes here. A program that answers them by itself need not.
     is_kept: bool,
 }
@@ -55,7 +57,11 @@ impl ProbeLog {
 
     /// Notes why probes are left unanswered on purpose, or that they no longer are.
     pub fn withhold(&self, cause: Option<String>) {
-        self.state().withheld = cause;
+        let mut state = self.state();
+        if state.withheld.is_some() {
+            state.resumed = Some(Instant::now());
+        }
+        state.withheld = cause;
     }
 
     /// The cause that was last given to [`withhold`](Self::withhold).
@@ -85,9 +91,10 @@ impl ProbeLog {
         // A list is seen up to half a period after its vote, which rests on a period of probes.
         let window = trust.network().schedule().length * 3 / 2;
         let members = trust.committee().members();
+        let answering_since = self.state().resumed.unwrap_or(self.opened);
         match self.probers_within(window, trust) {
             authorities if authorities > members.len() / 2 => Unusable::Reached { authorities },
-            _ if self.opened.elapsed() < window => Unusable::JustStarted,
+            _ if answering_since.elapsed() < window => Unusable::JustStarted,
             _ => Unusable::Unreached {
                 address,
                 last_probe: self.state().last,
@@ -117,6 +124,14 @@ pub enum Unusable {
          no better, `lanternway explain` says why"
     )]
     Reached { authorities: usize },
+    #[error(
+        "it lacks Running, though probes have lately arrived at {agent}; if the next list is no \
+         better, check that outsiders reach the relay's own port, {address}"
+    )]
+    OnlyAgentReached {
+        address: SocketAddr,
+        agent: SocketAddr,
+    },
     #[error("it lacks Running, and has started too lately for all authorities to have probed it")]
     JustStarted,
     #[error(
@@ -151,24 +166,108 @@ impl Unusable {
                 Err(_) => Self::Crowded,
             });
         }
-        let mut address = profile
+        let address = profile
             .address()
             .filter(|_| !flags.contains(Flags::RUNNING))?;
         if let Some(cause) = probes.withheld() {
             return Some(Self::Withheld { cause });
         }
-        if let Some(probe_port) = profile.probe_port {
-            let endpoint = address.into();
-            let cause =
-                match tokio::time::timeout(CONNECT_TIMEOUT, transport.connect(&endpoint)).await {
-                    Ok(connected) => connected.err().map(|error| error.to_string()),
-                    Err(_) => Some("no answer".into()),
-                };
-            if let Some(cause) = cause {
-                return Some(Self::PortClosed { address, cause });
+        Some(match profile.probe_port {
+            Some(probe_port) => {
+                let agent = SocketAddr::new(address.ip(), probe_port);
+                (probes
+                    .diagnose(agent, trust)
+                    .beside(address, agent, transport))
+                .await
             }
-            address.set_port(probe_port);
+            None => probes.diagnose(address, trust),
+        })
+    }
+
+    /// Adds what can be told of the relay's own port, for an agent that has another.
+    async fn beside(
+        self,
+        address: SocketAddr,
+        agent: SocketAddr,
+        transport: &dyn Transport,
+    ) -> Self {
+        let connect = async |to: SocketAddr| match tokio::time::timeout(
+            CONNECT_TIMEOUT,
+            transport.connect(&to.into()),
+        )
+        .await
+        {
+            Ok(connected) => connected.map(drop).map_err(|error| error.to_string()),
+            Err(_) => Err("no answer".into()),
+        };
+        // Behind a router that doesn't loop packets back, every port looks closed from here. So a
+        // failure counts only if the agent's port, which is known to listen, can be reached.
+        match (tokio::join!(connect(address), connect(agent)), self) {
+            ((Err(cause), Ok(())), _) => Self::PortClosed { address, cause },
+            (_, Self::Reached { .. }) => Self::OnlyAgentReached { address, agent },
+            (_, found) => found,
         }
-        Some(probes.diagnose(address, trust))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternway_net::{Connecting, Endpoint};
+
+    use super::*;
+
+    struct OpenFromInside(&'static [u16]);
+
+    impl Transport for OpenFromInside {
+        fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+            Box::pin(async {
+                match self.0.contains(&server.port) {
+                    true => Ok(Box::new(tokio::io::empty()) as _),
+                    false => Err(std::io::Error::other("refused")),
+                }
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_firewall_is_not_blamed_for_probes_that_were_withheld() {
+        let period = Duration::from_secs(60);
+        let network =
+            lanternway_format::testing::TestNetwork::with(system_time(), period, |_| {}).network;
+        let (log, trust) = (ProbeLog::default(), Trust::new(network));
+        let diagnose = || log.diagnose(([127, 0, 0, 1], 1).into(), &trust);
+        log.withhold(Some("it rests".into()));
+        tokio::time::advance(2 * period).await;
+        log.withhold(None);
+        assert_eq!(diagnose(), Unusable::JustStarted);
+        tokio::time::advance(2 * period).await;
+        assert!(matches!(diagnose(), Unusable::Unreached { .. }));
+    }
+
+    #[tokio::test]
+    async fn the_relays_port_is_blamed_only_where_the_view_from_inside_counts() {
+        let [address, agent] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let unreached = Unusable::Unreached {
+            address: agent,
+            last_probe: None,
+        };
+        let reached = Unusable::Reached { authorities: 9 };
+        let closed = Unusable::PortClosed {
+            address,
+            cause: "refused".into(),
+        };
+        let suspect = Unusable::OnlyAgentReached { address, agent };
+        for (open, by_probes, expected) in [
+            (&[][..], &unreached, &unreached),
+            (&[], &reached, &suspect),
+            (&[1, 2], &reached, &suspect),
+            (&[2], &reached, &closed),
+        ] {
+            let found = by_probes
+                .clone()
+                .beside(address, agent, &OpenFromInside(open))
+                .await;
+            assert_eq!(found, *expected);
+        }
     }
 }

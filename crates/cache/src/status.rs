@@ -82,7 +82,7 @@ impl Status {
         (can_serve, lines.collect::<Vec<_>>().join("\n"))
     }
 
-    /// It has no script, and `maud` escapes every value that is put in it.
+    /// It works without its script, and `maud` escapes every value that is put in it.
     pub(crate) fn page(&self) -> String {
         let profile = self.description.get().profile;
         let mut topics = vec![("Document", vec![self.current().1])];
@@ -104,10 +104,11 @@ impl Status {
                 head {
                     meta charset="utf-8";
                     meta name="viewport" content="width=device-width, initial-scale=1";
-                    meta http-equiv="refresh" content=(refresh_s);
+                    noscript { meta http-equiv="refresh" content=(refresh_s); }
                     title { (profile.nickname) " · " (self.network_name) " cache" }
                     link rel="icon" href="data:,";
                     style { (PreEscaped(include_str!("style.css"))) }
+                    script data-refresh-s=(refresh_s) { (PreEscaped(include_str!("refresh.js"))) }
                 }
                 body style=(expiry) {
                     h1 { (profile.nickname) }

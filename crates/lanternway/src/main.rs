@@ -112,6 +112,8 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     ) {
         lanternway_allocator::return_freed_memory_at_once();
     }
+    let follows = matches!(command, Command::Client(client::Command::Follow(_)));
+    signals::install(follows || command.serves_others())?;
     if command.serves_others() {
         spool::start()?;
     }

@@ -1,12 +1,42 @@
-//! Ctrl-C and SIGTERM, for the commands that run until they are stopped.
+//! What signals do, whatever started the program. See journal/a-hang-up-ended-servers.md.
 
-use std::io;
+use std::ffi::c_int;
+use std::io::{self, IsTerminal as _};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
 
+use nix::sys::signal::SigSet;
 // Not Tokio's signals: with that feature anywhere in the workspace, the C library would have it too.
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::low_level::pipe;
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ};
+use signal_hook::{flag, low_level::pipe};
 use tokio::io::AsyncReadExt;
+
+/// Some supervisors stop a program with SIGQUIT, which by default would write its keys to a core file.
+const STOPS: [c_int; 3] = [SIGINT, SIGTERM, SIGQUIT];
+/// What log rotation and reload scripts send.
+const HANG_UPS: [c_int; 3] = [SIGHUP, SIGUSR1, SIGUSR2];
+
+/// True until [`stopped`] takes the signals over.
+static STOPS_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+/// Replaces the defaults, and what the parent has left. Call it before any thread is started.
+pub fn install(runs_until_stopped: bool) -> io::Result<()> {
+    // Past a limit on a file's size, a write then fails as on a full disk. And where SIGCHLD is
+    // ignored, a child's end can't be seen.
+    let harmless = [SIGXFSZ, SIGCHLD].into_iter();
+    for signal in harmless.chain(HANG_UPS.into_iter().filter(|_| runs_until_stopped)) {
+        flag::register(signal, Arc::default())?;
+    }
+    // A container's first process gets no signal for which it has no handler.
+    if runs_until_stopped || std::process::id() == 1 {
+        for signal in STOPS {
+            let code = if runs_until_stopped { 0 } else { 128 + signal };
+            flag::register_conditional_shutdown(signal, code, STOPS_AT_ONCE.clone())?;
+        }
+    }
+    Ok(SigSet::all().thread_unblock()?)
+}
 
 /// Runs `work` until it ends, or until a signal stops it, which is a success.
 pub async fn until_stopped(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
@@ -16,12 +46,47 @@ pub async fn until_stopped(work: impl Future<Output = anyhow::Result<()>>) -> an
     }
 }
 
-/// Catches the signals from now on. The future is ready once one has come.
+/// Catches the signals from now on. The future is ready once one asks for a stop, or the terminal is closed.
 pub fn stopped() -> io::Result<impl Future<Output = ()>> {
-    let (caught, handler) = UnixStream::pair()?;
-    pipe::register(SIGINT, handler.try_clone()?)?;
-    pipe::register(SIGTERM, handler)?;
-    caught.set_nonblocking(true)?;
-    let mut caught = tokio::net::UnixStream::from_std(caught)?;
-    Ok(async move { drop(caught.read_u8().await) })
+    let (mut stops, mut hang_ups) = (Caught::new(STOPS)?, Caught::new(HANG_UPS)?);
+    STOPS_AT_ONCE.store(false, SeqCst);
+    let had_terminal = has_terminal();
+    let terminal_closed = async move {
+        loop {
+            hang_ups.next().await;
+            if had_terminal && !has_terminal() {
+                return;
+            }
+            tracing::info!("got SIGHUP, SIGUSR1 or SIGUSR2, and goes on");
+        }
+    };
+    Ok(async move {
+        tokio::select! {
+            () = stops.next() => {}
+            () = terminal_closed => {}
+        }
+    })
+}
+
+/// Under `nohup` or a supervisor it has none.
+fn has_terminal() -> bool {
+    io::stdin().is_terminal() || io::stdout().is_terminal() || io::stderr().is_terminal()
+}
+
+/// Signals that have come. Each of these gets every one.
+struct Caught(tokio::net::UnixStream);
+
+impl Caught {
+    fn new(signals: impl IntoIterator<Item = c_int>) -> io::Result<Self> {
+        let (caught, handler) = UnixStream::pair()?;
+        for signal in signals {
+            pipe::register(signal, handler.try_clone()?)?;
+        }
+        caught.set_nonblocking(true)?;
+        tokio::net::UnixStream::from_std(caught).map(Self)
+    }
+
+    async fn next(&mut self) {
+        drop(self.0.read_u8().await);
+    }
 }

@@ -1,6 +1,6 @@
 //! A small HTTP/1.1 client: one request a connection, bounded heads and bodies, no spawned task.
 //!
-//! Dropping a future or a [`Body`] closes its connection. Only [`exchange`] has a time limit.
+//! Dropping a future or a [`Body`] closes its connection. Only [`exchange`] and [`within`] have a time limit.
 
 #[cfg(not(target_family = "wasm"))]
 mod connection;
@@ -73,9 +73,21 @@ pub async fn exchange(
         let (head, body) = send(transport, server, request).await?.into_parts();
         Ok(Response::from_parts(head, body.collect(limit_bytes).await?))
     };
-    crate::time::timeout(timeout, whole)
-        .await
-        .map_err(|_| HttpError::Timeout(timeout))?
+    within(transport, server, timeout, whole).await?
+}
+
+/// Runs `work`, which asks `server`, for at most `limit`.
+///
+/// The time starts once the transport is [prepared](Transport::prepare). One dead name server costs a
+/// lookup five seconds, which is more than most limits.
+pub async fn within<T>(
+    transport: &dyn Transport,
+    server: &Endpoint,
+    limit: Duration,
+    work: impl Future<Output = T>,
+) -> Result<T, HttpError> {
+    (transport.prepare(server).await).map_err(HttpError::Connect)?;
+    (crate::time::timeout(limit, work).await).map_err(|_| HttpError::Timeout(limit))
 }
 
 /// Connects, sends `request` and returns as soon as the reply's head has come.

@@ -37,6 +37,8 @@ pub use http::fetch::Fetch as Direct;
 #[cfg(not(target_family = "wasm"))]
 pub use socks::{ProxyError, Socks5};
 pub use tls::Roots;
-pub use transport::{Connecting, Datagrams, Moving, Opening, SentFrom, Stream, Transport};
+pub use transport::{
+    Connecting, Datagrams, Moving, Opening, Preparing, SentFrom, Stream, Transport,
+};
 #[cfg(not(target_family = "wasm"))]
 pub use {tcp::Tcp, tcp::Tcp as Direct, transport::Binding};

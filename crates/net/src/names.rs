@@ -33,6 +33,12 @@ impl Endpoint {
         self.find(async |name| SYSTEM.addresses(name).await).await
     }
 
+    /// Waits until [`addresses`](Self::addresses) has some to give at once.
+    pub(crate) async fn await_first_lookup(&self) -> io::Result<()> {
+        let found = self.find(async |name| SYSTEM.first(name).await).await;
+        found.map(drop)
+    }
+
     async fn find<'a, F: Future<Output = Found>>(
         &'a self,
         by_name: impl FnOnce(&'a Arc<str>) -> F,
@@ -57,6 +63,7 @@ struct Names {
 #[derive(Default)]
 struct Name {
     last: Option<Vec<SocketAddr>>,
+    has_failed: bool,
     under_way: Option<Lookup>,
 }
 
@@ -81,9 +88,17 @@ impl Names {
         let Some(last) = last else {
             return lookup.end().await;
         };
-        let patience = PATIENCE.saturating_sub(lookup.started.elapsed());
-        let found = timeout(patience, lookup.end()).await;
-        Ok(found.ok().and_then(Result::ok).unwrap_or(last))
+        Ok(lookup.end_soon().await.unwrap_or(last))
+    }
+
+    /// Only a name's first lookup is waited out, so that a silent name holds a command up once.
+    async fn first(&'static self, name: &Arc<str>) -> Found {
+        let known = (self.known().get(name)).map(|it| (it.last.clone(), it.has_failed));
+        match known.unwrap_or_default() {
+            (Some(last), _) => Ok(last),
+            (None, true) => self.join(name)?.0.end_soon().await,
+            (None, false) => self.join(name)?.0.end().await,
+        }
     }
 
     /// The name's lookup, which starts now if none is under way, and the last addresses that it had.
@@ -106,8 +121,9 @@ impl Names {
                 let mut known = self.known();
                 let entry = known.entry(name).or_default();
                 entry.under_way = None;
-                if let Ok(addresses) = &found {
-                    entry.last = Some(addresses.clone());
+                match &found {
+                    Ok(addresses) => entry.last = Some(addresses.clone()),
+                    Err(_) => entry.has_failed = true,
                 }
                 tell.send_replace(Some(found));
             })?;
@@ -124,6 +140,12 @@ impl Names {
 }
 
 impl Lookup {
+    async fn end_soon(self) -> Found {
+        let patience = PATIENCE.saturating_sub(self.started.elapsed());
+        let slow = |_| io::Error::other("no name server has answered for its name");
+        timeout(patience, self.end()).await.map_err(slow)?
+    }
+
     async fn end(mut self) -> Found {
         let found = self.found.wait_for(Option::is_some).await;
         match found.as_deref().ok().and_then(Option::as_ref) {
@@ -171,6 +193,24 @@ mod tests {
             thread::yield_now();
         }
         assert_eq!(SILENT_LOOKUPS.load(SeqCst), 1);
+    }
+
+    #[tokio::test]
+    async fn a_slow_first_lookup_is_waited_out_and_one_after_a_failure_is_not() {
+        static FAILURES: AtomicUsize = AtomicUsize::new(0);
+        static NAMES: Names = Names::new(|name| match name {
+            "slow" => {
+                thread::sleep(2 * PATIENCE);
+                Ok(at(1))
+            }
+            _ if FAILURES.fetch_add(1, SeqCst) == 0 => Err(io::Error::other("no such name")),
+            _ => never(),
+        });
+        assert_eq!(NAMES.first(&"slow".into()).await.unwrap(), at(1));
+        for cause in ["no such name", "no name server has answered"] {
+            let error = NAMES.first(&"dead".into()).await.unwrap_err();
+            assert!(error.to_string().starts_with(cause), "{error}");
+        }
     }
 
     #[tokio::test]

@@ -55,8 +55,12 @@ impl Socks5 {
     }
 
     /// Logs in to the proxy. Tor accepts any, and keeps different ones on different circuits.
+    ///
+    /// RFC 1929 allows no empty name or password, so one zero byte is sent in its place.
     pub fn with_login(self, user: &[u8], password: &[u8]) -> Result<Self, ProxyError> {
-        let field = |bytes| counted(bytes).ok_or(ProxyError::TooLong);
+        let field = |bytes: &[u8]| {
+            counted(if bytes.is_empty() { &[0] } else { bytes }).ok_or(ProxyError::TooLong)
+        };
         Ok(Self {
             login: Some([vec![LOGIN_VERSION], field(user)?, field(password)?].concat()),
             ..self

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tokio::net::{TcpSocket, UdpSocket};
 
-use crate::{Binding, Connecting, Datagrams, Endpoint, Moving, Opening, Stream, Transport, race};
+use crate::{
+    Binding, Connecting, Datagrams, Endpoint, Moving, Opening, Preparing, Stream, Transport, race,
+};
 
 /// What each of a name's addresses gets before the next is tried too.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -55,6 +57,10 @@ impl Tcp {
 }
 
 impl Transport for Tcp {
+    fn prepare<'a>(&'a self, server: &'a Endpoint) -> Preparing<'a> {
+        Box::pin(server.await_first_lookup())
+    }
+
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async {
             let addresses = resolve(server).await?.into_iter();

@@ -25,6 +25,12 @@ pub trait Transport: Send + Sync {
         self.connect(server)
     }
 
+    /// Waits for what this host must do before it can connect, such as looking a name up. That time
+    /// is not held against the server. By default there is nothing to do.
+    fn prepare<'a>(&'a self, _server: &'a Endpoint) -> Preparing<'a> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Whether datagrams may go straight to servers. By default they may not, so that nothing
     /// leaves by another way than a proxy or a circuit.
     ///
@@ -79,6 +85,9 @@ pub type Opening<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Datagrams>
 #[cfg(not(target_family = "wasm"))]
 pub type Binding<'a> = Pin<Box<dyn Future<Output = io::Result<tokio::net::UdpSocket>> + Send + 'a>>;
 
+/// A [`Transport`] getting ready to connect.
+pub type Preparing<'a> = Pin<Box<dyn Future<Output = io::Result<()>> + Send + 'a>>;
+
 /// A connection being opened by a [`Transport`].
 pub type Connecting<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;
 
@@ -91,6 +100,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct SentFrom<'a>(pub Option<IpAddr>, pub &'a dyn Transport);
 
 impl Transport for SentFrom<'_> {
+    fn prepare<'a>(&'a self, server: &'a Endpoint) -> Preparing<'a> {
+        self.1.prepare(server)
+    }
+
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         match self.0 {
             Some(own) => self.1.connect_as(own, server),

@@ -32,6 +32,14 @@ async fn the_login_and_the_name_reach_the_proxy() {
 }
 
 #[tokio::test]
+async fn no_field_of_a_login_is_empty() {
+    for (login, expected) in [("a@", b"\x01a\x01\0"), (":a@", b"\x01\0\x01a")] {
+        let (sent, _) = converse(login, "a.invalid:80", b"\x05\x02\x01\x01").await;
+        assert_eq!(&sent[4..], expected);
+    }
+}
+
+#[tokio::test]
 async fn a_fault_of_the_proxy_is_not_blamed_on_the_server() {
     for (login, replies, cause, is_down) in [
         ("", &b"\x05\xff"[..], "wants a user name", true),

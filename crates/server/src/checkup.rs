@@ -2,7 +2,10 @@
 //! announces, and how much it serves.
 //!
 //! It asks its own addresses what a client would ask. That finds a wrong address, port or key, but
-//! such packets may never meet the firewall. So it also watches which ways real clients come by.
+//! such packets may never meet the firewall, or a router may not loop them back. So it also watches
+//! which ways real clients come by.
+
+mod view;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -22,6 +25,7 @@ use lanternway_net::{Endpoint, Tcp, wire};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::view::{Check, View, WrongKey};
 use crate::Metrics;
 
 const INTERVAL: Duration = Duration::from_secs(60);
@@ -156,9 +160,18 @@ impl Checkup {
     /// clients are given for it. Logs whatever changes.
     pub async fn run(&self, announced: impl Fn() -> Vec<(Endpoint, PublicKey)>) -> Infallible {
         let (mut told, mut told_served) = (Vec::new(), Instant::now());
+        let mut views = [View::new("TCP"), View::new("UDP")];
         loop {
             let checks = announced().into_iter().map(|each| self.check(each));
-            let mut ways = join_all(checks).await.concat();
+            let (mut ways, mut checked) = (Vec::new(), (Vec::new(), Vec::new()));
+            for outcome in join_all(checks).await {
+                match outcome {
+                    Ok(addresses) => checked.extend(addresses),
+                    Err(finding) => ways.push(finding),
+                }
+            }
+            ways.extend(views[0].judge(&checked.0));
+            ways.extend(views[1].judge(&checked.1));
             ways.sort_by(|one, other| one.text.cmp(&other.text));
             ways.dedup();
             {
@@ -178,46 +191,54 @@ impl Checkup {
                 told_served = Instant::now();
                 self.served().log();
             }
+            // Its own questions are over, so any that come now are others'.
+            let before = self.arrivals();
             sleep(if failing == 0 {
                 INTERVAL
             } else {
                 INTERVAL_WHILE_FAILING
             })
             .await;
+            for ((view, count), before) in views.iter_mut().zip(self.arrivals()).zip(before) {
+                if count > before {
+                    view.note_client();
+                }
+            }
         }
     }
 
-    async fn check(&self, (endpoint, key): (Endpoint, PublicKey)) -> Vec<Finding> {
-        let addresses = match endpoint.look_up().await {
-            Ok(addresses) => addresses,
-            Err(error) => return vec![Finding::bad(format!("{endpoint} has no address: {error}"))],
-        };
-        let mut findings = Vec::new();
-        for address in addresses {
-            let outcomes = [
-                ("TCP", self.ask_by_stream(address, &key).await),
-                ("UDP", self.ask_by_datagram(address, &key).await),
-            ];
-            findings.extend(outcomes.map(|(protocol, outcome)| match outcome {
-                Ok(()) => Finding::good(format!("{address} answers over {protocol}")),
-                Err(cause) => Finding::bad(format!(
-                    "{address} fails over {protocol}, when asked from this machine: {cause}"
-                )),
-            }));
+    /// Over TCP and over UDP. Few clients use TCP, so servers count too. An operator's own browser doesn't.
+    fn arrivals(&self) -> [u64; 2] {
+        let by_stream = self.metrics.sealed_streams.get() + self.metrics.server_visits.get();
+        [by_stream, self.metrics.datagrams_opened.get()]
+    }
+
+    /// For each address, how it answers over TCP and over UDP.
+    async fn check(
+        &self,
+        (endpoint, key): (Endpoint, PublicKey),
+    ) -> Result<Vec<(Check, Check)>, Finding> {
+        let nameless = |error| Finding::bad(format!("{endpoint} has no address: {error}"));
+        let mut checks = Vec::new();
+        for address in endpoint.look_up().await.map_err(nameless)? {
+            let check = |outcome| Check { address, outcome };
+            let by_stream = check(self.ask_by_stream(address, &key).await);
+            checks.push((by_stream, check(self.ask_by_datagram(address, &key).await)));
         }
-        findings
+        Ok(checks)
     }
 
     async fn ask_by_stream(&self, address: SocketAddr, key: &PublicKey) -> Result<(), Failure> {
         let question = question(key)?;
         let request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
         let reply = exchange(&Tcp, &address.into(), request, wire::SMALL_BYTES, TIMEOUT).await?;
-        self.state().own_streams += 1;
+        // One that was opened has been counted among the checks of the key.
+        self.state().own_streams += u64::from(reply.status() != StatusCode::OK);
         match reply.status() {
             StatusCode::OK => Ok(question.reader().push(reply.body())?),
             // A full link is the scheduler's business, and the request did arrive.
             StatusCode::SERVICE_UNAVAILABLE if reply.body() == "busy" => Ok(()),
-            StatusCode::BAD_REQUEST => Err(wrong_key(key)),
+            StatusCode::BAD_REQUEST => Err(WrongKey(*key).into()),
             status => Err(format!("something else is there, and answers {status}").into()),
         }
     }
@@ -277,17 +298,13 @@ impl State {
             replies: replies.iter().map(|count| count.get()).sum(),
             bytes: metrics.sent_bytes.get(),
             shed: metrics.shed.get(),
-            streams: (metrics.sealed_streams.get()).saturating_sub(self.own_streams),
+            streams: (metrics.sealed_streams.get())
+                .saturating_sub(self.own_streams + metrics.key_checks.get()),
             datagrams: (metrics.datagrams_opened.get()).saturating_sub(self.own_datagrams),
         }
     }
 }
 
-/// Nothing is newer than this period, so the answer is short.
 fn question(key: &PublicKey) -> Result<Question, Failure> {
-    Ok(Question::new(key, &Ask::update(u64::MAX))?)
-}
-
-fn wrong_key(key: &PublicKey) -> Failure {
-    format!("it can't open a request sealed to {key}, the key that clients are given").into()
+    Ok(Question::new(key, &Ask::nothing())?)
 }

@@ -13,6 +13,9 @@ pub struct Metrics {
     pub(crate) datagrams_unread: IntCounter,
     pub(crate) datagrams_unreadable: IntCounter,
     pub(crate) sealed_streams: IntCounter,
+    /// Those that asked for nothing. `status` sends them over TCP alone, and must not pass for a client.
+    pub(crate) key_checks: IntCounter,
+    pub(crate) server_visits: IntCounter,
     pub(crate) texts: IntCounter,
     pub(crate) unchanged: IntCounter,
     pub(crate) shed: IntCounter,
@@ -59,7 +62,12 @@ impl Metrics {
         );
         let sent = IntCounter::new("download_bytes_total", "Body bytes handed to the kernel.");
         let streams = IntCounter::new("sealed_streams_total", "Questions that came over TCP.");
+        let checks = IntCounter::new("key_checks", "Questions that only test the key.");
+        let visits = IntCounter::new("server_visits", "Connections from authorities and caches.");
         Self {
+            // Only for the checkup, since it depends on who asked.
+            server_visits: visits.expect("a valid name"),
+            key_checks: checks.expect("a valid name"),
             sealed_streams: register(&registry, streams),
             deltas: replies.with_label_values(&["delta"]),
             snapshots: replies.with_label_values(&["snapshot"]),

@@ -167,8 +167,11 @@ impl Drop for Cluster {
                 .filter_map(|(_, process)| process.take()),
         );
         for (node, _) in self.started.values() {
-            // One that somebody else started again still needs its journal.
-            if self.ports.claim(node.listens[0]).is_ok() {
+            // An authority locks the folder. It may have been started by hand, or from a copy of this network.
+            let folder = node
+                .runtime_dir()
+                .and_then(|it| std::fs::File::open(it).ok());
+            if folder.as_ref().is_some_and(|it| it.try_lock().is_ok()) {
                 node.clear_runtime_dir();
             }
         }

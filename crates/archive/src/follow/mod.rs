@@ -41,7 +41,7 @@ pub async fn get(
             }
         }
     };
-    let reply = timeout(HEAD_TIMEOUT, head)
+    let reply = http::within(&Tcp, server, HEAD_TIMEOUT, head)
         .await
         .context("it is busy or silent")??;
     match reply.status() {

@@ -1,4 +1,4 @@
-//! Tor's bandwidth file format, from version 1.1, which names relays by their Ed25519 keys.
+//! Tor's bandwidth file format. `docs/authorities.md` says how it names relays.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -6,8 +6,9 @@ use std::{
     time::Duration,
 };
 
+use hex::FromHex;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{PublicKey, Timestamp};
+use lanternway_format::{Fingerprint, PublicKey, Timestamp};
 
 /// The largest bandwidth file. A scanner writes about 700 bytes a relay.
 const MAX_FILE_BYTES: u64 = 256 << 20;
@@ -19,20 +20,23 @@ const MAX_AGE: Duration = Duration::from_secs(3 * 24 * 3600);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BandwidthFile {
     measured_at: Timestamp,
-    kilobytes_per_second: BTreeMap<PublicKey, u32>,
+    kilobytes_per_second: BTreeMap<Fingerprint, u32>,
     skipped: Option<(BandwidthError, usize)>,
 }
 
 /// What an authority's scanner says of one relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Measurement {
+    /// There is no fresh file.
     NoFile,
+    /// The file lacks the relay.
     Missing,
     /// In kB/s.
     Of(u32),
 }
 
 impl Measurement {
+    /// Looks the relay up.
     pub fn of(relay: &PublicKey, file: Option<&BandwidthFile>) -> Self {
         file.map_or(Self::NoFile, |file| {
             file.get(relay).map_or(Self::Missing, Self::Of)
@@ -67,7 +71,7 @@ impl BandwidthFile {
         let mut in_header = true;
         for (number, line) in lines {
             let fields = RelayLine::split(line);
-            if in_header && !fields.names_a_relay {
+            if in_header && fields.key.or(fields.node_id).is_none() {
                 in_header = !matches!(line.trim(), "=====" | "====");
                 continue;
             }
@@ -100,7 +104,7 @@ impl BandwidthFile {
 
     /// The relay's measured bandwidth in kB/s.
     pub fn get(&self, relay: &PublicKey) -> Option<u32> {
-        self.kilobytes_per_second.get(relay).copied()
+        self.kilobytes_per_second.get(&relay.id()).copied()
     }
 
     /// Whether it measures no relay, which is how a scanner says that it has too few results.
@@ -127,7 +131,7 @@ fn is_blank_or_annotation(line: &str) -> bool {
 
 #[derive(Default)]
 struct RelayLine<'a> {
-    names_a_relay: bool,
+    node_id: Option<&'a str>,
     key: Option<&'a str>,
     bw: Option<&'a str>,
     abstains: bool,
@@ -139,32 +143,36 @@ impl<'a> RelayLine<'a> {
         let pairs = line.split_whitespace();
         for pair in pairs.filter_map(|pair| pair.split_once('=')) {
             match pair {
-                ("master_key_ed25519", key) => {
-                    (fields.key, fields.names_a_relay) = (Some(key), true)
-                }
-                ("node_id", _) => fields.names_a_relay = true,
+                ("master_key_ed25519", key) => fields.key = Some(key.trim_end_matches('=')),
+                ("node_id", id) => fields.node_id = Some(id.trim_start_matches('$')),
                 ("bw", bandwidth) => fields.bw = Some(bandwidth),
-                ("vote", "0") | ("unmeasured", "1") => fields.abstains = true,
+                // Without this the format demands that `bw` be used, even beside `unmeasured=1`.
+                ("vote", "0") => fields.abstains = true,
                 _ => {}
             }
         }
         fields
     }
 
-    /// `None` for a line that is there only for diagnosis.
-    fn measurement(&self, number: usize) -> Result<Option<(PublicKey, u32)>, BandwidthError> {
+    /// `None` for a line that is there only for diagnosis, or that names a relay by an RSA key alone.
+    fn measurement(&self, number: usize) -> Result<Option<(Fingerprint, u32)>, BandwidthError> {
         if self.abstains {
             return Ok(None);
         }
-        let key = self
-            .key
-            .and_then(|key| key.trim_end_matches('=').parse().ok());
+        let id = match (self.key, self.node_id.unwrap_or_default()) {
+            (Some(key), _) => key.parse().ok().as_ref().map(PublicKey::id),
+            (None, id) if RsaFingerprint::from_hex(id).is_ok() => return Ok(None),
+            (None, id) => (id.parse().ok()).or(FromHex::from_hex(id).ok().map(Fingerprint)),
+        };
         let bandwidth = self.bw.and_then(|bw| bw.parse::<u64>().ok());
-        let key = key.ok_or(BandwidthError::Key(number))?;
+        let id = id.ok_or(BandwidthError::Key(number))?;
         let bandwidth = bandwidth.ok_or(BandwidthError::Bandwidth(number))?;
-        Ok(Some((key, u32::try_from(bandwidth).unwrap_or(u32::MAX))))
+        Ok(Some((id, u32::try_from(bandwidth).unwrap_or(u32::MAX))))
     }
 }
+
+/// What `node_id` is in Tor. No relay here has such a key.
+type RsaFingerprint = [u8; 20];
 
 /// What is wrong with a bandwidth file, or with one line of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -176,8 +184,42 @@ pub enum BandwidthError {
     CutShort,
     #[error("line {0}: expected `bw=` and a whole number of kB/s")]
     Bandwidth(usize),
-    #[error("line {0}: expected `master_key_ed25519=` and 43 base64 characters")]
+    #[error(
+        "line {0}: expected `master_key_ed25519=` and 43 base64 characters, or `node_id=` and an id"
+    )]
     Key(usize),
     #[error("line {0}: this relay already has a line, so neither counts")]
     Repeated(usize),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RELAY: PublicKey = PublicKey([0xab; 32]);
+
+    fn read(line: &str) -> Result<Option<u32>, BandwidthError> {
+        BandwidthFile::parse(&format!("1\n{line}\n")).map(|file| file.get(&RELAY))
+    }
+
+    #[test]
+    fn only_vote_0_keeps_a_line_from_being_used() {
+        let line = format!("bw=1 master_key_ed25519={RELAY} unmeasured=1");
+        for (vote, weight) in [("", Some(1)), ("vote=1", Some(1)), ("vote=0", None)] {
+            assert_eq!(read(&format!("{line} {vote}")), Ok(weight), "{vote}");
+        }
+    }
+
+    #[test]
+    fn a_node_id_alone_makes_a_good_line() {
+        for (id, outcome) in [
+            (RELAY.id().to_string(), Ok(Some(5))),
+            (format!("${}", "AB".repeat(16)), Ok(Some(5))),
+            (format!("${}", "AB".repeat(20)), Ok(None)),
+            ("ab".repeat(20), Ok(None)),
+            ("AB".repeat(19), Err(BandwidthError::Key(2))),
+        ] {
+            assert_eq!(read(&format!("node_id={id} bw=5")), outcome, "{id}");
+        }
+    }
 }

@@ -7,7 +7,7 @@ use lanternway_format::{Body, Network, Period, admission};
 use lanternway_net::wire::NOW_QUERY;
 use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{cache_reading::CacheReading, state::State};
 
@@ -62,7 +62,7 @@ async fn newest_at(address: &str) -> Option<Period> {
 /// The newest period that a cache or an authority says it holds. The reply has no body.
 pub async fn newest_period(server: &Endpoint) -> Option<Period> {
     let request = http::get(&format!("{}?{NOW_QUERY}", wire::next_path(u32::MAX.into())));
-    let reply = timeout(TIMEOUT, http::send(&Tcp, server, request))
+    let reply = http::within(&Tcp, server, TIMEOUT, http::send(&Tcp, server, request))
         .await
         .ok()?
         .ok()?;

@@ -1,6 +1,7 @@
 //! Claiming the authority's folders, and deciding whether the journal can be believed.
 
 use std::{
+    ffi::OsStr,
     fs::{self, DirBuilder, File, TryLockError},
     io,
     os::unix::fs::{DirBuilderExt as _, MetadataExt as _},
@@ -10,6 +11,7 @@ use std::{
 use lanternway_files::config::FileError;
 use lanternway_files::take_over;
 use lanternway_format::{Digest, PublicKey};
+use rustix::{fs::Access, io::Errno};
 
 /// Linux's numbers for tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
@@ -17,8 +19,13 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// The runtime folder of an authority whose configuration names none.
 pub fn default_runtime_dir(identity: &PublicKey) -> PathBuf {
     let name = format!("lanternway-{:.16}", Digest(identity.0));
-    let parent = std::env::var_os("RUNTIME_DIRECTORY").unwrap_or("/dev/shm".into());
-    Path::new(&parent).join(name)
+    runtime_parent(&std::env::var_os("RUNTIME_DIRECTORY").unwrap_or_default()).join(name)
+}
+
+/// systemd joins a unit's runtime folders with colons.
+fn runtime_parent(list: &OsStr) -> PathBuf {
+    let first = std::env::split_paths(list).find(|it| !it.as_os_str().is_empty());
+    first.unwrap_or("/dev/shm".into())
 }
 
 /// Creates the folder if need be, and locks it for as long as the returned file is open.
@@ -49,7 +56,7 @@ pub fn check_private(path: &Path, folder: &File) -> Result<(), FileError> {
         .metadata()
         .map_err(|error| FileError::new(path, error))?;
     if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
-        let cause = "runtime_dir must belong to this user, and no other may write to it";
+        let cause = "runtime_dir must belong to this user, and no other may write to it; on a shared volume, name a new folder inside it";
         return Err(FileError::new(path, cause));
     }
     Ok(())
@@ -68,13 +75,17 @@ pub fn boot_id() -> String {
 
 /// Makes the folder's list of files durable, and its own name in its parent.
 pub fn sync(folder: &Path) -> Result<(), FileError> {
-    [folder.into(), folder.join("..")]
-        .iter()
-        .try_for_each(|path: &PathBuf| {
-            File::open(path)
-                .and_then(|open| open.sync_all())
-                .map_err(|error| FileError::new(path, error))
-        })
+    let sync = |path: &Path| {
+        let synced = File::open(path).and_then(|open| open.sync_all());
+        synced.map_err(|error| FileError::new(path, error))
+    };
+    sync(folder)?;
+    // A volume's parent may be closed or read-only. Then this user can't have made the name.
+    let parent = folder.join("..");
+    match rustix::fs::access(&parent, Access::WRITE_OK) {
+        Err(Errno::ACCESS | Errno::ROFS) => Ok(()),
+        _ => sync(&parent),
+    }
 }
 
 /// Makes this file's name durable.
@@ -87,5 +98,16 @@ pub fn remove(path: &Path) -> Result<(), FileError> {
     match fs::remove_file(path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(FileError::new(path, error)),
         _ => Ok(()),
+    }
+}
+
+#[test]
+fn the_runtime_folder_is_in_the_first_of_a_list() {
+    for (list, parent) in [
+        ("/run/a:/run/b", "/run/a"),
+        ("/run/a", "/run/a"),
+        ("", "/dev/shm"),
+    ] {
+        assert_eq!(runtime_parent(list.as_ref()), Path::new(parent));
     }
 }

@@ -3,6 +3,10 @@
 //! Clients that share it take turns. A paused one loses its turn, so the lock alone can't keep it from
 //! writing late. Thus a writer first has its draft, then cancels all others, and only then looks at
 //! the file: whoever changes the file after that look has cancelled the draft. A removal has a draft too.
+//!
+//! A file that is mounted by itself can't be replaced, so it is written in place: see [`Mounted`].
+
+mod mounted;
 
 use std::fs::{self, File};
 use std::io::{self, BufRead as _, BufReader, ErrorKind, Read as _, Write as _};
@@ -20,6 +24,7 @@ use lanternway_format::{Digest, Document, LeanDocument, Period, Timestamp, Trust
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
+use self::mounted::Mounted;
 use super::{annex_beside, read_document};
 
 /// As many as Linux follows.
@@ -47,6 +52,7 @@ impl Out<'_> {
         let (mut lacks_room, mut has_made_room) = (false, false);
         loop {
             draft.take_if(|(_, draft)| draft.is_cancelled());
+            let mounted = Mounted::lock(self.path).await?;
             let turn = self.take_turn([
                 draft.as_ref().map(|(_, draft)| draft),
                 removal.as_ref().and_then(Removal::draft),
@@ -89,7 +95,16 @@ impl Out<'_> {
                 }
             }
             let drafted = draft.take().filter(|_| is_drafted).map(|it| it.1);
-            if !is_there && !put(self.path, &mut pipe, drafted, document.text_pieces()).await? {
+            if !is_there
+                && !put(
+                    self.path,
+                    &mut pipe,
+                    mounted,
+                    drafted,
+                    document.text_pieces(),
+                )
+                .await?
+            {
                 continue;
             }
             // A pipe's reader may have taken so long that it needs another list.
@@ -112,6 +127,7 @@ impl Out<'_> {
         loop {
             let draft = plain_file(&path)?.map(|file| Draft::write(&file, &text));
             let draft = draft.transpose()?;
+            let mounted = Mounted::lock(&path).await?;
             let _turn = pipe
                 .is_none()
                 .then(|| self.take_turn([draft.as_ref(), None]));
@@ -119,7 +135,7 @@ impl Out<'_> {
             if is_file && self.read().is_none_or(|list| list.id() != whole.id()) {
                 return Ok(false);
             }
-            if put(&path, &mut pipe, draft, [text.clone()]).await? {
+            if put(&path, &mut pipe, mounted, draft, [text.clone()]).await? {
                 return Ok(true);
             }
         }
@@ -243,17 +259,19 @@ impl Drop for Turn {
 async fn put(
     path: &Path,
     pipe: &mut Option<pipe::Sender>,
+    mounted: Option<Mounted>,
     draft: Option<Draft>,
     pieces: impl IntoIterator<Item = Bytes>,
 ) -> anyhow::Result<bool> {
-    match (pipe, draft) {
-        (Some(pipe), _) => {
+    match (pipe, mounted, draft) {
+        (Some(pipe), ..) => {
             for piece in pieces {
                 pipe.write_all(&piece).await.with_context(|| name(path))?;
             }
         }
-        (None, Some(draft)) => return Ok(draft.commit()?),
-        (None, None) => {
+        (_, Some(file), _) => file.write(pieces).with_context(|| name(path))?,
+        (.., Some(draft)) => return Ok(draft.commit()?),
+        (None, None, None) => {
             let write =
                 |mut device: File| pieces.into_iter().try_for_each(|it| device.write_all(&it));
             File::create(path)
@@ -288,7 +306,7 @@ fn plain_file_behind(path: &Path) -> anyhow::Result<Option<PathBuf>> {
     for _ in 0..MAX_LINKS {
         match path.symlink_metadata() {
             Ok(found) if found.is_symlink() => {}
-            Ok(found) => return Ok(found.is_file().then_some(path)),
+            Ok(found) => return Ok((found.is_file() && !Mounted::is_at(&path)).then_some(path)),
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(path)),
             Err(error) => return Err(error.into()),
         }

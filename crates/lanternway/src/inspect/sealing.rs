@@ -24,8 +24,7 @@ pub async fn locked_out(network: &Network, committee: &Committee) -> Vec<String>
 
 /// `None` if the file has no key for it, or it is down or busy.
 async fn opens(network: &Network, url: &str) -> Option<bool> {
-    // Nothing is newer than this, so the reply is short.
-    let Ok(question) = Question::new(&network.sealing_key(url)?, &Ask::update(u64::MAX)) else {
+    let Ok(question) = Question::new(&network.sealing_key(url)?, &Ask::nothing()) else {
         return Some(false);
     };
     let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());

@@ -24,10 +24,10 @@ use lanternway_format::{
     Committee, Document, DocumentId, LeanDocument, MAX_DOCUMENT_BYTES, Network, Period, Trust,
     UnverifiedDocument, UnverifiedLean,
 };
+use lanternway_net::http::{HttpError, within};
 use lanternway_net::wire::{BEFORE_PREFIX, EVIDENCE_PREFIX, NOW_QUERY};
-use lanternway_net::{Endpoint, wire};
+use lanternway_net::{Endpoint, Tcp, wire};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
 
 use super::{Split, table::printable};
 
@@ -108,10 +108,11 @@ pub async fn report<T: DeserializeOwned>(server: &Endpoint, path: &str) -> anyho
 
 /// A reply that an authority gives at once.
 pub async fn small(server: &Endpoint, path: &str) -> anyhow::Result<Bytes> {
-    timeout(REPORT_TIMEOUT, get(server, path, MAX_REPORT_BYTES))
-        .await
-        .map_err(|_| anyhow!("no answer in {REPORT_TIMEOUT:?}"))??
-        .with_context(|| format!("it has no {path}"))
+    let reply = get(server, path, MAX_REPORT_BYTES);
+    match within(&Tcp, server, REPORT_TIMEOUT, reply).await {
+        Err(HttpError::Timeout(limit)) => Err(anyhow!("no answer in {limit:?}")),
+        reply => reply??.with_context(|| format!("it has no {path}")),
+    }
 }
 
 impl Options {

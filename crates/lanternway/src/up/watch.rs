@@ -3,18 +3,18 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 use lanternway_client::Client;
 use lanternway_format::{Document, Period, Schedule, Timestamp, Trust};
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::{Endpoint, Tcp, system_time, wire};
-use lanternway_testnet::Testnet;
+use lanternway_testnet::{Node, Testnet};
 use tokio::task::JoinSet;
 
 use crate::output::Output;
 
 const RETRY: Duration = Duration::from_millis(200);
-/// How long the first line waits for the clients' first download.
+/// How long the first line waits for the caches' first download, and then for the clients'.
 const CLIENTS_START: Duration = Duration::from_secs(1);
 
 /// Reports each document as it is published, and each deadline that passes without one.
@@ -25,11 +25,8 @@ pub async fn report_periods(
     output: &Output,
 ) -> anyhow::Result<Infallible> {
     let schedule = testnet.network().schedule();
-    let authorities = testnet
-        .authorities()
-        .iter()
-        .map(|node| node.url.parse())
-        .collect::<Result<Vec<Endpoint>, _>>()?;
+    let authorities = endpoints(testnet.authorities())?;
+    let caches = endpoints(testnet.caches())?;
     let mut trust = Trust::new(testnet.network().clone());
     let mut newest: Option<Document> = None;
     let mut following = JoinSet::new();
@@ -51,15 +48,18 @@ pub async fn report_periods(
             }
         };
         if newest.is_none() {
+            let patience = CLIENTS_START.min(schedule.length / 4);
+            // A client that came before its cache had the list would pause before it asked again.
+            let period = update.document.period();
+            let caches = join_all(caches.iter().map(|cache| await_period(cache, period)));
+            let _ = tokio::time::timeout(patience, caches).await;
             for client in clients {
                 following.spawn(client.clone().follow_with(|result| {
                     let _ = result.inspect_err(|error| tracing::debug!("a client: {error}"));
                 }));
             }
-            let first_lists = futures_util::future::join_all(
-                clients.iter().map(|client| client.directory_after(None)),
-            );
-            let _ = tokio::time::timeout(CLIENTS_START.min(schedule.length / 4), first_lists).await;
+            let first_lists = join_all(clients.iter().map(|client| client.directory_after(None)));
+            let _ = tokio::time::timeout(patience, first_lists).await;
         }
         let in_use = schedule.period_at(system_time());
         let is_current =
@@ -73,6 +73,22 @@ pub async fn report_periods(
         trust.learn(&update.document);
         due = due.max(update.document.period().next());
         newest = Some(update.document);
+    }
+}
+
+fn endpoints(nodes: &[Node]) -> anyhow::Result<Vec<Endpoint>> {
+    nodes.iter().map(|node| Ok(node.url.parse()?)).collect()
+}
+
+async fn await_period(server: &Endpoint, period: Period) {
+    loop {
+        let request = http::get(&wire::next_path(period.0 - 1));
+        let reply =
+            http::exchange(&Tcp, server, request, wire::MAX_UPDATE_BYTES, CLIENTS_START).await;
+        if reply.is_ok_and(|reply| reply.status() == StatusCode::OK) {
+            return;
+        }
+        tokio::time::sleep(RETRY).await;
     }
 }
 

@@ -368,3 +368,25 @@ fn an_outdated_annex_gives_up_its_room_to_the_next_list() {
     assert!(outcome.status.success(), "{outcome:?}");
     assert!(site.list() == list.text()[..]);
 }
+
+#[test]
+#[ignore = "needs unshare"]
+fn a_mounted_file_gets_the_list_even_in_a_read_only_folder() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.publish(10, 5));
+    fs::create_dir(dir.join("root")).unwrap();
+    for mode in ["rw", "ro"] {
+        fs::write(dir.join("list.txt"), "longer than a list".repeat(9999)).unwrap();
+        let script = format!(
+            "mount -t tmpfs tmpfs root && touch root/list && mount --bind list.txt root/list \
+             && mount -o remount,bind,{mode} root && exec \"$0\" {}",
+            FETCH.replace("list.txt", "root/list")
+        );
+        let mut container = Command::new("unshare");
+        container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
+        container.arg(crate::support::PROGRAM).current_dir(dir);
+        let ended = container.output().unwrap();
+        assert!(ended.status.success(), "{ended:?}");
+        assert!(site.list() == list.text()[..]);
+    }
+}

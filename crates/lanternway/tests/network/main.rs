@@ -19,9 +19,11 @@ mod relays;
 mod rival_chain;
 mod router;
 mod sealing_keys;
+mod signals;
 #[path = "../commands/stand_in.rs"]
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
 mod unread_logs;
 mod up;
+mod volumes;

@@ -19,6 +19,11 @@ const SET_UP: &str = "set -e
     printf '2001:db8::1 both.test\n127.0.0.1 both.test\n' > \"$1\"
     mount --bind \"$1\" /etc/hosts
     exec \"$0\" --include-ignored --nocapture names::";
+/// Each lookup then waits four seconds for a name server, which is longer than a server has to answer.
+const SLOW_LOOKUPS: &str = "set -e
+    printf 'nameserver 127.0.0.1\noptions timeout:4 attempts:1\n' > resolv.conf
+    echo 'hosts: dns files' > nsswitch.conf
+    for file in resolv.conf nsswitch.conf; do mount --bind $file /etc/$file; done";
 
 #[test]
 #[ignore = "needs unshare and ip"]
@@ -67,4 +72,21 @@ fn every_role_works_though_the_first_address_of_each_name_is_dead() {
                 .valid_after,
         );
     }
+
+    let _silent = std::net::UdpSocket::bind("127.0.0.1:53").unwrap();
+    let mut slowed = Command::new("sh");
+    assert!(
+        slowed
+            .args(["-c", SLOW_LOOKUPS])
+            .current_dir(net.dir())
+            .status()
+            .unwrap()
+            .success()
+    );
+    std::thread::scope(|scope| {
+        for command in ["status", "audit chain"] {
+            let dir = net.dir();
+            scope.spawn(move || succeed(dir, &format!("{command} --network network.toml")));
+        }
+    });
 }

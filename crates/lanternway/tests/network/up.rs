@@ -143,3 +143,16 @@ fn up_says_when_it_may_open_too_few_files() {
             .contains("the limit on open files is 256")
     );
 }
+
+#[test]
+fn stopping_a_network_leaves_a_runtime_folder_that_its_copy_is_using() {
+    let mut net = crate::net::Net::alone();
+    let node = net.authorities[0].clone();
+    net.cluster.kill(std::slice::from_ref(&node));
+    // As the copy's authority does, whose ports may be in another namespace.
+    let in_use = fs::File::open(node.runtime_dir().unwrap()).unwrap();
+    in_use.lock().unwrap();
+    drop(net);
+    assert!(node.runtime_dir().unwrap().exists());
+    node.clear_runtime_dir();
+}

@@ -54,6 +54,11 @@ impl Extent {
 }
 
 impl Ask {
+    /// What a check of the server's key asks. Nothing is newer than its period, so the answer is short.
+    pub fn nothing() -> Self {
+        Self::update(u64::MAX)
+    }
+
     /// Asks for the update from period `held`, or from nothing if it is 0, whole and unpadded.
     pub fn update(held: u64) -> Self {
         Self {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use http::StatusCode;
-use lanternway_net::http::{Body, HttpError, get, send};
+use lanternway_net::http::{Body, HttpError, get, send, within};
 use lanternway_net::{Endpoint, Tcp, wire};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -66,8 +66,7 @@ impl Transfers {
     ) -> Result<Option<Bytes>, SourceError> {
         loop {
             let reply = send(&Tcp, request.source, get(request.path));
-            let reply = (timeout(request.patience, reply).await)
-                .map_err(|_| HttpError::Timeout(request.patience))??;
+            let reply = within(&Tcp, request.source, request.patience, reply).await??;
             let body = match reply.status() {
                 StatusCode::OK => reply.into_body(),
                 StatusCode::NO_CONTENT => return Ok(None),

@@ -101,7 +101,7 @@ impl Downloads {
             Download::Before(child) => match self.archive.before(child) {
                 Some(item) => self.send(item, Lifetime::ForEver, request).await,
                 // A 404 would end the asker's search, and the asker may be this very server.
-                None if !self.gate.is_open() => self.shed("catching up", false),
+                None if !self.gate.is_open() => self.too_early(false),
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "that document or its parent is not held",
@@ -270,7 +270,7 @@ impl Downloads {
             _ if self.archive.hides_a_newer_document() => self.too_early(false),
             Some(item) => self.send(item, Lifetime::None, request).await,
             None if self.gate.is_open_to_followers() => self.unchanged(),
-            None => self.shed("catching up", false),
+            None => self.too_early(false),
         }
     }
 

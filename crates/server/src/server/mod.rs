@@ -295,6 +295,9 @@ where
                 .uplink
                 .charge(Unqueued::Handshake, HANDSHAKE_BYTES);
             let progress = Progress::new(self.downloads.roll.party(peer.ip()), waiting);
+            if !matches!(progress.party, scheduler::Party::Client(_)) {
+                metrics.server_visits.inc();
+            }
             let socket = Socket::new(socket, progress.clone());
             self.clone().converse(socket, peer, progress)
         };

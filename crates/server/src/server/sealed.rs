@@ -70,6 +70,9 @@ pub(super) async fn reply(
             };
         }
     };
+    if opened.ask == Ask::nothing() {
+        downloads.metrics.key_checks.inc();
+    }
     let sent_bytes = downloads.metrics.sent_bytes.clone();
     let is_short = |length| Class::of_delta(length) == Class::Small;
     let (kind, body) = match offer(downloads, &opened.ask, is_short).await {

@@ -285,3 +285,22 @@ async fn one_connection_carries_several_requests() {
         3
     );
 }
+
+#[tokio::test]
+async fn no_refusal_while_catching_up_counts_as_overload() {
+    let host = Host::closed(
+        free_address(),
+        &network_at(30, |_| {}),
+        &[],
+        Limits::default(),
+    );
+    for path in [
+        "/v1/update/3",
+        "/v1/before/3",
+        &format!("/v1/next/3?{}", wire::NOW_QUERY),
+    ] {
+        assert_eq!(fetch(host.address, path).await.body(), "catching up");
+    }
+    let count = |result| host.metric(&format!("downloads_total{{result=\"{result}\"}}"));
+    assert_eq!([count("early"), count("shed")], [3, 0]);
+}

@@ -383,20 +383,14 @@ fn an_update_keeps_the_scroll_the_selection_and_the_focus() {
 #[test]
 #[ignore = "needs chromium and chromedriver"]
 fn a_caches_page_gives_no_verdict_once_it_is_old() {
-    let net = Net::start(1);
-    let browser = Browser::open(&net);
-    browser.show(&net.testnet.caches()[0].url);
-    // The driver would wait for a reload that hangs, so the reload is called off instead.
-    browser.run("window.stop()");
+    let mut net = Net::start(1);
+    let (browser, caches) = (Browser::open(&net), net.testnet.caches().to_vec());
+    let shows = |part, but_not| assert!(!browser.await_text("#headline", part).contains(but_not));
+    browser.show(&caches[0].url);
     browser.await_text("#seen", "As seen at 2");
-    assert!(
-        !browser
-            .await_text("#headline", "attention")
-            .contains("out of date")
-    );
-    assert!(
-        !browser
-            .await_text("#headline", "out of date")
-            .contains("attention")
-    );
+    shows("attention", "out of date");
+    net.cluster.kill(&caches);
+    shows("out of date", "attention");
+    net.cluster.start(&caches).unwrap();
+    shows("attention", "out of date");
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use lanternway_files::config;
 use lanternway_format::{KeyCertificate, Period, PublicKey, SecretKey, Signer};
-use lanternway_net::system_time;
+use lanternway_net::seal::{Ask, Question};
+use lanternway_net::{http, system_time, wire};
 use lanternway_testnet::{Ports, Process};
 use serde_json::{Value, json};
 
 use super::{NETWORK, assert_has, await_alert, await_status, get, items, move_authority5};
-use crate::net::{Net, await_some};
+use crate::net::{Net, await_some, request};
 use crate::support::{command, fail, run, succeed};
 
 /// Who was missing in a round, and at which step.
@@ -329,5 +330,23 @@ fn a_misconfigured_authority_says_so_on_its_page_in_its_health_and_in_its_log() 
             texts.iter().all(|text| text.contains(words)).then_some(())
         });
         assert_eq!(get(node, "/health").0, 503);
+    }
+}
+
+#[test]
+fn clients_that_all_come_over_tcp_raise_an_alert_and_checks_of_the_key_do_not() {
+    let net = Net::alone();
+    let node = &net.authorities[0];
+    let key = net.testnet.network().sealing_key(&node.url).unwrap();
+    // The first is what `status` asks, in release 0.4 too.
+    for (held, is_alert) in [(u64::MAX, false), (1, true)] {
+        for _ in 0..110 {
+            let question = Question::new(&key, &Ask::update(held)).unwrap();
+            let post = || http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
+            await_some("an answer", || {
+                request(&node.url, post()).filter(|it| it.status().is_success())
+            });
+        }
+        assert_eq!(get(node, "/health").1.contains("none over UDP"), is_alert);
     }
 }

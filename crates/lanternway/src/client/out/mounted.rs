@@ -1,0 +1,63 @@
+//! A file that is a mount point, as when a container is given one file. It can't be renamed over or removed.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Write as _};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+
+use super::name;
+
+/// How long another may hold the lock before this delivery fails. `follow` then tries again.
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(20);
+
+/// Such a file, under its own `flock`. There is no draft to cancel, so the lock is never taken from a
+/// paused writer. A reader that takes it shared sees no write under way.
+pub struct Mounted(File);
+
+impl Mounted {
+    #[cfg(target_os = "linux")]
+    pub fn is_at(path: &Path) -> bool {
+        use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+
+        let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+        path.is_file()
+            && found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn is_at(_: &Path) -> bool {
+        false
+    }
+
+    /// `None` if anything else is at `path`.
+    pub async fn lock(path: &Path) -> anyhow::Result<Option<Self>> {
+        if !Self::is_at(path) {
+            return Ok(None);
+        }
+        let lock = async {
+            let file = File::options().write(true).open(path)?;
+            loop {
+                match file.try_lock() {
+                    Ok(()) => return Ok(Some(Self(file))),
+                    Err(TryLockError::WouldBlock) => sleep(RETRY).await,
+                    Err(TryLockError::Error(error)) => return Err(error),
+                }
+            }
+        };
+        let is_held = |_| Err(io::Error::other("another program holds its lock"));
+        (timeout(PATIENCE, lock).await.unwrap_or_else(is_held)).with_context(|| name(path))
+    }
+
+    /// It is emptied first, so a kill leaves no mix of two texts. A write that fails leaves it empty.
+    pub fn write(mut self, pieces: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
+        let text = Vec::from_iter(pieces).concat();
+        self.0.set_len(0)?;
+        let written = self.0.write_all(&text).and_then(|()| self.0.sync_all());
+        written.inspect_err(|_| drop(self.0.set_len(0)))
+    }
+}
