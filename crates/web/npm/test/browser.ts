@@ -12,8 +12,36 @@ export function refreshIn(page: Page, options: Options & { network: string }): P
   }, options);
 }
 
-function guardIn(page: Page): Promise<string | undefined> {
-  return page.evaluate(async () => (await client.guards())[0]?.id);
+interface Guards {
+  period: number | null;
+  /** All that the client would try, the best first. */
+  own: string[];
+  /** The relays that its list allows as guards. */
+  allowed: string[];
+}
+
+export function guardsIn(page: Page): Promise<Guards> {
+  return page.evaluate(async () => {
+    for (;;) {
+      const [{ period }, relays] = [await client.status(), await client.relays()];
+      const allowed = relays.filter((it) => it.flags.includes("Guard") && !it.flags.includes("BadExit"));
+      const own = (await client.guards()).map((it) => it.id);
+      try {
+        for (;;) own.push((await client.path({ port: 443, avoiding: own })).guard.id);
+      } catch (error) {
+        if (!(error instanceof lanternway.LanternwayError && error.kind === "no_guard")) throw error;
+      }
+      if ((await client.status()).period === period) return { period, own, allowed: allowed.map((it) => it.id) };
+    }
+  });
+}
+
+/** The guards and their order must be the same, but for those that one of the two lists rules out. */
+export function assertSameGuards(one: Guards, other: Guards): void {
+  const inBoth = (it: Guards) => it.own.filter((id) => one.allowed.includes(id) && other.allowed.includes(id));
+  const story = `list ${one.period} gave the guards ${one.own}, and list ${other.period} gave ${other.own}`;
+  assert.notEqual(inBoth(one).length, 0, story);
+  assert.deepEqual(inBoth(other), inBoth(one), story);
 }
 
 export function inChromium({ text: network, cache }: Network): void {
@@ -36,13 +64,14 @@ export function inChromium({ text: network, cache }: Network): void {
     const browser = await startBrowser(profile);
     const tabs = await Promise.all([1, 2, 3].map(() => openTab(browser, site.url)));
     const done = await Promise.all(tabs.map((tab) => refreshIn(tab, { network })));
-    const guards = new Set(await Promise.all(tabs.map(guardIn)));
+    const guards = await Promise.all(tabs.map(guardsIn));
     await browser.close();
     const tab = await openTab(await startBrowser(profile), site.url);
     const dead = await listen((request) => request.destroy());
     const again = await refreshIn(tab, { network, only: dead });
     assert.equal(again.period, Math.max(...done.map((it) => it.period)));
-    assert.deepEqual([...guards], [await guardIn(tab)]);
+    guards.push(await guardsIn(tab));
+    for (const one of guards) for (const other of guards) assertSameGuards(one, other);
   });
 
   it("stores its guards when the list is over the quota, and says so", async () => {
@@ -52,10 +81,10 @@ export function inChromium({ text: network, cache }: Network): void {
     await tools.send("Storage.overrideQuotaForOrigin", { origin: site.url, quotaSize: 20_000 });
     await refreshIn(tab, { network });
     assert.match(`${await tab.evaluate(async () => (await client.status()).unsaved)}`, /QuotaExceeded/);
-    const guard = await guardIn(tab);
+    const guards = await guardsIn(tab);
     await tab.reload();
     assert.equal((await refreshIn(tab, { network })).via, "snapshot");
-    assert.equal(await guardIn(tab), guard);
+    assertSameGuards(guards, await guardsIn(tab));
   });
 
   it("seals its questions, and sends no cookie, referrer, language or tag of a stored reply", async () => {
@@ -91,19 +120,21 @@ export function inChromium({ text: network, cache }: Network): void {
     const [browser, site] = [await startBrowser(), await startSite(".")];
     const [tab, other] = [await openTab(browser, site.url), await openTab(browser, site.url)];
     await refreshIn(tab, { network, stateDir: "shared" });
-    const guard = await guardIn(tab);
+    const guards = await guardsIn(tab);
     await other.evaluate(async () => {
       const opening = indexedDB.open("shared");
       await new Promise((resolve) => opening.addEventListener("success", resolve));
       const store = opening.result.transaction("files", "readwrite").objectStore("files");
       const keep = (): void => store.count().addEventListener("success", keep);
+      // The lock is held once a request has been answered.
+      await new Promise((resolve) => store.count().addEventListener("success", resolve));
       keep();
     });
     await until(() => tab.evaluate(async () => (await client.refresh()).via !== "unchanged"));
     assert.match(`${await tab.evaluate(async () => (await client.status()).unsaved)}`, /over 4 s/);
     await other.close();
     await tab.evaluate(() => client.flush().then(client.refresh));
-    assert.equal(await guardIn(tab), guard);
+    assertSameGuards(guards, await guardsIn(tab));
   });
 
   it("follows no redirection, and says what a browser's silence may mean", async () => {
