@@ -21,4 +21,4 @@ The old file stays, because a backup may bring one of the two back.
 
 Damage that a read comes upon is mended at once. The shelf to check now follows from the clock. It had been counted from the start, so an archive that was often restarted never checked its old shelves. That was found by reading, and has no test.
 
-`parity_makes_any_one_file_again_with_no_servers_help` deletes each older file in turn, parity files too, and gets the same bytes back. A lost disk still needs a backup.
+`parity_makes_any_one_file_again_with_no_servers_help` deletes each older file in turn, parity files too, and gets the same bytes back. A lost disk still needs a backup. Reed-Solomon [was added later](two-damaged-files-were-lost.md).

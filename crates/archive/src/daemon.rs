@@ -5,22 +5,23 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
-use lanternway_format::Network;
+use lanternway_format::{Network, Trust};
 use lanternway_net::{Endpoint, accept, system_time};
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place, yield_now};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::follow::Progress;
 use crate::{Index, Store, follow, locked, serve};
 
 const TICKS_PER_PERIOD: u32 = 8;
 const LONGEST_TICK: Duration = Duration::from_secs(30);
-/// How often the store is looked at for lists that are still to be reinforced or indexed.
-const UPKEEP_PAUSE: Duration = Duration::from_millis(500);
+/// How often the store is looked at for lists that are still to be fetched, reinforced or indexed.
+pub(crate) const UPKEEP_PAUSE: Duration = Duration::from_millis(500);
 
 /// An archive that has its folder and its port.
 pub struct Archive {
@@ -34,6 +35,13 @@ pub(crate) struct Shared {
     pub index: Index,
     /// The kinds of work that failed when they were last tried.
     pub failing: Mutex<BTreeSet<&'static str>>,
+    progress: Mutex<Progress>,
+    /// When it last got a list from behind its newest.
+    pub filled_at: Mutex<Option<Instant>>,
+    /// Held while a reply that fills a gap is decoded.
+    pub decoding: tokio::sync::Mutex<()>,
+    /// Held with any reply of unusual length.
+    pub long_reply: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Archive {
@@ -44,12 +52,17 @@ impl Archive {
         listen: &str,
         named: Vec<Endpoint>,
     ) -> anyhow::Result<Self> {
+        let progress = Progress::new(Trust::new(network.clone()), named.clone(), tick(&network));
         let store = Arc::new(Store::open(folder, network)?);
         let listener = async { TcpListener::bind(accept::listen_address(listen).await?).await };
         let shared = Shared {
             index: Index::new(folder, store.clone()),
             store,
             failing: Mutex::default(),
+            progress: Mutex::new(progress),
+            filled_at: Mutex::default(),
+            decoding: tokio::sync::Mutex::default(),
+            long_reply: Arc::default(),
         };
         Ok(Self {
             shared: Arc::new(shared),
@@ -67,8 +80,7 @@ impl Archive {
     pub async fn run(self) -> anyhow::Result<Infallible> {
         let (shared, mut tasks) = (self.shared, JoinSet::new());
         tasks.spawn(serve::run(shared.clone(), self.listener));
-        tasks.spawn(follow::watch_all(shared.clone(), self.named.clone()));
-        tasks.spawn(follow::fill_gaps(shared.clone(), self.named));
+        tasks.spawn(follow::run(shared.clone(), self.named));
         tasks.spawn(keep_files(shared.clone()));
         tasks.spawn(keep_index(shared));
         Ok(tasks.join_next().await.expect("there are tasks")?)
@@ -78,7 +90,14 @@ impl Archive {
 impl Shared {
     /// How often servers are asked.
     pub fn tick(&self) -> Duration {
-        LONGEST_TICK.min(self.store.network().schedule().length / TICKS_PER_PERIOD)
+        tick(self.store.network())
+    }
+
+    /// How far the search has come for what the store lacks now.
+    pub fn progress(&self) -> MutexGuard<'_, Progress> {
+        let mut progress = locked(&self.progress);
+        progress.follow(self.store.catalog());
+        progress
     }
 
     /// Records how some `work` went, for `/health`. The cause names the operator's files, so only the log has it.
@@ -102,6 +121,10 @@ impl Shared {
     }
 }
 
+fn tick(network: &Network) -> Duration {
+    LONGEST_TICK.min(network.schedule().length / TICKS_PER_PERIOD)
+}
+
 async fn keep_files(shared: Arc<Shared>) -> Infallible {
     let (store, mut scrubbed) = (&shared.store, None);
     loop {
@@ -110,7 +133,9 @@ async fn keep_files(shared: Arc<Shared>) -> Infallible {
         if scrubbed.replace(round) != Some(round) {
             shared.note("check its files", block_in_place(|| store.scrub(round)));
         }
-        let wrote = block_in_place(|| store.reinforce());
+        let period = store.network().schedule().length;
+        let is_filling = || locked(&shared.filled_at).is_some_and(|it| it.elapsed() < period);
+        let wrote = block_in_place(|| store.reinforce_while(is_filling));
         shared.pause(shared.note("store spare deltas", wrote)).await;
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use lanternway_format::{
     Body, Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Height, Period,
     Revoked, Seat, SignedDescriptor, Trust, UnverifiedDocument,
+    binary::{self, BinaryError},
 };
 use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CertificateError, Certified, Topic,
     certified::Basis,
-    message::{Certificate, Date, SignedVote},
+    message::{Certificate, Date, MessageKind, SignedVote},
 };
 
 /// The votes and uploads behind one document.
@@ -39,6 +40,43 @@ pub struct Recomputed {
 }
 
 impl Evidence {
+    /// For how many lists an authority keeps it: two days, at hourly periods.
+    pub const KEPT_LISTS: usize = 48;
+
+    /// Reads what [`binary::seal`] made of it, in memory of a few times its length.
+    ///
+    /// An empty slot has one byte and takes 32 once it is decoded. So each certificate is read from no more bytes than
+    /// one can have, and must have the shape of one before the next is read.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BinaryError> {
+        let (version, rest) = bytes.split_at(bytes.len().min(1));
+        binary::open::<()>(version)?;
+        let ((_, voters), _): ((Period, usize), _) = binary::take(rest)?;
+        if voters > Committee::MAX_MEMBERS {
+            return Err(BinaryError::Content);
+        }
+        let ((period, votes, count), mut rest): ((_, _, usize), _) = binary::take(rest)?;
+        let mut certificates = Vec::new();
+        for _ in 0..count {
+            let window = &rest[..rest.len().min(MessageKind::Certificate.max_bytes())];
+            let (certificate, after): (Certificate, _) = binary::take(window)?;
+            let Certificate { batch, acceptances } = &certificate;
+            // One slot more may hold hand-overs.
+            if acceptances.is_empty()
+                || batch.descriptors.len() > batch.header.descriptors.len() + 1
+            {
+                return Err(BinaryError::Content);
+            }
+            rest = &rest[window.len() - after.len()..];
+            certificates.push(certificate);
+        }
+        binary::decode::<()>(rest)?;
+        Ok(Self {
+            period,
+            votes,
+            certificates,
+        })
+    }
+
     /// Checks every signature, and returns the certificates. It works for any merge version, since
     /// it doesn't read the votes. `trust` must know the document's epoch.
     pub fn check_signatures(
@@ -46,6 +84,22 @@ impl Evidence {
         trust: &Trust,
         parent: Option<&UnverifiedDocument>,
     ) -> Result<Vec<Certified>, EvidenceError> {
+        self.check_votes(trust, parent)?;
+        let basis = Basis::of(parent.map(|parent| &**parent.unverified_body()));
+        let check = |certificate| {
+            let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
+            certified.verify_on(trust, &basis)?;
+            Ok(certified)
+        };
+        self.certificates.iter().map(check).collect()
+    }
+
+    /// Checks that a quorum has signed these votes, without reading them.
+    pub fn check_votes(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> Result<(), EvidenceError> {
         let epoch = self
             .votes
             .first()
@@ -63,13 +117,7 @@ impl Evidence {
         for vote in &self.votes {
             check_envelope(vote, epoch, self.period)?;
         }
-        let basis = Basis::of(parent.map(|parent| &**parent.unverified_body()));
-        let check = |certificate| {
-            let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
-            certified.verify_on(trust, &basis)?;
-            Ok(certified)
-        };
-        self.certificates.iter().map(check).collect()
+        Ok(())
     }
 
     /// What the `votes` line of a document merged from these votes has.

@@ -1,129 +1,63 @@
-//! Fetches all that the store lacks behind its newest list.
+//! Fetches from one source all that the store lacks behind its newest list.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use lanternway_format::limits::MAX_ANNEX_BYTES;
-use lanternway_format::{
-    DocumentId, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument,
-};
+use lanternway_format::{MAX_DOCUMENT_BYTES, Period, Trust, UnverifiedDocument};
+use lanternway_net::Endpoint;
 use lanternway_net::wire::{self, BEFORE_PREFIX, EVIDENCE_PREFIX, MAX_UPDATE_BYTES};
-use lanternway_net::{Backoff, Endpoint, system_time};
-use lanternway_server::HISTORY_DOCUMENTS;
-use rand::seq::SliceRandom;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use super::{check_votes, get, keep, newest_trust, sources};
-use crate::daemon::Shared;
-use crate::{Catalog, MAX_VOTES_BYTES, PERIOD_PREFIX};
+use super::{Want, check_votes, download, get, keep};
+use crate::daemon::{Shared, UPKEEP_PAUSE};
+use crate::{MAX_VOTES_BYTES, PERIOD_PREFIX};
 
-/// What nobody has is asked for less and less often, but never given up: another archive may come.
-const LONGEST_RETRY_PERIODS: u32 = HISTORY_DOCUMENTS as u32;
-/// A source that fails rests for this many times as long as its failure took, so silent ones cost little.
-const REST_FACTOR: u32 = 20;
 /// Of what an archive says of one period.
 const MAX_ACCOUNT_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Want {
-    VotesOf(DocumentId),
-    ParentOf(DocumentId),
-    /// The chain has no list of this period, but one may have been passed over.
-    Skipped(Period),
-}
-
-impl Want {
-    fn period(self) -> Period {
-        match self {
-            Self::VotesOf(list) | Self::ParentOf(list) => list.period,
-            Self::Skipped(period) => period,
-        }
-    }
-}
-
-pub async fn fill_gaps(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible {
-    let (store, network) = (&shared.store, shared.store.network());
-    let longest = network.schedule().length * LONGEST_RETRY_PERIODS;
-    let retry = Backoff::new(shared.tick(), longest);
-    let mut trust = Trust::new(network.clone());
-    let mut tried: HashMap<Want, (Backoff, Instant)> = HashMap::new();
-    let mut resting: HashMap<Endpoint, Instant> = HashMap::new();
+pub async fn fill(shared: &Shared, server: &Endpoint, is_named: bool) -> Infallible {
     loop {
-        let (catalog, now) = (store.catalog(), Instant::now());
-        if trust.newest() != catalog.newest() {
-            trust = block_in_place(|| newest_trust(store));
-        }
-        resting.retain(|_, until| *until > now);
-        let mut servers = Vec::from_iter(sources(&trust, &named));
-        servers.retain(|server| !resting.contains_key(server));
-        servers.shuffle(&mut rand::rng());
-        let is_due = |want: &Want| tried.get(want).is_none_or(|(_, due)| *due <= now);
-        let Some(want) = wants(&catalog, network).find(is_due) else {
-            shared.pause(Some(false)).await;
-            continue;
-        };
-
-        let (mut is_stored, mut denials) = (None, 0);
-        for server in servers {
-            let asked = Instant::now();
-            let mut fetched = fetch(&shared, &server, want).await;
-            if matches!((&fetched, want), (Ok(None), Want::ParentOf(_))) && named.contains(&server)
-            {
-                fetched = fetch_across_hole(&shared, &server, want.period()).await;
-            }
-            match fetched {
-                Ok(None) => denials += 1,
-                Ok(found) => {
-                    is_stored = found;
-                    break;
-                }
-                Err(error) => {
-                    tracing::debug!("{server}, asked for {want:?}: {error:#}");
-                    resting.insert(server, asked + asked.elapsed() * REST_FACTOR);
-                }
-            }
-        }
-        match is_stored {
-            Some(true) => drop(tried.remove(&want)),
-            // The disk is full, so nothing else is worth fetching either.
-            Some(false) => sleep(shared.tick()).await,
-            None => {
-                let (backoff, due) = tried.entry(want).or_insert((retry, now));
-                let mut pause = backoff.pause(rand::random());
-                if denials >= trust.committee().quorum() {
-                    // Authorities soon have what is new, and never again what is old.
-                    let age = system_time().since(network.schedule().cut(want.period()));
-                    pause = pause.max(longest.min(age / 4));
-                }
-                *due = Instant::now() + pause;
-            }
+        if !ask_for_all(shared, server, is_named).await {
+            // At random, so that it isn't always the same source that is asked first.
+            sleep(shared.tick().min(2 * UPKEEP_PAUSE).mul_f64(rand::random())).await;
         }
     }
 }
 
-/// The newest first.
-fn wants(catalog: &Catalog, network: &Network) -> impl Iterator<Item = Want> {
-    let of_list = |list| match catalog.parent(list) {
-        // Votes are differences from the parent, so nothing can be made of them without it.
-        Some(parent) if !catalog.holds(parent) => Some(Want::ParentOf(list)),
-        _ => (!catalog.has_votes(list)).then_some(Want::VotesOf(list)),
-    };
-    let skipped_by = |list: &DocumentId| {
-        let after_parent = catalog.parent(*list).map_or(1, |it| it.period.next().0);
-        let periods = after_parent..list.period.0;
-        // An outage may be very long. Lists are signed around its ends, and in between there is no quorum.
-        let ends =
-            (periods.clone().rev().take(HISTORY_DOCUMENTS)).chain(periods.take(HISTORY_DOCUMENTS));
-        ends.map(Period)
-    };
-    let is_open =
-        |period: &Period| catalog.of_period(*period).is_empty() && !network.is_void(*period);
-    let skipped = catalog.chain().iter().rev().flat_map(skipped_by);
-    let lists = catalog.lists().rev().filter_map(of_list);
-    lists.chain(skipped.filter(is_open).map(Want::Skipped))
+/// Returns whether it stopped early, because there may be something more urgent by now.
+async fn ask_for_all(shared: &Shared, server: &Endpoint, is_named: bool) -> bool {
+    let start = Instant::now();
+    let due = shared.progress().due(server, start);
+    for gap in due {
+        let want = gap.want;
+        if !shared.progress().begin(want, Instant::now()) {
+            continue;
+        }
+        let mut fetched = fetch(shared, server, want).await;
+        if matches!((&fetched, want), (Ok(None), Want::ParentOf(_))) && is_named {
+            fetched = fetch_across_hole(shared, server, want.period()).await;
+        }
+        let miss =
+            |is_denial| (shared.progress()).note_miss(want, server, is_denial, Instant::now());
+        match fetched {
+            Ok(Some(true)) if matches!(want, Want::VotesOf(_)) => {}
+            Ok(Some(true)) => return true,
+            // The disk is full, so nothing else is worth fetching either.
+            Ok(Some(false)) => sleep(shared.store.network().schedule().length / 2).await,
+            Ok(None) => miss(true),
+            Err(error) => {
+                tracing::debug!("{server}, asked for {want}: {error:#}");
+                miss(false);
+                sleep(shared.tick()).await;
+            }
+        }
+        if gap.lists_left.is_none() && start.elapsed() >= shared.tick() {
+            return true;
+        }
+    }
+    false
 }
 
 /// Another archive may lack the same lists, and still have all that came before them.
@@ -160,8 +94,8 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
                     .note("store votes", store.add_votes(id, &votes))
                     .is_some())
             };
-            let votes = get(server, &path, MAX_VOTES_BYTES).await?;
-            block_in_place(|| votes.as_deref().map(take).transpose())
+            let votes = download(shared, server, &path, MAX_VOTES_BYTES).await?;
+            take_in_turn(shared, want, votes.as_deref(), take).await
         }
         Want::ParentOf(child) => {
             let path = format!("{BEFORE_PREFIX}{}", child.period);
@@ -174,20 +108,41 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
                 ensure!(is_named, "it sent another list");
                 Ok(is_stored)
             };
-            let delta = get(server, &path, MAX_UPDATE_BYTES).await?;
-            block_in_place(|| delta.as_deref().map(take).transpose())
+            let delta = download(shared, server, &path, MAX_UPDATE_BYTES).await?;
+            take_in_turn(shared, want, delta.as_deref(), take).await
         }
         Want::Skipped(period) => {
             let path = wire::document_path(period.0);
-            let Some(text) = get(server, &path, MAX_DOCUMENT_BYTES).await? else {
+            let text = download(shared, server, &path, MAX_DOCUMENT_BYTES).await?;
+            // A copy, or a long annex would wait for the turn that its own list has.
+            let Some(text) = text.map(|it| it.to_vec()) else {
                 return Ok(None);
             };
-            let annex = get(server, &wire::annex_path(period.0), MAX_ANNEX_BYTES).await?;
-            block_in_place(|| {
-                let list = UnverifiedDocument::parse(&text, &annex.unwrap_or_default())?;
+            let take = |annex: &[u8]| {
+                let list = UnverifiedDocument::parse(&text, annex)?;
                 ensure!(list.period() == period, "it sent another list");
-                keep(list).map(Some)
-            })
+                keep(list)
+            };
+            let path = wire::annex_path(period.0);
+            let annex = download(shared, server, &path, MAX_ANNEX_BYTES).await?;
+            take_in_turn(shared, want, Some(&annex.unwrap_or_default()), take).await
         }
     }
+}
+
+/// Decodes one reply at a time, and none that another source has forestalled.
+async fn take_in_turn(
+    shared: &Shared,
+    want: Want,
+    reply: Option<&[u8]>,
+    take: impl FnOnce(&[u8]) -> anyhow::Result<bool>,
+) -> anyhow::Result<Option<bool>> {
+    let Some(reply) = reply else {
+        return Ok(None);
+    };
+    let _turn = shared.decoding.lock().await;
+    if want.is_met(&shared.store.catalog()) {
+        return Ok(Some(true));
+    }
+    block_in_place(|| take(reply).map(Some))
 }

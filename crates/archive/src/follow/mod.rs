@@ -2,8 +2,11 @@
 
 mod gaps;
 mod newest;
+mod progress;
+mod wants;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,19 +14,85 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use lanternway_format::{Digest, Document, Network, Trust, binary};
 use lanternway_merge::Merges;
-use lanternway_net::http::{self, StatusCode};
+use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{Endpoint, Tcp, system_time};
 use lanternway_protocol::{Evidence, message::Certificate};
-use tokio::time::{sleep, timeout};
+use tokio::sync::OwnedMutexGuard;
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::Store;
 use crate::daemon::Shared;
-pub(crate) use gaps::fill_gaps;
-pub(crate) use newest::watch_all;
+use crate::{Store, locked};
+pub(crate) use progress::Progress;
+pub(crate) use wants::Want;
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
+/// What every source may make it hold at once. The votes of 8,000 relays have a fiftieth of this.
+const USUAL_REPLY_BYTES: usize = 16 << 20;
+
+/// Each source has a task, so that a slow one holds up no other.
+pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible {
+    let (mut tasks, mut followed, mut learnt) = (JoinSet::new(), HashMap::new(), None);
+    loop {
+        let newest = shared.store.catalog().newest();
+        if learnt != newest {
+            let trust = block_in_place(|| newest_trust(&shared.store));
+            learnt = trust.newest();
+            shared.progress().trust = trust;
+        }
+        let wanted = shared.progress().sources();
+        for server in &wanted {
+            let start = || {
+                let (one, other) = (
+                    (shared.clone(), server.clone()),
+                    (shared.clone(), server.clone()),
+                );
+                let is_named = named.contains(server);
+                [
+                    tasks.spawn(async move { newest::watch(&one.0, &one.1).await }),
+                    tasks.spawn(async move { gaps::fill(&other.0, &other.1, is_named).await }),
+                ]
+            };
+            followed.entry(server.clone()).or_insert_with(start);
+        }
+        let former = followed.extract_if(|server, _| !wanted.contains(server));
+        former
+            .flat_map(|(_, tasks)| tasks)
+            .for_each(|task| task.abort());
+        if let Some(Err(ended)) = tasks.try_join_next() {
+            assert!(ended.is_cancelled(), "{ended}");
+        }
+        sleep(shared.tick()).await;
+    }
+}
+
+/// As [`get`], but only one reply at a time may be longer than usual. Or each lying source could fill the limit.
+async fn download(
+    shared: &Shared,
+    server: &Endpoint,
+    path: &str,
+    limit_bytes: usize,
+) -> anyhow::Result<Option<Bytes>> {
+    struct Long {
+        body: Bytes,
+        _turn: OwnedMutexGuard<()>,
+    }
+    impl AsRef<[u8]> for Long {
+        fn as_ref(&self) -> &[u8] {
+            &self.body
+        }
+    }
+    match get(server, path, USUAL_REPLY_BYTES).await {
+        Err(error) if matches!(error.downcast_ref(), Some(HttpError::TooLarge { .. })) => {
+            let _turn = shared.long_reply.clone().lock_owned().await;
+            let body = get(server, path, limit_bytes).await?;
+            Ok(body.map(|body| Bytes::from_owner(Long { body, _turn })))
+        }
+        usual => usual,
+    }
+}
 
 /// The body at a server's path, or `None` if it doesn't have it. A busy one is asked again.
 pub async fn get(
@@ -63,7 +132,7 @@ pub fn check_votes(
     list: &Document,
     parent: Option<&Document>,
 ) -> anyhow::Result<Vec<u8>> {
-    let mut evidence: Evidence = binary::open(bytes).context("the evidence can't be read")?;
+    let mut evidence = Evidence::decode(bytes).context("the evidence can't be read")?;
     let (body, mut trust) = (list.body(), Trust::new(network.clone()));
     ensure!(
         evidence.votes_digest() == body.votes,
@@ -74,22 +143,22 @@ pub fn check_votes(
         trust.extended_as_recorded(&body.handovers)?,
         parent.map(|it| &**it),
     );
+    // Only what an authority has signed is worth the memory that opening it takes.
+    evidence.check_votes(&trust, parent)?;
+    // One that can't be opened is refused below, with the first cause, unless its merge version is unknown.
+    let opened = evidence.votes.iter().flat_map(|it| it.open(&trust, parent));
+    let mut named = BTreeSet::from_iter(opened.flat_map(|vote| vote.uploads));
     if Merges::default().can_run(body.merge_version) {
-        let mut named = BTreeSet::new();
-        for vote in &evidence.votes {
-            // One that can't be opened is refused below, with the first cause.
-            named.extend(
-                vote.open(&trust, parent)
-                    .into_iter()
-                    .flat_map(|it| it.uploads),
-            );
-        }
         keep_uploads(&mut evidence, |upload| named.remove(&upload));
         evidence.recompute(&trust, parent)?;
     } else {
         let mut seen = BTreeSet::new();
         keep_uploads(&mut evidence, |upload| seen.insert(upload));
         evidence.check_signatures(&trust, parent)?;
+        ensure!(
+            named.is_subset(&seen),
+            "an upload that they name is missing"
+        );
     }
     Ok(binary::seal(&evidence))
 }
@@ -120,14 +189,6 @@ fn newest_trust(store: &Store) -> Trust {
     trust
 }
 
-/// The sitting authorities, the fallbacks, and the servers that the operator has named.
-fn sources(trust: &Trust, named: &[Endpoint]) -> BTreeSet<Endpoint> {
-    let members = trust.committee().members().iter().map(|member| &member.url);
-    let urls = members.chain(trust.network().fallbacks());
-    let servers = urls.filter_map(|url| url.parse().ok());
-    servers.chain(named.iter().cloned()).collect()
-}
-
 /// Returns whether the list is stored now. Blocks.
 fn keep(shared: &Shared, list: &Document) -> bool {
     let (held, period) = (
@@ -139,6 +200,14 @@ fn keep(shared: &Shared, list: &Document) -> bool {
     }
     if !held.is_empty() {
         tracing::error!("two lists were signed for period {period}");
+    }
+    if shared
+        .store
+        .catalog()
+        .newest()
+        .is_some_and(|it| it.period > period)
+    {
+        *locked(&shared.filled_at) = Some(Instant::now());
     }
     (shared.note("store lists", shared.store.add(list))).is_some()
 }

@@ -2,11 +2,13 @@
 //!
 //! It all follows from the store's chain. So an index that is damaged, or of another layout, is made again.
 
+mod guarded;
 mod leavers;
 mod query;
 mod search;
 mod tables;
 
+use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -17,6 +19,7 @@ use redb::{Database, ReadTransaction, ReadableDatabase as _, ReadableTable as _,
 
 use crate::store::Shelf;
 use crate::{Store, locked};
+use guarded::GuardedFile;
 use leavers::LEAVERS;
 pub use query::{MAX_CHANGES, MAX_RELAYS, Query};
 pub use search::{Found, Point, Relay};
@@ -49,6 +52,8 @@ struct View {
     /// Those that have lists of the chain, the newest first.
     shelves: Vec<Shelf>,
     is_complete: bool,
+    /// The lists of the chain whose parents were missing.
+    after_holes: Vec<DocumentId>,
 }
 
 /// A shelf that doesn't match the chain.
@@ -115,6 +120,9 @@ impl Index {
                 newest,
                 shelves,
                 is_complete,
+                after_holes: (catalog.chain().iter().copied())
+                    .filter(|it| catalog.lacks_parent(*it))
+                    .collect(),
             }));
         }
         Ok(!is_complete)
@@ -143,18 +151,20 @@ impl Index {
         let open = || without_panic(|| Ok(self.open_as_it_is()?));
         open().or_else(|error| {
             // A full disk says nothing against the file.
-            if matches!(error.downcast_ref(), Some(redb::Error::Io(it)) if it.raw_os_error().is_some()) {
+            if matches!(error.downcast_ref(), Some(redb::Error::Io(it)) if matches!(it.kind(), StorageFull | QuotaExceeded | FileTooLarge)) {
                 return Err(error);
             }
             tracing::warn!("{} is made again: {error}", self.path.display());
-            std::fs::remove_file(&self.path)?;
+            std::fs::remove_file(&self.path).context(error)?;
             open()
         })
     }
 
     fn open_as_it_is(&self) -> Result<Database, redb::Error> {
-        let mut database = (Database::builder().set_cache_size(CACHE_BYTES)).create(&self.path)?;
-        // Ordinary reads check no checksum.
+        let file = GuardedFile::open(&self.path)?;
+        let mut database =
+            (Database::builder().set_cache_size(CACHE_BYTES)).create_with_backend(file)?;
+        // It reads every page that is in use, so the file knows from here on what each should be.
         database.check_integrity()?;
         let basis = binary::encode(&(LAYOUT, &self.store.network().file().void));
         let transaction = database.begin_write()?;

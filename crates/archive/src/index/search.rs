@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use lanternway_format::{
-    Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp, binary, rfc3339,
+    DocumentId, Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp, binary, rfc3339,
 };
 use redb::{ReadOnlyTable, ReadableTable as _};
 use serde::{Serialize, Serializer};
@@ -22,6 +22,9 @@ pub struct Found {
     pub period: Period,
     /// Whether all lists held have been indexed. Until then, histories and former relays may be missing.
     pub complete: bool,
+    /// The lists before which others were missing from the index.
+    #[serde(skip)]
+    pub after_holes: Vec<DocumentId>,
     /// Those that match.
     pub relays: Vec<Relay>,
     /// The `after` of the next page, if there may be one.
@@ -87,6 +90,7 @@ pub(super) fn find(view: &View, schedule: &Schedule, query: &Query) -> anyhow::R
         found: Found {
             period: view.newest.period(),
             complete: view.is_complete,
+            after_holes: view.after_holes.clone(),
             relays: Vec::new(),
             next: None,
         },

@@ -78,7 +78,7 @@ pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Infallible {
             let (service, waiting) = (service.clone(), waiting.clone());
             async move {
                 waiting.stop();
-                let reply = service.reply(request, asker.ip()).await;
+                let reply = open_to_pages(service.reply(request, asker.ip()).await);
                 waiting.restart();
                 Ok::<_, Infallible>(reply.map(Full::new))
             }
@@ -87,6 +87,17 @@ pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Infallible {
         async { drop(connection.await) }
     };
     accept::run(ROOM, || listener.accept(), serve, |_| {}).await
+}
+
+/// Lets a web page of any origin read a reply and its headers. A refusal would otherwise look like a broken network.
+fn open_to_pages(mut reply: Response<Bytes>) -> Response<Bytes> {
+    for name in [
+        header::ACCESS_CONTROL_ALLOW_ORIGIN,
+        header::ACCESS_CONTROL_EXPOSE_HEADERS,
+    ] {
+        (reply.headers_mut()).insert(name, header::HeaderValue::from_static("*"));
+    }
+    reply
 }
 
 impl Service {

@@ -50,7 +50,7 @@ pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
                     @match &found {
                         Err((_, cause)) => p.problem { bdi { (cause) } },
                         Ok(found) => {
-                            @if !found.complete { p.note { "The index is being made, so histories and former relays may be missing." } }
+                            @if !found.complete { p.note { "Lists are still being fetched or indexed, so histories and former relays may be missing." } }
                             @match &found.relays[..] {
                                 [relay] if is_about_one => (history(relay, found.period.min(until), network.schedule())),
                                 _ => (table(found, query)),

@@ -11,6 +11,7 @@ use serde_json::json;
 use super::page;
 use super::summary::Summary;
 use crate::daemon::Shared;
+use crate::follow::Want;
 use crate::{Found, PERIOD_PREFIX, Query, Store};
 
 pub const RELAYS_PATH: &str = "/v1/relays";
@@ -109,8 +110,12 @@ impl Route {
 
 pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, (StatusCode, String)> {
     let query = query.map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
-    (shared.index.find(&query))
-        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
+    let mut found = (shared.index.find(&query))
+        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
+    let progress = shared.progress();
+    let mut holes = found.after_holes.iter().copied().map(Want::ParentOf);
+    found.complete &= holes.all(|hole| progress.is_out_of_reach(hole));
+    Ok(found)
 }
 
 fn download(
@@ -165,7 +170,6 @@ fn reply(status: StatusCode, content_type: &str, body: impl Into<Bytes>) -> Resp
         .header(header::CONTENT_TYPE, content_type)
         .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
         .header(header::CONTENT_SECURITY_POLICY, POLICY)
-        .header(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")
         .header(header::CACHE_CONTROL, "no-store")
         .body(body.into())
         .expect("valid headers")

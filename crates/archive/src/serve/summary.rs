@@ -40,6 +40,22 @@ impl Summary {
         if let Some(period) = splits.last() {
             problems.push(format!("two lists were signed for period {period}"));
         }
+        if let Some(list) = catalog.forsaken().last() {
+            let period = list.period;
+            problems.push(format!(
+                "the list of period {period} was final, and the newest doesn't build on it"
+            ));
+        }
+        let progress = shared.progress();
+        if let Some(period) = progress.ahead_of_clock() {
+            problems.push(format!(
+                "a list was signed for period {period}, which is ahead of this machine's clock"
+            ));
+        }
+        if let Some(want) = progress.overdue().next() {
+            problems.push(format!("it still lacks {want}, which a server may have"));
+        }
+        drop(progress);
 
         let previous = [Period(0)]
             .into_iter()

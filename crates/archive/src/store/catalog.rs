@@ -89,6 +89,28 @@ impl Catalog {
         *self.held.get(&list)?
     }
 
+    /// Whether a held list names a parent that isn't held.
+    pub fn lacks_parent(&self, list: DocumentId) -> bool {
+        self.parent(list).is_some_and(|parent| !self.holds(parent))
+    }
+
+    /// The final lists that the chain leaves out. Each shows that the network has had two chains.
+    pub fn forsaken(&self) -> BTreeSet<DocumentId> {
+        let final_parent = |list: DocumentId| {
+            self.parent(list)
+                .filter(|it| it.period.next() == list.period)
+        };
+        let is_left_out = |list: &DocumentId| {
+            // Behind a missing parent, nothing is known of the chain.
+            let next = self.chain[self.chain.partition_point(|it| it.period <= list.period)];
+            (self.parent(next)).is_none_or(|it| it != *list && it.period <= list.period)
+        };
+        self.lists()
+            .filter_map(final_parent)
+            .filter(is_left_out)
+            .collect()
+    }
+
     /// The lists of a period, with the chain's first. More than one is a split.
     pub fn of_period(&self, period: Period) -> Vec<DocumentId> {
         let mut lists = Vec::from_iter(self.since(period).take_while(|it| it.period == period));
@@ -131,14 +153,21 @@ impl Catalog {
     }
 
     /// The links that the held lists should have and don't, the oldest first.
-    pub(super) fn lacking_links(&self) -> impl Iterator<Item = Link> {
+    ///
+    /// While a hole `is_filling`, each list in turn is the first after it. The snapshots and long deltas that go with
+    /// that place wait, or every list would get them.
+    pub(super) fn lacking_links(&self, is_filling: bool) -> impl Iterator<Item = Link> {
         let previous = [None].into_iter().chain(self.lists().map(Some));
         let each = self.held.iter().zip(previous).enumerate();
-        let wanted = each.flat_map(|(place, ((&list, &parent), previous))| {
+        let wanted = each.flat_map(move |(place, ((&list, &parent), previous))| {
             // The second list gets a snapshot too, or a whole shelf would rest on one file.
             let far = (previous.filter(|_| place > 1)).and_then(|it| self.far_base(list, it));
             let bases = BTreeSet::from([far, previous]).into_iter();
-            bases.map(move |base| Link { list, parent, base })
+            let waits = move |base: &Option<DocumentId>| {
+                let mut near = [Some(list), previous, *base].into_iter().flatten();
+                is_filling && *base != parent && near.any(|it| self.lacks_parent(it))
+            };
+            (bases.filter(move |base| !waits(base))).map(move |base| Link { list, parent, base })
         });
         wanted.filter(|link| !self.records.contains(&Record::List(*link)))
     }

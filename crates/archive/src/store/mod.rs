@@ -7,6 +7,7 @@ mod catalog;
 mod folder;
 mod parity;
 mod record;
+mod recovery;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
@@ -17,6 +18,7 @@ use std::sync::{Arc, Mutex};
 use lanternway_files::checked;
 use lanternway_files::config::FileError;
 use lanternway_format::{Document, DocumentId, Network, Period, Trust, UnverifiedDocument};
+use lanternway_protocol::Evidence;
 
 use crate::{MAX_VOTES_BYTES, locked};
 pub use catalog::Catalog;
@@ -26,6 +28,9 @@ use record::{Link, Record};
 
 /// One each for the newest, a walk along the chain, the index and a reader. Each takes megabytes.
 const LISTS_AT_HAND: usize = 4;
+/// A file waits for others to share its parity only while its list is among so many of the newest, so that the
+/// authorities can still replace it. The rest of their time is slack.
+const WAITING_LISTS: usize = Evidence::KEPT_LISTS * 3 / 4;
 const VOTES_ZSTD_LEVEL: i32 = 9;
 
 /// The lists, annexes and votes in a folder.
@@ -39,6 +44,8 @@ pub struct Store {
     turn: Mutex<()>,
     /// Those on which a file was found unreadable since they were last checked.
     harmed: Mutex<BTreeSet<Shelf>>,
+    /// Those that have got a file since then which is too old to wait for its parity.
+    bare: Mutex<BTreeSet<Shelf>>,
     /// A reader has none, and changes nothing.
     lock: Option<File>,
 }
@@ -69,6 +76,7 @@ impl Store {
             at_hand: Mutex::default(),
             turn: Mutex::default(),
             harmed: Mutex::default(),
+            bare: Mutex::default(),
             lock,
         };
         let mut found = BTreeSet::new();
@@ -80,6 +88,16 @@ impl Store {
             found.extend(store.files(shelf)?.iter().filter_map(identify));
         }
         store.edit(|records| *records = found);
+        // A file that is gone shows only by what is lacking, and parity may have it.
+        let catalog = store.catalog();
+        let parents = catalog.lists().filter_map(|list| catalog.parent(list));
+        let lacking = (catalog
+            .records
+            .iter()
+            .map(|record| record.list())
+            .chain(parents))
+        .filter(|list| !catalog.holds(*list) && !store.network.is_void(list.period));
+        locked(&store.harmed).extend(lacking.map(|list| Shelf::of(list.period)));
         Ok(store)
     }
 
@@ -146,11 +164,16 @@ impl Store {
     /// Mends a shelf on which damage has shown, or writes one of the further deltas and snapshots that keep reads
     /// short and damage small. Returns whether there was anything to do.
     pub fn reinforce(&self) -> Result<bool, FileError> {
+        self.reinforce_while(|| false)
+    }
+
+    /// The same, for a caller that can tell whether older lists are still coming in.
+    pub fn reinforce_while(&self, is_filling: impl Fn() -> bool) -> Result<bool, FileError> {
         let harmed = locked(&self.harmed).pop_last();
         if let Some(shelf) = harmed {
             return self.check(shelf).map(|()| true);
         }
-        let Some(link) = self.catalog().lacking_links().next() else {
+        let Some(link) = self.catalog().lacking_links(is_filling()).next() else {
             return Ok(false);
         };
         // If either can't be rebuilt it has left the catalog, and other links are lacking.
@@ -164,8 +187,10 @@ impl Store {
         Ok(true)
     }
 
-    /// Checks and mends one shelf. Successive `round`s go through all of them.
+    /// Checks and mends one shelf, and any that has just got old files. Successive `round`s go through all of them.
     pub fn scrub(&self, round: usize) -> Result<(), FileError> {
+        let bare = locked(&self.bare).clone();
+        bare.into_iter().try_for_each(|shelf| self.check(shelf))?;
         let mut shelves = self.shelves_on_disk()?;
         shelves.extend(self.catalog().records.iter().map(|record| record.shelf()));
         // Every other round goes to the newest two, since the authorities can still replace what they have.
@@ -189,8 +214,12 @@ impl Store {
         let read = (self.files(shelf)?.into_iter()).filter_map(|path| self.read_file(shelf, &path));
         let mut sound = Files::from_iter(read.map(|(record, it)| (record, Content::of(&it))));
         locked(&self.harmed).remove(&shelf);
-        let is_growing = (self.catalog().newest()).is_some_and(|it| Shelf::of(it.period) == shelf);
-        let mended = parity::mend_and_cover(&self.shelves, shelf, &mut sound, is_growing);
+        let catalog = self.catalog();
+        let may_wait = |record| may_wait(&catalog, record);
+        let mended = parity::mend_and_cover(&self.shelves, shelf, &mut sound, may_wait);
+        if mended.is_ok() {
+            locked(&self.bare).remove(&shelf);
+        }
         self.edit(|records| {
             records.retain(|record| record.shelf() != shelf);
             records.extend(sound.into_keys());
@@ -262,6 +291,9 @@ impl Store {
         assert!(self.lock.is_some(), "a reader writes nothing");
         record.write(&self.shelves, payload)?;
         self.edit(|records| records.extend([record]));
+        if !may_wait(&self.catalog(), record) {
+            locked(&self.bare).insert(record.shelf());
+        }
         Ok(())
     }
 
@@ -316,6 +348,13 @@ impl Store {
         paths.retain(|path| Record::may_be_at(path));
         Ok(paths)
     }
+}
+
+/// Whether a file may wait for others to share its parity.
+fn may_wait(catalog: &Catalog, record: Record) -> bool {
+    let too_old = catalog.chain().iter().nth_back(WAITING_LISTS);
+    (catalog.newest()).is_some_and(|it| Shelf::of(it.period) == record.shelf())
+        && too_old.is_none_or(|it| record.list().period > it.period)
 }
 
 fn apply(

@@ -1,4 +1,4 @@
-//! Parity files, each of which can make any one of some other files again. `docs/formats/archive.md` specifies them.
+//! Parity for groups of files, from which any two of a group can be made again. `docs/formats/archive.md` specifies them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -6,14 +6,15 @@ use std::path::Path;
 use lanternway_files::checked;
 use lanternway_files::config::FileError;
 use lanternway_format::{Digest, binary};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::record::{MAX_FILE_BYTES, Record, Shelf};
+use super::recovery::Recovery;
 
 /// So many files are about 30 periods', so votes get their parity before the authorities drop them. See
 /// `journal/parity-for-the-archive.md`.
 const MEMBERS: usize = 64;
-const KIND: &str = "parity";
 
 /// One file's content. A list that is fetched again may come with other signatures, so a name isn't enough.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -25,11 +26,24 @@ pub struct Content {
 /// Files of one shelf.
 pub type Files = BTreeMap<Record, Content>;
 
-#[derive(Serialize, Deserialize)]
-struct Parity {
-    members: Vec<(Record, Content)>,
-    sum: Vec<u8>,
+type Members = [(Record, Content)];
+
+/// A way to make up for lost payloads. Each group has a file of each, so that the loss of one of these is covered too.
+pub trait Code: Serialize + DeserializeOwned {
+    /// How its files' names end.
+    const KIND: &str;
+    /// How many payloads it makes up for.
+    const LOSSES: usize;
+
+    fn of(payloads: &[Vec<u8>]) -> Self;
+
+    /// The payloads that are `None`, in order, perhaps with zeros after them.
+    fn restore(&self, payloads: &[Option<Vec<u8>>]) -> Option<Vec<Vec<u8>>>;
 }
+
+/// The exclusive or of the payloads.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Sum(Vec<u8>);
 
 impl Content {
     pub fn of(payload: &[u8]) -> Self {
@@ -39,72 +53,123 @@ impl Content {
 }
 
 /// Makes again what a shelf has lost, and adds it to the `sound` files. Then it gives parity to those that lack it,
-/// but for the last few of a shelf that `is_growing`.
+/// but for the last few, if they all `may_wait`.
 pub fn mend_and_cover(
     shelves: &Path,
     shelf: Shelf,
     sound: &mut Files,
-    is_growing: bool,
+    may_wait: impl Fn(Record) -> bool,
 ) -> Result<(), FileError> {
-    let (folder, mut covered) = (shelf.path(shelves), BTreeSet::new());
-    let mut paths = super::paths_in(&folder)?;
-    paths.retain(|path| path.extension().is_some_and(|kind| kind == KIND));
-    for parity in paths.iter().filter_map(|path| Parity::read(path)) {
-        if parity.mend(shelves, sound)? {
-            covered.extend(parity.members.iter().map(|(record, _)| *record));
+    let folder = shelf.path(shelves);
+    // Groups may overlap, so each file that comes back may bring back others.
+    let (by_sum, by_recovery) = loop {
+        let before = sound.len();
+        let by_sum = mend_all::<Sum>(shelves, &folder, sound)?;
+        let by_recovery = mend_all::<Recovery>(shelves, &folder, sound)?;
+        if sound.len() == before {
+            break (by_sum, by_recovery);
+        }
+    };
+    cover::<Sum>(shelves, &folder, sound, &by_sum, &may_wait)?;
+    cover::<Recovery>(shelves, &folder, sound, &by_recovery, &may_wait)
+}
+
+/// Returns the members of the groups that are whole.
+fn mend_all<C: Code>(
+    shelves: &Path,
+    folder: &Path,
+    sound: &mut Files,
+) -> Result<BTreeSet<Record>, FileError> {
+    let (mut paths, mut covered) = (super::paths_in(folder)?, BTreeSet::new());
+    paths.retain(|path| path.extension().is_some_and(|kind| kind == C::KIND));
+    for (members, code) in paths.iter().filter_map(|path| read::<C>(path)) {
+        mend(shelves, &members, &code, sound)?;
+        if members.iter().all(|member| is_sound(sound, member)) {
+            covered.extend(members.iter().map(|(record, _)| *record));
         }
     }
+    Ok(covered)
+}
+
+fn cover<C: Code>(
+    shelves: &Path,
+    folder: &Path,
+    sound: &Files,
+    covered: &BTreeSet<Record>,
+    may_wait: impl Fn(Record) -> bool,
+) -> Result<(), FileError> {
     let mut bare = Vec::from_iter(sound.clone());
     bare.retain(|(record, _)| !covered.contains(record));
     bare.sort_by_key(|(record, _)| record.list());
-    for members in (bare.chunks(MEMBERS)).filter(|it| it.len() == MEMBERS || !is_growing) {
-        let parity = Parity {
-            members: members.into(),
-            sum: add(Vec::new(), shelves, members)?,
-        };
-        let path = folder.join(format!("{}.{KIND}", Digest::of_value(&members)));
-        checked::write(&path, &binary::encode(&parity))?;
+    let is_due = |it: &&Members| it.len() == MEMBERS || !it.iter().all(|(it, _)| may_wait(*it));
+    for members in bare.chunks(MEMBERS).filter(is_due) {
+        let payloads: Result<Vec<_>, _> = members.iter().map(|it| payload(shelves, it)).collect();
+        let path = folder.join(format!("{}.{}", Digest::of_value(&members), C::KIND));
+        checked::write(&path, &binary::encode(&(members, C::of(&payloads?))))?;
     }
     Ok(())
 }
 
-impl Parity {
-    fn read(path: &Path) -> Option<Self> {
-        let content = checked::read(path, MAX_FILE_BYTES);
-        let content = content.inspect_err(|error| tracing::error!("{error}"));
-        binary::decode(&content.ok()?).ok()
-    }
+fn read<C: Code>(path: &Path) -> Option<(Vec<(Record, Content)>, C)> {
+    let content = checked::read(path, MAX_FILE_BYTES);
+    let content = content.inspect_err(|error| tracing::error!("{error}"));
+    binary::decode(&content.ok()?).ok()
+}
 
-    /// Makes a member again, if it is the only one lost. Returns whether all are sound now.
-    fn mend(&self, shelves: &Path, sound: &mut Files) -> Result<bool, FileError> {
-        let (kept, lost): (Vec<_>, Vec<_>) = (self.members.iter().copied())
-            .partition(|(record, content)| sound.get(record) == Some(content));
-        if let [(record, content)] = lost[..]
-            && !sound.contains_key(&record)
-        {
-            let mut payload = add(self.sum.clone(), shelves, &kept)?;
-            payload.truncate(content.bytes);
+/// Makes the missing members again, if it can. One that has come back with other bytes stays, and is of no use here.
+fn mend<C: Code>(
+    shelves: &Path,
+    members: &Members,
+    code: &C,
+    sound: &mut Files,
+) -> Result<(), FileError> {
+    let lost = Vec::from_iter(members.iter().filter(|member| !is_sound(sound, member)));
+    if lost.len() > C::LOSSES || lost.iter().all(|(record, _)| sound.contains_key(record)) {
+        return Ok(());
+    }
+    let kept = |member| is_sound(sound, member).then(|| payload(shelves, member));
+    let payloads: Result<Vec<_>, _> = members.iter().map(|it| kept(it).transpose()).collect();
+    let restored = code.restore(&payloads?).unwrap_or_default();
+    for (&(record, content), mut payload) in lost.into_iter().zip(restored) {
+        payload.truncate(content.bytes);
+        if !sound.contains_key(&record) && Content::of(&payload) == content {
             record.write(shelves, &payload)?;
             sound.insert(record, content);
             tracing::warn!("{} is made again", record.path(shelves).display());
-            return Ok(true);
         }
-        Ok(lost.is_empty())
+    }
+    Ok(())
+}
+
+fn is_sound(sound: &Files, (record, content): &(Record, Content)) -> bool {
+    sound.get(record) == Some(content)
+}
+
+fn payload(shelves: &Path, (record, content): &(Record, Content)) -> Result<Vec<u8>, FileError> {
+    let path = record.path(shelves);
+    let read = Record::read(shelves, &path)?.filter(|(_, it)| Content::of(it) == *content);
+    let (_, payload) = read.ok_or_else(|| FileError::new(&path, "it has just changed"))?;
+    Ok(payload)
+}
+
+impl Sum {
+    fn add(mut self, payload: &[u8]) -> Self {
+        self.0.resize(self.0.len().max(payload.len()), 0);
+        (self.0.iter_mut().zip(payload)).for_each(|(sum, byte)| *sum ^= byte);
+        self
     }
 }
 
-/// The exclusive or of `sum` and these files' payloads.
-fn add(
-    mut sum: Vec<u8>,
-    shelves: &Path,
-    files: &[(Record, Content)],
-) -> Result<Vec<u8>, FileError> {
-    for (record, content) in files {
-        let path = record.path(shelves);
-        let read = Record::read(shelves, &path)?.filter(|(_, it)| Content::of(it) == *content);
-        let (_, payload) = read.ok_or_else(|| FileError::new(&path, "it has just changed"))?;
-        sum.resize(sum.len().max(payload.len()), 0);
-        (sum.iter_mut().zip(payload)).for_each(|(sum, byte)| *sum ^= byte);
+impl Code for Sum {
+    const KIND: &str = "parity";
+    const LOSSES: usize = 1;
+
+    fn of(payloads: &[Vec<u8>]) -> Self {
+        payloads.iter().fold(Self::default(), |sum, it| sum.add(it))
     }
-    Ok(sum)
+
+    fn restore(&self, payloads: &[Option<Vec<u8>>]) -> Option<Vec<Vec<u8>>> {
+        let kept = payloads.iter().flatten();
+        Some(vec![kept.fold(self.clone(), |sum, it| sum.add(it)).0])
+    }
 }

@@ -243,3 +243,13 @@ fn a_page_searches_100_000_former_relays_and_the_next_goes_on_from_there() {
         (1, 1, None)
     );
 }
+
+#[test]
+fn an_index_that_the_system_cannot_read_is_made_again() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(1..5));
+    add_all(&store, &chain);
+    // Like a bad sector, a link to itself gives a system error at each try.
+    std::os::unix::fs::symlink("index.redb", scene.folder.path().join("index.redb")).unwrap();
+    assert_tells(&index(&scene, &store), &chain);
+}

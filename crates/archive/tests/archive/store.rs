@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanternway_archive::Store;
 use lanternway_files::checked;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Network, Period, Timestamp, VoidPeriods};
+use lanternway_format::{Digest, Document, Network, Period, Timestamp, VoidPeriods};
 
 use crate::{Scene, add_all};
 
@@ -125,7 +125,10 @@ fn parity_makes_any_one_file_again_with_no_servers_help() {
     };
     assert!(is_mended(&chain[6]));
 
-    // Two at once are lost, and the rest get new parity. So they do when one has come back with other bytes.
+    // Three at once are lost, and the rest get new parity. So they do when one has come back with other bytes.
+    harm(&chain[7], "votes");
+    assert!(is_mended(&chain[8]) && is_mended(&chain[7]));
+    harm(&chain[6], "votes");
     harm(&chain[7], "votes");
     assert!(!is_mended(&chain[8]) && is_mended(&chain[9]));
     store.add_votes(chain[10].id(), b"other bytes").unwrap();
@@ -213,4 +216,57 @@ fn a_folder_of_format_1_opens() {
         store.votes(store.catalog().newest().unwrap()).unwrap(),
         b"votes"
     );
+}
+
+#[test]
+fn any_two_files_of_a_group_come_back_together() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(510..=512));
+    add_all(&store, &chain);
+    let noise = (0..5000).flat_map(|it| Digest::of_value(&it).0);
+    store
+        .add_votes(chain[0].id(), &Vec::from_iter(noise))
+        .unwrap();
+    store.scrub(2).unwrap();
+    let mut files = scene.files();
+    files.retain(|file| file.parent().unwrap().ends_with("0"));
+    for (place, one) in files.iter().enumerate() {
+        for other in &files[..place] {
+            let read = || [one, other].map(|file| fs::read(file).ok());
+            let sound = read();
+            fs::remove_file(one).unwrap();
+            fs::remove_file(other).unwrap();
+            store.scrub(2).unwrap();
+            assert!(read() == sound, "{one:?} and {other:?}");
+        }
+    }
+}
+
+#[test]
+fn old_votes_that_come_late_get_parity_at_the_next_scrub() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(511..560));
+    add_all(&store, &chain);
+    let old = chain[1].id();
+    store.add_votes(old, b"votes").unwrap();
+    // It is the other shelf's turn.
+    store.scrub(2).unwrap();
+    let is_votes = |file: &PathBuf| file.extension().unwrap() == "votes";
+    fs::remove_file(scene.files().into_iter().find(is_votes).unwrap()).unwrap();
+    store.scrub(0).unwrap();
+    assert_eq!(store.votes(old).unwrap(), b"votes");
+}
+
+#[test]
+fn a_start_makes_again_a_list_that_was_deleted_from_an_old_shelf() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(505..=512));
+    add_all(&store, &chain);
+    store.scrub(2).unwrap();
+    drop(store);
+    let is_it = |file: &PathBuf| file.to_str().unwrap().contains("/509-");
+    fs::remove_file(scene.files().into_iter().find(is_it).unwrap()).unwrap();
+    let store = scene.open();
+    add_all(&store, []);
+    assert_eq!(lost(&store, &chain), 0);
 }

@@ -5,6 +5,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Network, Period, Trust, binary};
 use lanternway_protocol::{Evidence, StartError, Stored, reserve_void_evidence};
 use lanternway_server::Archive;
+use tokio::time::timeout;
 
 use super::Merged;
 use crate::state::State;
@@ -19,8 +21,8 @@ use crate::state::State;
 /// The most evidence that is kept, in all, and so the most for one period.
 pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 
-/// Two days, at hourly periods.
-const KEPT_PERIODS: usize = 48;
+/// Evidence is saved when its document comes, so that the write delays no signature, or else after so long.
+const LONGEST_UNSAVED: Duration = Duration::from_secs(1);
 
 pub struct EvidenceFolder {
     folder: PathBuf,
@@ -39,10 +41,10 @@ impl EvidenceFolder {
         })
     }
 
-    /// Saves the evidence for each new document. Blocks its thread while it writes.
+    /// Saves the evidence for each document that is signed or published. Blocks its thread while it writes.
     pub async fn save_each(self: Arc<Self>, state: Arc<State>) {
         let mut list = state.list.subscribe();
-        while list.changed().await.is_ok() {
+        while let Ok(Ok(())) | Err(_) = timeout(LONGEST_UNSAVED, list.changed()).await {
             let unsaved = state.record().unsaved_evidence.clone();
             for (period, evidence) in unsaved {
                 let saved = self.save(period, &binary::seal(&evidence));
@@ -131,7 +133,7 @@ impl EvidenceFolder {
         let mut total_bytes = 0;
         for (newer, (period, bytes)) in sizes.into_iter().rev().enumerate() {
             total_bytes += bytes;
-            if newer >= KEPT_PERIODS || total_bytes > MAX_EVIDENCE_BYTES as u64 {
+            if newer >= Evidence::KEPT_LISTS || total_bytes > MAX_EVIDENCE_BYTES as u64 {
                 fs::remove_file(self.path(period))?;
             }
         }

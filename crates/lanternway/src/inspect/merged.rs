@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use lanternway_authority::monitoring::Merged;
-use lanternway_format::{Document, Period, Trust, UnverifiedDocument, Word, binary};
+use lanternway_format::{Document, Period, Trust, UnverifiedDocument, Word};
 use lanternway_merge::{Merges, Version};
 use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
@@ -76,7 +76,7 @@ impl Audited {
         check: fn(&Evidence, &Trust, Option<&UnverifiedDocument>) -> Result<T, EvidenceError>,
     ) -> anyhow::Result<T> {
         let check = |bytes: &[u8]| {
-            let evidence: Evidence = binary::open(bytes).context("the evidence can't be read")?;
+            let evidence = Evidence::decode(bytes).context("the evidence can't be read")?;
             let checked = check(&evidence, &self.trust, self.parent.as_deref())?;
             // Any other quorum of true votes would merge differently, through no fault of the document.
             ensure!(

@@ -1,5 +1,7 @@
 //! `lanternway archive`.
 
+mod following;
+
 use std::fs::{self, File};
 use std::path::Path;
 

@@ -50,6 +50,9 @@ impl Round {
                 digest: id.digest,
                 endorsement: signature.endorsement,
             });
+            // Others may finish the document after this round has closed, and we may never see it.
+            self.keep_evidence(effects, id.digest);
+            self.evidence.report(effects, id.digest);
         }
     }
 

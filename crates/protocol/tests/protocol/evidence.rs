@@ -122,3 +122,42 @@ fn a_certificate_proves_an_upload_for_two_handovers() {
         assert_eq!(entries, is_honoured.then_some(1).ok_or(missing));
     }
 }
+
+#[test]
+fn a_signer_gives_the_evidence_though_the_document_never_reaches_it() {
+    let mut rig = Rig::voting();
+    let document = rig.hear_good_proposal();
+    rig.hear(1, rig.decided(document.digest())).unwrap();
+    assert_eq!(
+        find!(rig.events(), Event::Evidence(given) => given.votes_digest()),
+        Some(document.unverified_body().votes)
+    );
+}
+
+#[test]
+fn evidence_with_more_items_than_any_can_have_is_refused_while_it_is_decoded() {
+    use lanternway_format::binary::{BinaryError, seal};
+
+    let true_one = evidence(&Rig::voting());
+    let decode = |edit: fn(&mut Evidence)| {
+        let mut evidence = true_one.clone();
+        edit(&mut evidence);
+        Evidence::decode(&seal(&evidence))
+    };
+    assert_eq!(decode(|_| {}).as_ref(), Ok(&true_one));
+    let impossible: [fn(&mut Evidence); 3] = [
+        |it| it.votes = vec![it.votes[0].clone(); 33],
+        |it| it.certificates[0].batch.descriptors.resize(3, "".into()),
+        |it| it.certificates[0].acceptances.clear(),
+    ];
+    for edit in impossible {
+        assert_eq!(decode(edit), Err(BinaryError::Content));
+    }
+    let cut_short = decode(|it| {
+        it.certificates[0]
+            .batch
+            .descriptors
+            .resize(1 << 20, "".into())
+    });
+    assert!(matches!(cut_short, Err(BinaryError::Malformed(_))));
+}

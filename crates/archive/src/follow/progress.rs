@@ -1,0 +1,180 @@
+//! What the tasks of all sources know together: what is wanted, who has been asked for it, and what they said.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_format::{Period, Trust};
+use lanternway_net::{Backoff, Endpoint, system_time};
+use lanternway_server::HISTORY_DOCUMENTS;
+use tokio::time::Instant;
+
+use super::wants::{Gap, Want, gaps};
+use crate::Catalog;
+
+pub struct Progress {
+    /// What a client knows that holds the store's newest list.
+    pub trust: Trust,
+    /// The servers that the operator has named.
+    named: Vec<Endpoint>,
+    tick: Duration,
+    catalog: Arc<Catalog>,
+    /// Those of `catalog`.
+    gaps: Vec<Gap>,
+    searches: HashMap<Want, Search>,
+    /// The period of each source's newest list, whose signatures are good.
+    offered: HashMap<Endpoint, Period>,
+}
+
+struct Search {
+    /// Until then one source has it to itself, so that it isn't downloaded from all at once.
+    head_start: Instant,
+    misses: HashMap<Endpoint, Miss>,
+}
+
+/// A source's last answer, which brought nothing.
+struct Miss {
+    at: Instant,
+    /// How often in a row it has said that it doesn't have it. After a failure this is 0.
+    denials: u32,
+}
+
+impl Progress {
+    pub fn new(trust: Trust, named: Vec<Endpoint>, tick: Duration) -> Self {
+        Self {
+            trust,
+            named,
+            tick,
+            catalog: Arc::default(),
+            gaps: Vec::new(),
+            searches: HashMap::new(),
+            offered: HashMap::new(),
+        }
+    }
+
+    /// Takes note of what the store has now.
+    pub fn follow(&mut self, catalog: Arc<Catalog>) {
+        if !Arc::ptr_eq(&self.catalog, &catalog) {
+            self.gaps = gaps(&catalog, self.trust.network());
+            self.searches.retain(|want, _| !want.is_met(&catalog));
+            self.catalog = catalog;
+        }
+    }
+
+    /// The sitting authorities, the fallbacks, and the named servers.
+    pub fn sources(&self) -> BTreeSet<Endpoint> {
+        let fallbacks = self.trust.network().fallbacks().iter();
+        (self.authorities())
+            .chain(fallbacks.filter_map(|url| url.parse().ok()))
+            .chain(self.named.iter().cloned())
+            .collect()
+    }
+
+    /// What to ask a source for now, in order.
+    pub fn due(&self, source: &Endpoint, now: Instant) -> Vec<Gap> {
+        let is_due = |gap: &Gap| {
+            let miss = self.miss(gap.want, source);
+            miss.is_none_or(|miss| miss.at + self.pause(*gap, source, miss.denials) <= now)
+        };
+        let mut due = Vec::from_iter(self.gaps.iter().copied().filter(is_due));
+        // Expired ones take turns, so that one at which the source always fails hides no other.
+        let expiring = due.partition_point(|gap| gap.lists_left.is_some());
+        due[expiring..].sort_by_cached_key(|gap| self.miss(gap.want, source).map(|it| it.at));
+        due
+    }
+
+    /// Whether a source may be asked now. Only the first gets a head start, so slow ones can't take turns at it.
+    pub fn begin(&mut self, want: Want, now: Instant) -> bool {
+        if want.is_met(&self.catalog) {
+            return false;
+        }
+        if let Some(search) = self.searches.get(&want) {
+            return search.head_start <= now;
+        }
+        let (head_start, misses) = (now + self.tick / 4, HashMap::new());
+        self.searches.insert(want, Search { head_start, misses });
+        true
+    }
+
+    /// Notes that a source has denied having it, or else has failed.
+    pub fn note_miss(&mut self, want: Want, source: &Endpoint, is_denial: bool, at: Instant) {
+        let before = self.miss(want, source).map_or(0, |miss| miss.denials);
+        let denials = if is_denial { before + 1 } else { 0 };
+        if let Some(search) = self.searches.get_mut(&want) {
+            search.misses.insert(source.clone(), Miss { at, denials });
+        }
+    }
+
+    /// Whether the search has ended without it: every source was asked, and a quorum of the authorities and all named
+    /// servers have denied having it. The others may be down for good.
+    pub fn is_out_of_reach(&self, want: Want) -> bool {
+        let denies = |source: &Endpoint| self.miss(want, source).is_some_and(|it| it.denials > 0);
+        (self.sources().iter()).all(|source| self.miss(want, source).is_some())
+            && self.named.iter().all(denies)
+            && self.authorities().filter(denies).count() >= self.trust.committee().quorum()
+    }
+
+    /// The lists, and the votes that authorities should still have, for which it is searching. The most urgent come
+    /// first. The newest list's votes have until the next list.
+    pub fn overdue(&self) -> impl Iterator<Item = Want> {
+        let counts = |gap: &&Gap| match gap.want {
+            Want::VotesOf(list) => gap.lists_left.is_some() && Some(list) != self.catalog.newest(),
+            Want::ParentOf(_) => true,
+            Want::Skipped(_) => false,
+        };
+        (self.gaps.iter().filter(counts).map(|gap| gap.want))
+            .filter(|it| !self.is_out_of_reach(*it))
+    }
+
+    pub fn note_offer(&mut self, source: &Endpoint, period: Period) {
+        self.offered.insert(source.clone(), period);
+    }
+
+    /// The latest period whose list may exist. If more authorities than can be liars offer a later one than the clock
+    /// allows, it is the clock that is wrong.
+    pub fn present(&self) -> Period {
+        let mut offers = Vec::from_iter(self.authorities().filter_map(|it| self.offered.get(&it)));
+        offers.sort();
+        let witnessed = offers.into_iter().nth_back(self.trust.committee().liars());
+        (self.latest_by_clock()).max(witnessed.copied().unwrap_or_default())
+    }
+
+    /// The period of a signed list that can't exist yet, if the clock is right.
+    pub fn ahead_of_clock(&self) -> Option<Period> {
+        let held = self.catalog.newest().map(|list| list.period);
+        let latest = self.offered.values().copied().chain(held).max();
+        latest.filter(|period| *period > self.latest_by_clock())
+    }
+
+    fn latest_by_clock(&self) -> Period {
+        let schedule = self.trust.network().schedule();
+        schedule.round_at(system_time()).next()
+    }
+
+    /// A failure says nothing about what a source has, so only denials lengthen the pause. Nothing is ever given up,
+    /// since a backup may be put back.
+    fn pause(&self, gap: Gap, source: &Endpoint, denials: u32) -> Duration {
+        let period = self.trust.network().schedule().length;
+        let longest = period * HISTORY_DOCUMENTS as u32;
+        let backoff = match gap.lists_left {
+            Some(_) => Backoff::new(self.tick, period),
+            // Another archive may still be fetching it.
+            None if self.named.contains(source) => Backoff::new(self.tick, longest),
+            // The network's own servers never fetch what has expired.
+            None => Backoff::new(longest, longest),
+        };
+        (denials.checked_sub(1)).map_or(Duration::ZERO, |more| backoff.after(more).current())
+    }
+
+    fn miss(&self, want: Want, source: &Endpoint) -> Option<&Miss> {
+        self.searches.get(&want)?.misses.get(source)
+    }
+
+    fn authorities(&self) -> impl Iterator<Item = Endpoint> {
+        let members = self.trust.committee().members().iter();
+        members.filter_map(|member| member.url.parse().ok())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,91 @@
+//! What the store lacks behind its newest list, and how soon the authorities will drop it.
+
+use std::fmt;
+
+use lanternway_format::{DocumentId, Network, Period};
+use lanternway_protocol::Evidence;
+use lanternway_server::HISTORY_DOCUMENTS;
+
+use crate::Catalog;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Want {
+    VotesOf(DocumentId),
+    ParentOf(DocumentId),
+    /// The chain has no list of this period, but one may have been passed over.
+    Skipped(Period),
+}
+
+/// A want at one moment.
+#[derive(Clone, Copy)]
+pub struct Gap {
+    pub want: Want,
+    /// After how many more lists the authorities drop it. `None` if they should have done so by now.
+    pub lists_left: Option<usize>,
+}
+
+impl Want {
+    pub fn period(self) -> Period {
+        match self {
+            Self::VotesOf(list) | Self::ParentOf(list) => list.period,
+            Self::Skipped(period) => period,
+        }
+    }
+
+    pub fn is_met(self, catalog: &Catalog) -> bool {
+        match self {
+            Self::VotesOf(list) => catalog.has_votes(list),
+            Self::ParentOf(list) => !catalog.lacks_parent(list),
+            Self::Skipped(period) => !catalog.of_period(period).is_empty(),
+        }
+    }
+
+    fn lists_left(self, catalog: &Catalog) -> Option<usize> {
+        let chain = catalog.chain();
+        let later = chain.len() - chain.partition_point(|it| it.period <= self.period());
+        let left = |kept: usize| kept.checked_sub(later + 1);
+        match self {
+            Self::VotesOf(_) => left(Evidence::KEPT_LISTS),
+            // Older votes wait behind it, and nothing says how old they are.
+            Self::ParentOf(_) if later < Evidence::KEPT_LISTS => Some(0),
+            Self::ParentOf(_) | Self::Skipped(_) => left(HISTORY_DOCUMENTS),
+        }
+    }
+}
+
+impl fmt::Display for Want {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = match self {
+            Self::VotesOf(_) => "votes of",
+            Self::ParentOf(_) => "lists before",
+            Self::Skipped(_) => "list of",
+        };
+        write!(f, "the {what} period {}", self.period())
+    }
+}
+
+/// Those that expire first come first. Those that have expired follow, the newest first.
+pub fn gaps(catalog: &Catalog, network: &Network) -> Vec<Gap> {
+    // Votes are differences from the parent, so nothing can be made of them without it.
+    let of_list = |list| match catalog.lacks_parent(list) {
+        true => Want::ParentOf(list),
+        false => Want::VotesOf(list),
+    };
+    let skipped_by = |list: &DocumentId| {
+        let after_parent = catalog.parent(*list).map_or(1, |it| it.period.next().0);
+        let periods = after_parent..list.period.0;
+        // An outage may be very long. Lists are signed around its ends, and in between there is no quorum.
+        let late = (periods.end.saturating_sub(HISTORY_DOCUMENTS as u64)).max(periods.start);
+        let early = (periods.start..late).take(HISTORY_DOCUMENTS);
+        (late..periods.end).rev().chain(early).map(Period)
+    };
+    let skipped = catalog.chain().iter().rev().flat_map(skipped_by);
+    let skipped = skipped.filter(|period| !network.is_void(*period));
+    let wants = (catalog.lists().rev().map(of_list)).chain(skipped.map(Want::Skipped));
+    let mut gaps = Vec::from_iter(wants.filter(|it| !it.is_met(catalog)).map(|want| Gap {
+        want,
+        lists_left: want.lists_left(catalog),
+    }));
+    gaps.sort_by_key(|gap| gap.lists_left.unwrap_or(usize::MAX));
+    gaps
+}

@@ -1,0 +1,157 @@
+//! How an archive fills its gaps, from servers with fixed replies.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Document, Period, Timestamp};
+use lanternway_net::{http, system_time};
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::Running;
+use crate::net::{await_some, request};
+use crate::stand_in::StandIn;
+
+const PERIOD: Duration = Duration::from_secs(20);
+
+struct Scene {
+    net: TestNetwork,
+    authorities: [StandIn; 9],
+    folder: TempDir,
+}
+
+impl Scene {
+    fn new(genesis: Timestamp, fallbacks: Vec<String>) -> Self {
+        let authorities = [(); 9].map(|()| StandIn::start(1, 404));
+        let net = TestNetwork::with(genesis, PERIOD, |file| {
+            file.fallbacks = fallbacks;
+            for (member, server) in file.authorities.iter_mut().zip(&authorities) {
+                member.url = server.url.clone();
+            }
+        });
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(
+            folder.path().join("network.toml"),
+            net.network.file().to_toml(),
+        )
+        .unwrap();
+        Self {
+            net,
+            authorities,
+            folder,
+        }
+    }
+
+    /// The authorities serve only the last of these lists.
+    fn publish(&self, periods: impl Iterator<Item = u64>) -> Vec<Document> {
+        let mut chain = Vec::new();
+        for period in periods {
+            chain.push(
+                self.net
+                    .sign(self.net.body(Period(period), chain.last(), Vec::new())),
+            );
+        }
+        for server in &self.authorities {
+            server.serve_newest(chain.last().unwrap());
+        }
+        chain
+    }
+
+    fn serve_as_parent(&self, list: &Document) {
+        let path = format!("/v1/before/{}", list.period().next());
+        self.authorities[4].serve(&path, lanternway_codec::encode(None, list));
+    }
+
+    fn start(&self, options: &str) -> Running {
+        Running::start(self.folder.path(), &format!("--dir archive {options}"))
+    }
+}
+
+/// It takes connections, and says nothing.
+fn silent_server() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+#[test]
+fn silent_fallbacks_hold_up_no_list_and_lists_that_come_backwards_get_no_snapshots() {
+    let (_listeners, silent): (Vec<_>, _) = (0..60).map(|_| silent_server()).unzip();
+    let scene = Scene::new(system_time() - PERIOD * 30, silent);
+    (scene.publish(1..=30).iter()).for_each(|list| scene.serve_as_parent(list));
+    let archive = scene.start("");
+    archive.await_json("/v1/archive", |it| it["lists"] == 30);
+    let files = fs::read_dir(scene.folder.path().join("archive/lists/0")).unwrap();
+    let is_snapshot = |file: &fs::DirEntry| file.path().extension().unwrap() == "snapshot";
+    assert!(files.flatten().filter(is_snapshot).count() <= 3);
+}
+
+#[test]
+fn answers_are_incomplete_and_health_fails_until_the_search_for_older_lists_has_ended() {
+    let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
+    scene.publish(1..=3);
+    let (_listener, silent) = silent_server();
+    let archive = scene.start(&format!("--also-from {silent}"));
+    assert_eq!(
+        archive.await_json("/v1/relays", |it| it["period"] == 3)["complete"],
+        false
+    );
+    assert!(
+        archive
+            .get("/health")
+            .1
+            .contains("lacks the lists before period 3")
+    );
+    drop(archive);
+
+    let archive = scene.start("");
+    archive.await_json("/v1/relays", |it| it["complete"] == true);
+    assert_eq!(archive.get("/health").0, 200);
+}
+
+#[test]
+fn an_archive_whose_clock_is_a_month_behind_keeps_lists_and_fails_health() {
+    let scene = Scene::new(system_time() + Duration::from_hours(30 * 24), Vec::new());
+    (scene.publish(1..=5).iter()).for_each(|list| scene.serve_as_parent(list));
+    let archive = scene.start("");
+    archive.await_json("/v1/archive", |it| it["lists"] == 5);
+    let (status, text) = archive.get("/health");
+    assert!(
+        status == 503 && text.contains("ahead of this machine's clock"),
+        "{text}"
+    );
+}
+
+#[test]
+fn a_final_list_that_a_new_chain_leaves_out_fails_health() {
+    let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
+    scene.serve_as_parent(&scene.publish(1..=2)[0]);
+    scene.start("").await_json("/v1/archive", |it| {
+        it["lists"] == 2 && it["problems"] == json!([])
+    });
+    let anew = lanternway_codec::encode(None, &scene.publish(3..=3)[0]);
+    scene.authorities[0].serve("/v1/next/1", anew);
+    let archive = scene.start("");
+    await_some("its complaint", || {
+        archive
+            .get("/health")
+            .1
+            .contains("period 1 was final")
+            .then_some(())
+    });
+}
+
+#[test]
+fn a_page_of_another_origin_may_read_a_refusal_and_its_headers() {
+    let scene = Scene::new(system_time(), Vec::new());
+    let archive = scene.start("");
+    let reply = request(&archive.url, http::get("/v1/document/9")).unwrap();
+    for name in [
+        "access-control-allow-origin",
+        "access-control-expose-headers",
+    ] {
+        assert_eq!(reply.headers()[name], "*");
+    }
+}
