@@ -17,7 +17,10 @@ pub use follow::{check_votes, get};
 pub use index::{Found, Index, MAX_CHANGES, MAX_RELAYS, Point, Query, Relay};
 pub use store::{Catalog, Store};
 
-const PERIOD_PREFIX: &str = "/v1/period/";
+/// Where an archive says what it holds.
+pub const SUMMARY_PATH: &str = "/v1/archive";
+/// The same for the period that follows this.
+pub const PERIOD_PREFIX: &str = "/v1/period/";
 /// The most that an authority serves for one period.
 const MAX_VOTES_BYTES: usize = 256 << 20;
 

@@ -20,6 +20,26 @@ impl Random {
         entries: Entries<'a>,
         key: &[u8],
     ) -> impl Iterator<Item = &'a LeanEntry> {
+        self.ranked(entries, key, false)
+    }
+
+    /// The same for any form of a `document`. If it has a map, the order of that decides between keys at one address,
+    /// even among the entries of the whole list.
+    pub fn responsible_in<'a, E>(
+        &self,
+        document: &Body<E>,
+        entries: Entries<'a>,
+        key: &[u8],
+    ) -> impl Iterator<Item = &'a LeanEntry> {
+        self.ranked(entries, key, document.proves_keys())
+    }
+
+    fn ranked<'a>(
+        &self,
+        entries: Entries<'a>,
+        key: &[u8],
+        in_map_order: bool,
+    ) -> impl Iterator<Item = &'a LeanEntry> {
         let label = b"lanternway responsible v1\n";
         let seed = Hash256::of_pieces([label, &self.value.0[..], key]);
         // A map has no ids, so a relay's place is its address. It isn't `Stable` in the first list that has it there,
@@ -33,14 +53,19 @@ impl Random {
             .filter(|(it, _)| is_stable(it));
         let mut ranked = Vec::from_iter(stable.filter_map(|(relay, index)| {
             let address = relay.address()?.to_string();
-            Some((Hash256::of_pieces([&seed.0, address.as_bytes()]).0, index))
+            let second = relay.ipv6.filter(|_| in_map_order);
+            Some((
+                Hash256::of_pieces([&seed.0, address.as_bytes()]).0,
+                second,
+                index,
+            ))
         }));
         // Keys that share an address get one place, or one lucky address would take them all.
-        ranked.sort_by_key(|(rank, _)| *rank);
-        ranked.dedup_by_key(|(rank, _)| *rank);
+        ranked.sort();
+        ranked.dedup_by_key(|(rank, ..)| *rank);
         ranked
             .into_iter()
-            .map(move |(_, index)| entries.lend(index as usize))
+            .map(move |(.., index)| entries.lend(index as usize))
     }
 }
 

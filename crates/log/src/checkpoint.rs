@@ -1,6 +1,7 @@
 //! The signed heads of <https://c2sp.org/tlog-checkpoint>.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use base64_simd::STANDARD as BASE64;
 use lanternway_format::{Digest, Hash256, Height, Log, Network, Period, PublicKey, SecretKey};
@@ -91,5 +92,11 @@ impl Origin {
         let id = signed_note::key_id(&self.0, &tagged(public.0));
         let key = BASE64.encode_to_string(tagged(either_half));
         format!("{}+{id:08x}+{key}", self.0)
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
     }
 }

@@ -101,7 +101,7 @@ impl StorageBackend for GuardedFile {
 
 #[cfg(test)]
 mod tests {
-    use redb::{Database, ReadableDatabase as _, TableDefinition};
+    use redb::{Database, ReadableDatabase as _, ReadableTable as _, TableDefinition};
 
     use super::*;
 
@@ -122,8 +122,8 @@ mod tests {
             let at = memchr::memmem::find(&std::fs::read(&path).unwrap(), b"heron").unwrap();
             let file = File::options().write(true).open(&path).unwrap();
             file.write_all_at(b"egret", at as u64).unwrap();
-            let found = database.begin_read()?.open_table(TABLE)?.get(0)?;
-            anyhow::Ok(found.unwrap().value().to_owned())
+            let table = database.begin_read()?.open_table(TABLE)?;
+            anyhow::Ok(table.get(0)?.unwrap().value().to_owned())
         };
         let unguarded = read_damaged("plain", |builder, path| builder.create(path).unwrap());
         assert_eq!(unguarded.unwrap(), "egret");

@@ -6,10 +6,10 @@ use lanternway_net::wire::{STYLE_PATH, document_path};
 use maud::{DOCTYPE, Markup, html};
 
 use super::plot::plot;
-use super::routes::{RELAYS_PATH, SUMMARY_PATH, find};
+use super::routes::{RELAYS_PATH, find};
 use super::summary::Summary;
 use crate::daemon::Shared;
-use crate::{Found, MAX_CHANGES, Query, Relay};
+use crate::{Found, MAX_CHANGES, Query, Relay, SUMMARY_PATH};
 
 const FIELDS: [(&str, &str); 5] = [
     ("nickname", "Nickname"),

@@ -12,10 +12,9 @@ use super::page;
 use super::summary::Summary;
 use crate::daemon::Shared;
 use crate::follow::Want;
-use crate::{Found, PERIOD_PREFIX, Query, Store};
+use crate::{Found, PERIOD_PREFIX, Query, SUMMARY_PATH, Store};
 
 pub const RELAYS_PATH: &str = "/v1/relays";
-pub const SUMMARY_PATH: &str = "/v1/archive";
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const BINARY: &str = "application/octet-stream";

@@ -102,6 +102,17 @@ struct Trace<'a> {
     after: Option<&'a Entry>,
 }
 
+/// Why an entry's last documents counted towards dropping it.
+fn idleness(entry: &Entry) -> &'static str {
+    match entry.profile.standing {
+        Standing::Active if entry.flags.contains(Flags::VALID) => "without Running or an upload",
+        Standing::Active => {
+            "without an upload, in which it was never both running and valid; in the last it lacked Valid"
+        }
+        Standing::Leaving | Standing::Retired => "since its operator took it out of use",
+    }
+}
+
 impl<'a> Trace<'a> {
     fn new(merged: &'a Merged, id: PublicKey) -> Self {
         Self {
@@ -189,7 +200,7 @@ impl<'a> Trace<'a> {
                 .contains_key(&self.id.id());
             return match self.before {
                 _ if is_retired => "its key has been retired for good".into(),
-                Some(_) => format!("it was dropped with this document, after {limit} without Running or an upload"),
+                Some(before) => format!("it was dropped with this document, after {limit} {}", idleness(before)),
                 None if uploads > 0 => "votes name an upload of its, but the list is full".into(),
                 None => "the previous document doesn't list it, and no vote names a certified upload of its".into(),
             };

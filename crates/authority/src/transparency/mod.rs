@@ -1,16 +1,22 @@
 //! `GET /v1/log/`: checkpoints and tiles of all final documents. No round and no client waits for any of it.
 
 mod folder;
+mod heads;
 mod keeper;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, header};
 use lanternway_files::keyring::Keyring;
-use lanternway_format::{DocumentId, Height, SecretKey};
+use lanternway_format::{DocumentId, Epoch, Height, PublicKey, SecretKey, Trust};
 use lanternway_log::{Bundle, Leaves, Origin};
 use lanternway_net::{Backoff, Endpoint, Tcp, http::exchange, wire};
 use lanternway_server::{Archive, text_reply};
@@ -19,6 +25,7 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::{Config, allowance::Allowance, public::binary_reply, state::State};
 pub use folder::Folder as LogFolder;
+use heads::SignedHeads;
 use keeper::{Keeper, Sources};
 
 const FIRST_RETRY: Duration = Duration::from_millis(500);
@@ -31,8 +38,15 @@ pub struct Logs {
     /// `None` if it can't be read. A key that lasted for one run would be of no use to a witness.
     key: Option<SecretKey>,
     /// By the height at which each begins. There is one, unless the network was ordered back to merge version 4.
-    published: watch::Sender<BTreeMap<Height, Arc<Leaves>>>,
+    published: watch::Sender<BTreeMap<Height, Published>>,
     allowance: Allowance,
+}
+
+#[derive(Clone)]
+struct Published {
+    leaves: Arc<Leaves>,
+    /// The origin under which their head is stored. Without one they may not be signed.
+    origin: Option<Origin>,
 }
 
 impl Logs {
@@ -54,10 +68,10 @@ impl Logs {
             published: watch::Sender::default(),
             allowance: Allowance::default(),
         });
-        let data_dir = data_dir.clone();
+        let (data_dir, heads) = (data_dir.clone(), SignedHeads::in_folder(keys));
         (logs.clone(), async move {
             let keeper = Keeper::open(&data_dir, &logs.state.network);
-            logs.keep(keeper, archive).await;
+            logs.keep(keeper, heads, archive).await;
         })
     }
 
@@ -74,10 +88,8 @@ impl Logs {
             None => (published.values().next_back(), path),
         };
         let mut reply = match log {
-            Some(log) if let Some(text) = self.signed(log, path) => {
-                text_reply(StatusCode::OK, "").map(|_| text.into())
-            }
-            Some(log) if let Some(tile) = log.tile(path) => binary_reply(tile),
+            Some(log) if let Some(reply) = self.signed(log, path) => reply,
+            Some(log) if let Some(tile) = log.leaves.tile(path) => binary_reply(tile),
             _ => text_reply(
                 StatusCode::NOT_FOUND,
                 "this authority has no such checkpoint or tile",
@@ -88,17 +100,45 @@ impl Logs {
         reply
     }
 
-    fn signed(&self, log: &Leaves, path: &str) -> Option<Vec<u8>> {
-        let proof = match path {
-            wire::CHECKPOINT => String::new(),
-            _ => log.proof_since(path.strip_prefix(wire::SINCE_PREFIX)?.parse().ok()?)?,
+    fn signed(&self, log: &Published, path: &str) -> Option<Response<Bytes>> {
+        let since = match path {
+            wire::CHECKPOINT => None,
+            _ => Some(path.strip_prefix(wire::SINCE_PREFIX)?.parse().ok()?),
         };
-        let identity = self.state.signer.borrow().identity;
-        let origin = Origin::new(&self.state.network, &identity, log.first());
-        Some([proof.into(), origin.sign(log.head(), self.key.as_ref()?)].concat())
+        let key = self.key.as_ref()?;
+        // The key folder may have come back from a backup too.
+        let Some(origin) = log
+            .origin
+            .as_ref()
+            .filter(|_| self.state.record().caught_up)
+        else {
+            let cause = "this authority signs no checkpoint until its log has caught up with the last that it signed";
+            return Some(text_reply(StatusCode::SERVICE_UNAVAILABLE, cause));
+        };
+        let proof = since.map_or(Some(String::new()), |size| log.leaves.proof_since(size))?;
+        let text = [proof.into(), origin.sign(log.leaves.head(), key)].concat();
+        Some(text_reply(StatusCode::OK, "").map(|_| text.into()))
     }
 
-    async fn keep(&self, mut keeper: Keeper, archive: Archive) {
+    /// Serves these logs, and signs those whose heads could be stored.
+    fn publish(
+        &self,
+        logs: BTreeMap<Height, Arc<Leaves>>,
+        heads: &SignedHeads,
+    ) -> Result<(), String> {
+        let (identity, mut outcome) = (self.state.signer.borrow().identity, Ok(()));
+        let published = logs.into_iter().map(|(first, leaves)| {
+            let origin = Origin::new(&self.state.network, &identity, first);
+            let advanced = heads.advance(&origin, &leaves);
+            let advanced = advanced.map_err(|error| outcome = Err(error.to_string()));
+            let origin = (advanced == Ok(true)).then_some(origin);
+            (first, Published { leaves, origin })
+        });
+        self.published.send_replace(published.collect());
+        outcome
+    }
+
+    async fn keep(&self, mut keeper: Keeper, heads: SignedHeads, archive: Archive) {
         let period = archive.schedule().length;
         let (mut newest, mut retry) = (archive.subscribe(), Backoff::new(FIRST_RETRY, period));
         let surroundings = Surroundings {
@@ -111,7 +151,7 @@ impl Logs {
                 let header = document.body().with_entries(Vec::new());
                 drop(document);
                 outcome = keeper.follow(&header, &surroundings).await;
-                self.published.send_replace(keeper.published(&header));
+                outcome = outcome.and(self.publish(keeper.published(&header), &heads));
                 outcome = outcome.and(keeper.save().map_err(|error| error.to_string()));
             }
             if self.state.record().note("log", outcome).is_some() {
@@ -137,10 +177,9 @@ impl Sources for Surroundings {
 
     /// In random order, so that a slow liar isn't always first.
     fn peers(&self) -> Vec<Endpoint> {
+        let epoch = (self.archive.newest()).map_or(Epoch::FOUNDING, |it| it.body().epoch());
         let record = self.state.record();
-        let members = record.trust.committee().members().iter();
-        let others = members.filter(|member| member.identity != record.identity);
-        let mut peers = Vec::from_iter(others.filter_map(|member| member.url.parse().ok()));
+        let mut peers = Vec::from_iter(peers_of(record.identity, &record.trust, epoch));
         peers.shuffle(&mut rand::rng());
         peers
     }
@@ -161,4 +200,14 @@ impl Sources for Surroundings {
         };
         timeout(BUNDLE_TIMEOUT, patiently).await.ok()?
     }
+}
+
+/// The members that sit in `epoch`, and those that are to follow them. A hand-over may never take place.
+fn peers_of(identity: PublicKey, trust: &Trust, epoch: Epoch) -> BTreeSet<Endpoint> {
+    let others = trust
+        .members_to_link(epoch)
+        .filter(|it| it.identity != identity);
+    others
+        .filter_map(|member| member.url.parse().ok())
+        .collect()
 }

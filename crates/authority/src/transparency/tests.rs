@@ -204,3 +204,39 @@ fn an_ended_log_has_no_leaf_that_only_void_documents_made_final() {
         assert_eq!(world.step(&mut world.start()), [[1]]);
     }
 }
+
+#[test]
+fn a_log_is_signed_only_if_it_extends_all_that_were_under_its_origin() {
+    let (world, anew) = (World::new(1..=3), World::new(7..=9));
+    let advance = |first, log: Leaves| {
+        let origin = Origin::new(&world.network, &PublicKey([1; 32]), Height(first));
+        SignedHeads::in_folder(world.data_dir.path()).advance(&origin, &log)
+    };
+    assert!(advance(1, world.leaves()).unwrap());
+    assert!(!advance(1, World::new(1..=2).leaves()).unwrap());
+    assert!(
+        advance(1, anew.leaves())
+            .unwrap_err()
+            .cause
+            .contains("two chains")
+    );
+    assert!(advance(2, anew.leaves()).unwrap());
+    assert!(advance(1, world.leaves()).unwrap());
+    assert!(advance(1, World::new(1..=4).leaves()).unwrap());
+}
+
+#[test]
+fn a_member_whose_seat_is_to_be_handed_over_is_still_asked() {
+    let url = "http://127.0.0.1:2";
+    let net = TestNetwork::with(Timestamp::from_secs(60), Duration::from_secs(60), |file| {
+        file.authorities[0].url = url.into();
+    });
+    let handovers = net
+        .lapsing_with_handover(Period(9))
+        .body()
+        .handovers
+        .clone();
+    let trust = net.trust().extended(&handovers).unwrap();
+    let peers = peers_of(net.identities[1].public(), &trust, Epoch::FOUNDING);
+    assert!(peers.contains(&url.parse().unwrap()));
+}

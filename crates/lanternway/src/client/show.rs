@@ -114,7 +114,7 @@ impl Shown {
         let random = body.random.ok_or(ChoiceError::NoRandomValue)?;
         let whole = |id| self.whole.as_ref()?.unverified_body().find(id);
         let relays = random
-            .responsible(self.lean.entries(), key.as_bytes())
+            .responsible_in(body, self.lean.entries(), key.as_bytes())
             .take(RESPONSIBLE_RELAYS);
         Ok(relays.map(|line| Row::new(line, whole(line.id))).collect())
     }

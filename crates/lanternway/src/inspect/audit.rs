@@ -1,22 +1,19 @@
 //! `audit`. Each check exits with 1 if what it was given doesn't hold.
 
+mod chain;
 mod log;
 mod receipt;
 mod split;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
-use lanternway_archive::check_votes;
-use lanternway_files::config::FileError;
-use lanternway_format::{Document, Period};
+use lanternway_format::Period;
 use serde_json::json;
 
 use super::{
     merged::{self, Audited},
-    proofs,
-    source::{self, Source},
+    proofs, source,
     table::joined,
 };
 use crate::output::Output;
@@ -78,7 +75,7 @@ pub enum Command {
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Merge { source, period } => merge(&source, period, output).await,
-        Command::Chain { source, to } => chain(&source, to.map(Period), output).await,
+        Command::Chain { source, to } => chain::run(&source, to.map(Period), output).await,
         Command::Log { source, lists } => log::run(&source, &lists, output).await,
         Command::Proof(options) => proofs::run(&options, output).await,
         Command::Split(options) => split::run(&options, output).await,
@@ -123,122 +120,4 @@ async fn merge(
             joined(&voters)
         ),
     )
-}
-
-async fn chain(
-    options: &source::Options,
-    to: Option<Period>,
-    output: &Output,
-) -> anyhow::Result<()> {
-    let (source, mut oldest) = options.open().await?;
-    let newest = oldest.period();
-    if let Some(period) = source.splits().into_iter().find(|it| Some(*it) >= to) {
-        bail!(
-            "the archive has two lists for period {period}; `audit split` names those who signed both"
-        );
-    }
-    let (mut documents, mut votes_saved, mut gaps) = (1_u64, 0, Vec::new());
-    while to.is_none_or(|to| oldest.period() > to)
-        && let Some(parent) = source.parent(&oldest).await?
-    {
-        check_link(&source, &parent, &oldest)?;
-        check_parts(&oldest)?;
-        votes_saved += u64::from(save_votes(&source, &oldest, Some(&parent)).await?);
-        if parent.period().next() < oldest.period() {
-            gaps.insert(0, (parent.period().next(), oldest.period().previous()));
-        }
-        documents += 1;
-        oldest = parent;
-    }
-    check_parts(&oldest)?;
-    let unseen = oldest.body().parent.map(|parent| parent.period);
-    if unseen.is_none() {
-        votes_saved += u64::from(save_votes(&source, &oldest, None).await?);
-    }
-    let (is_first, oldest) = (unseen.is_none(), oldest.period());
-    let is_cut_short = to.is_none_or(|to| oldest > to);
-    let unseen = unseen.filter(|_| is_cut_short);
-    // Servers set a void document aside, so it would pass for one that they no longer keep.
-    if let Some(void) = unseen.filter(|period| source.network.is_void(*period)) {
-        bail!(
-            "period {oldest} builds on period {void}, which the network file declares void; a voiding must cover every document that follows from a void one"
-        );
-    }
-    ensure!(
-        unseen.is_none() || to.is_none(),
-        "the chain holds back to period {oldest}, whose parent is not to be had"
-    );
-    let mut text =
-        format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
-    if is_first {
-        text += "\nThe oldest is the network's first";
-    } else if let Some(parent) = unseen {
-        text += &format!("\nThe oldest's parent, of period {parent}, is no longer kept");
-    }
-    for (first, last) in &gaps {
-        text += &format!("\nNo document from period {first} to {last}");
-    }
-    if source.save.is_some() {
-        text += &format!(
-            "\nThey are saved, with the votes that were to be had, of {votes_saved} of them"
-        );
-    }
-    let object = json!({
-        "documents": documents, "oldest": oldest, "newest": newest, "reaches_first": is_first,
-        "gaps": gaps, "faults": source.faults(),
-    });
-    output.report(&object, text)
-}
-
-/// Returns whether they were asked for, and to be had.
-async fn save_votes(
-    source: &Source<'_>,
-    document: &Document,
-    parent: Option<&Document>,
-) -> anyhow::Result<bool> {
-    if source.save.is_none() {
-        return Ok(false);
-    }
-    let check = |votes: &[u8]| check_votes(&source.network, votes, document, parent);
-    match source.evidence(document.id(), check).await {
-        // The chain holds without them.
-        Err(error) if !error.is::<FileError>() => {
-            tracing::warn!(
-                "no votes of period {} are saved: {error:#}",
-                document.period()
-            );
-            Ok(false)
-        }
-        found => Ok(found?.is_some()),
-    }
-}
-
-fn check_parts(document: &Document) -> anyhow::Result<()> {
-    let checked = document.body().check_parts();
-    checked.with_context(|| format!("period {} contradicts itself", document.period()))
-}
-
-/// What the parent's digest alone doesn't settle.
-fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyhow::Result<()> {
-    let (before, after) = (parent.body(), child.body());
-    let broken = || {
-        format!(
-            "period {} doesn't follow from period {}",
-            after.period, before.period
-        )
-    };
-    if before.period >= after.period || after.height.since(before.height) != 1 {
-        bail!(
-            "{}: their heights are {} and {}",
-            broken(),
-            after.height,
-            before.height
-        );
-    }
-    after.check_log(Some(parent)).with_context(broken)?;
-    let trust = source.trust_at(parent);
-    trust
-        .verify((**child).clone())
-        .map(drop)
-        .with_context(broken)
 }

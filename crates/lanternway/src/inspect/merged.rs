@@ -22,11 +22,12 @@ impl Audited {
         newest: Document,
         period: Option<u64>,
     ) -> anyhow::Result<Self> {
-        let document = match period.map(Period).or_else(|| source.saved_merge()) {
+        let document = match period.map(Period).or(source.saved_merge()?) {
             Some(period) if period != newest.period() => source.document(period).await?,
             _ => newest,
         };
         let (period, body) = (document.period(), document.body());
+        source.save_start("merge", period)?;
         let parent = source.parent(&document).await?;
         ensure!(
             parent.is_some() == body.parent.is_some(),

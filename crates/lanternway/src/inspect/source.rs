@@ -2,14 +2,16 @@
 //!
 //! No source is trusted. One that gives something bad is named, and the next is asked.
 
+mod archived;
+
 use std::{
     cell::{Cell, RefCell},
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::HashMap,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -37,6 +39,9 @@ const MAX_REPORT_BYTES: usize = 2 << 20;
 const ANNEX: &str = "annex";
 const DOCUMENT: &str = "txt";
 const EVIDENCE: &str = "evidence";
+/// `AUDIT.period` has the period that a saved audit started from.
+const START: &str = "period";
+const MAX_START_BYTES: u64 = 64;
 
 #[derive(Args)]
 pub struct Servers {
@@ -69,6 +74,10 @@ pub struct Source<'a> {
     pub archive: Option<Store>,
     /// Those that answered, with the newest period that each claims, the furthest first.
     servers: Vec<(Endpoint, Period)>,
+    /// The one that the user has named, which may be an archive.
+    named: Option<&'a Endpoint>,
+    /// Whether each has failed, and the whole seconds of its slowest reply. They are asked in this order.
+    demerits: RefCell<HashMap<Endpoint, (bool, u64)>>,
     faults: RefCell<Vec<String>>,
 }
 
@@ -118,6 +127,16 @@ pub async fn small(server: &Endpoint, path: &str) -> anyhow::Result<Bytes> {
 impl Options {
     /// The source, and its newest document.
     pub async fn open(&self) -> anyhow::Result<(Source<'_>, Document)> {
+        self.open_at(None).await
+    }
+
+    /// The same, but a saved folder gives the document that this `audit` started from. Others may have been saved since.
+    pub async fn open_for(&self, audit: &str) -> anyhow::Result<(Source<'_>, Document)> {
+        self.open_at(saved_start(self.saved.as_deref(), audit)?)
+            .await
+    }
+
+    async fn open_at(&self, start: Option<Period>) -> anyhow::Result<(Source<'_>, Document)> {
         let network = self.servers.network()?;
         let mut source = Source::new(network, self.save.as_deref(), self.saved.as_deref());
         if let Some(folder) = &self.saved {
@@ -126,11 +145,12 @@ impl Options {
                 let newest = source.archive.insert(archive).catalog().newest();
                 newest.context("the archive has no list yet")?.period
             } else {
-                newest_in(folder, DOCUMENT)?
+                start.map_or_else(|| newest_in(folder, DOCUMENT), Ok)?
             };
             let newest = source.document(period).await?;
             return Ok((source, newest));
         }
+        source.named = self.servers.from.as_ref();
         let mut servers = self.servers.of(source.network.founders());
         servers.extend(self.servers.fallbacks(&source.network));
         source.meet(&servers).await;
@@ -140,6 +160,16 @@ impl Options {
         source.meet(&successors).await;
         Ok((source, newest))
     }
+}
+
+/// Release 0.5 saved none.
+fn saved_start(folder: Option<&Path>, audit: &str) -> anyhow::Result<Option<Period>> {
+    let file = folder.map(|folder| folder.join(audit).with_extension(START));
+    let read = |file: PathBuf| {
+        let period = config::read_text(&file, MAX_START_BYTES)?.trim().parse();
+        (period.map(Period)).with_context(|| format!("{} must have a period", file.display()))
+    };
+    file.filter(|file| file.exists()).map(read).transpose()
 }
 
 fn newest_in(folder: &Path, kind: &str) -> anyhow::Result<Period> {
@@ -164,13 +194,23 @@ impl<'a> Source<'a> {
             saved,
             archive: None,
             servers: Vec::new(),
+            named: None,
+            demerits: RefCell::default(),
             faults: RefCell::default(),
         }
     }
 
-    /// The newest period whose merge was saved. A saved folder also has whichever document was newest then.
-    pub fn saved_merge(&self) -> Option<Period> {
-        newest_in(self.saved?, EVIDENCE).ok()
+    /// The period whose merge was last saved. A saved folder also has whichever document was newest then.
+    pub fn saved_merge(&self) -> anyhow::Result<Option<Period>> {
+        Ok(saved_start(self.saved, "merge")?.or_else(|| newest_in(self.saved?, EVIDENCE).ok()))
+    }
+
+    /// Saves the period that an `audit` started from.
+    pub fn save_start(&self, audit: &str, period: Period) -> Result<(), config::FileError> {
+        self.save.map_or(Ok(()), |folder| {
+            let file = folder.join(audit).with_extension(START);
+            config::write_atomically(&file, format!("{period}\n").as_bytes())
+        })
     }
 
     /// What a client knows once it holds this document.
@@ -290,18 +330,21 @@ impl<'a> Source<'a> {
                 .await?
                 .flatten()
         } else {
-            self.ask_in_turn(&path, MAX_DOCUMENT_BYTES, |text, _| check(text))
-                .await?
+            let ask = async |path: &str| {
+                self.ask_in_turn(path, MAX_DOCUMENT_BYTES, |text, _| check(text))
+                    .await
+            };
+            match ask(&path).await? {
+                None if let Some(digest) = self.claimed_twin(of).await? => {
+                    ask(&format!("{path}/{digest}")).await?
+                }
+                found => found,
+            }
         };
         twin.with_context(|| match alike.get() {
             0 => format!("no list of period {period} is to be had; an archive may have it"),
             count => format!("no twin was found: each source with a list of period {period} has this one ({count} in all)"),
         })
-    }
-
-    /// The periods for which an archive's folder has two lists.
-    pub fn splits(&self) -> BTreeSet<Period> {
-        (self.archive.iter().flat_map(|it| it.catalog().splits())).collect()
     }
 
     /// The first evidence for this document that `check` accepts, if the sources have any.
@@ -397,9 +440,23 @@ impl<'a> Source<'a> {
         check: impl Fn(&[u8], Period) -> anyhow::Result<Option<T>>,
     ) -> anyhow::Result<Option<T>> {
         let (mut faults, mut found) = (Vec::new(), None);
-        for (server, claim) in &self.servers {
+        let mut servers = Vec::from_iter(&self.servers);
+        servers.sort_by_key(|(server, _)| {
+            self.demerits
+                .borrow()
+                .get(server)
+                .copied()
+                .unwrap_or_default()
+        });
+        for (server, claim) in servers {
+            let asked = Instant::now();
             let got = get(server, path, limit_bytes).await;
-            match got.and_then(|bytes| bytes.map_or(Ok(None), |bytes| check(&bytes, *claim))) {
+            let seconds = asked.elapsed().as_secs();
+            let got = got.and_then(|bytes| bytes.map_or(Ok(None), |bytes| check(&bytes, *claim)));
+            let mut demerits = self.demerits.borrow_mut();
+            let worst = demerits.entry(server.clone()).or_default();
+            *worst = (got.is_err(), seconds).max(*worst);
+            match got {
                 Ok(None) => {}
                 Ok(good) => {
                     found = good;

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use lanternway_format::{
     Digest, KeyCertificate, LeanDocument, Network, Period, PublicKey, Trust, UnverifiedLean,
 };
+use lanternway_net::system_time;
 use serde::Serialize;
 
 use super::table::joined;
@@ -21,6 +22,12 @@ pub struct Split {
     identities: Vec<PublicKey>,
     /// Those whose keys signed both, but who had revoked one of those keys. A thief may have used it.
     revoked: Vec<String>,
+    /// Those of the `signers` for whom one of those keys has expired or been revoked since. A signature doesn't show
+    /// when it was made, so whoever has got that key may have made it.
+    doubtful: Vec<String>,
+    /// The two keys of each of the `signers`.
+    #[serde(skip)]
+    keys: Vec<[KeyCertificate; 2]>,
 }
 
 impl Split {
@@ -48,6 +55,8 @@ impl Split {
             signers: Vec::new(),
             identities: Vec::new(),
             revoked: Vec::new(),
+            doubtful: Vec::new(),
+            keys: Vec::new(),
         };
         // Seats and names can change hands between the two, and signing keys can be renewed. Identities can't.
         let second = keys_that_signed(network, lists[1])?;
@@ -61,9 +70,21 @@ impl Split {
             } else {
                 split.signers.push(name);
                 split.identities.push(identity);
+                split.keys.push(keys);
             }
         }
+        split.doubt(&Trust::new(network.clone()));
         Ok(split)
+    }
+
+    /// Finds the keys that have expired, or that `trust` knows to be revoked.
+    pub fn doubt(&mut self, trust: &Trust) {
+        let now = system_time().as_secs();
+        let each = self.signers.iter().zip(&self.identities).zip(&self.keys);
+        let lapsed = each.filter(|((_, identity), keys)| {
+            (keys.iter()).any(|key| key.until <= now || key.serial < trust.revoked_below(identity))
+        });
+        self.doubtful = lapsed.map(|((name, _), _)| name.clone()).collect();
     }
 }
 
@@ -111,8 +132,16 @@ fn name(network: &Network, lists: [&LeanDocument; 2], identity: PublicKey) -> St
 impl fmt::Display for Split {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "two lists were signed for period {}", self.period)?;
-        if !self.signers.is_empty() {
-            write!(f, "; {} signed both", joined(&self.signers))?;
+        let sure = Vec::from_iter(self.signers.iter().filter(|it| !self.doubtful.contains(it)));
+        if !sure.is_empty() {
+            write!(f, "; {} signed both", joined(sure))?;
+        }
+        if !self.doubtful.is_empty() {
+            let names = joined(&self.doubtful);
+            write!(
+                f,
+                "; keys of {names} were used that have since expired or been revoked, perhaps later and by a thief"
+            )?;
         }
         if !self.revoked.is_empty() {
             let names = joined(&self.revoked);

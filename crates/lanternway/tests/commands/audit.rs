@@ -350,3 +350,54 @@ fn a_false_parts_line_or_log_fails_the_audit_of_the_chain() {
         body.commit_to_parts();
     });
 }
+
+#[test]
+fn a_server_that_has_failed_is_asked_last() {
+    let saved = listing();
+    let mut file = saved.net.network.file().clone();
+    let [failing, sound] = [500, 404].map(|status| StandIn::start(PARENT + 1, status));
+    for server in [&failing, &sound] {
+        server.serve_newest(&saved.child);
+    }
+    sound.serve(
+        "/v1/before/101",
+        lanternway_codec::encode(None, &saved.parent),
+    );
+    sound.serve("/v1/evidence/101", binary::seal(&saved.evidence));
+    file.fallbacks = vec![failing.url, sound.url];
+    saved.write("network.toml", file.to_toml());
+    let faults = &succeed(saved.dir(), "audit merge --network network.toml")["faults"];
+    assert_eq!(faults.as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_saved_audit_is_repeated_though_another_has_saved_later_lists_there() {
+    let saved = listing();
+    let first = succeed(saved.dir(), &format!("audit chain {SAVED} --save kept"));
+    let later = Period(PARENT + 5);
+    saved.put(&saved.net.sign(saved.net.body(later, None, Vec::new())));
+    succeed(saved.dir(), &format!("audit merge {SAVED} --save kept"));
+    let again = succeed(
+        saved.dir(),
+        "audit chain --network network.toml --saved kept",
+    );
+    assert_eq!(again, first);
+}
+
+#[test]
+fn nobody_is_blamed_for_a_receipt_of_void_periods_that_the_network_file_lacks() {
+    let saved = listing();
+    let (first, last) = (Period(PARENT + 30), Period(PARENT + 32));
+    let mut body = saved.net.body(last.next(), Some(&saved.child), Vec::new());
+    body.voidings
+        .0
+        .insert(VoidPeriods { first, last }, body.height);
+    saved.put(&saved.net.sign(body));
+    promise(&saved, 1, first, |_| {});
+    fail(
+        saved.dir(),
+        &format!("audit receipt {SAVED} ."),
+        1,
+        "Get the new network file",
+    );
+}

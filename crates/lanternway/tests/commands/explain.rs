@@ -5,7 +5,7 @@ use lanternway_format::{Body, Entry, Flags, Height, Hit, Selectors, testing};
 use serde_json::Value;
 
 use crate::saved::{PARENT, SAVED, Saved};
-use crate::support::succeed;
+use crate::support::{fail, succeed};
 
 /// What `explain` says of `relay` after a round in which all nine vote `flags` for every entry.
 fn explain(relay: &str, flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Value {
@@ -87,4 +87,28 @@ fn a_sanctioned_relay_is_told_what_it_was_named_by_also_as_it_is_dropped() {
             "{reason}"
         );
     }
+}
+
+#[test]
+fn a_relay_that_matches_only_in_part_is_not_taken_for_the_one_named() {
+    let saved = Saved::round(Flags::VALID, |body| body.entries.push(testing::entry(15)));
+    fail(
+        saved.dir(),
+        &format!("explain {SAVED} relay1"),
+        1,
+        "match in part",
+    );
+}
+
+#[test]
+fn a_rejected_relay_is_said_to_be_dropped_for_lacking_valid() {
+    let dropped = explain("relay1", Flags::RUNNING, |body| {
+        body.entries.push(Entry {
+            flags: Flags::RUNNING,
+            idle_since: Some(Height(PARENT + 1 - Entry::IDLE_DOCUMENTS)),
+            ..testing::entry(1)
+        });
+    });
+    let reason = dropped["reason"].as_str().unwrap();
+    assert!(reason.ends_with("it lacked Valid"), "{reason}");
 }

@@ -6,7 +6,7 @@ use lanternway_net::wire;
 use serde_json::Value;
 
 use crate::saved::{PARENT, Saved};
-use crate::stand_in::StandIn;
+use crate::stand_in::{GONE, StandIn};
 use crate::support::run;
 
 #[test]
@@ -51,4 +51,9 @@ fn false_leaves_are_passed_over_and_only_an_authoritys_own_false_checkpoint_accu
     let findings = [0, 1, 2, 3].map(|seat| &report["checkpoints"][seat]["finding"]);
     assert_eq!(findings, ["contradicts", "missing", "ahead", "agrees"]);
     assert_eq!(report["faults"].as_array().unwrap().len(), 2);
+
+    file.authorities[8].url = GONE.into();
+    saved.write("network.toml", file.to_toml());
+    let text = run(saved.dir(), "audit log --network network.toml").stdout;
+    assert!(text.contains("authority8: no checkpoint"), "{text}");
 }

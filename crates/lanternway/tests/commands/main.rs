@@ -9,6 +9,7 @@ mod founding;
 mod handover;
 mod log;
 mod merge_order;
+mod responsible;
 mod saved;
 mod split;
 mod stand_in;

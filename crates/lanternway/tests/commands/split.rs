@@ -184,3 +184,25 @@ fn the_twin_is_found_though_the_first_server_has_the_same_list() {
         "no twin was found",
     );
 }
+
+#[test]
+fn a_key_that_has_since_expired_or_been_revoked_proves_nothing_against_its_owner() {
+    let mut sides = Side::both();
+    let until = sides[1].1.valid_until;
+    sides[1].0.signers[3] = testing::expiring_signer(&sides[1].0.identities[3], until);
+    let (folder, [mut later, twin]) = (folder(&sides), sides);
+    let (dir, server) = (folder.path(), StandIn::start(10, 404));
+    let text = run(dir, &format!("{AUDIT} a b")).stdout;
+    assert!(
+        text.contains("; authority4, authority5 signed both; keys of authority3"),
+        "{text}"
+    );
+
+    later.renew(4, 2);
+    let mut body = later.0.body(Period(10), None, Vec::new());
+    body.keys[4].revoked_below = 2;
+    server.serve_newest(&later.0.sign(body));
+    server.serve(&wire::document_path(9), twin.sign(3..9).text().to_vec());
+    let found = succeed(dir, &format!("{AUDIT} --from {} a", server.url));
+    assert_eq!(found["doubtful"], json!(["authority3", "authority4"]));
+}

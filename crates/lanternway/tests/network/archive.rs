@@ -1,5 +1,6 @@
 //! `lanternway archive`.
 
+mod audits;
 mod following;
 
 use std::fs::{self, File};

@@ -23,6 +23,7 @@ use crate::{
     output::Output,
 };
 
+const AUDIT: &str = "log";
 /// In a saved folder.
 const LEAVES_FILE: &str = "log";
 /// Twenty-five years of one-minute periods.
@@ -69,16 +70,17 @@ pub async fn run(
     files: &[PathBuf],
     output: &Output,
 ) -> anyhow::Result<()> {
-    let (source, newest) = options.open().await?;
+    let (source, newest) = options.open_for(AUDIT).await?;
     let mut faults = source.faults();
     let mut leaves = find_leaves(&source, newest.body(), &mut faults).await?;
     if let Some(folder) = source.save {
         config::write_atomically(&folder.join(LEAVES_FILE), leaves.text().as_bytes())?;
     }
+    source.save_start(AUDIT, newest.period())?;
     leaves.truncate(newest.body().final_leaves());
     let lists = files.iter().map(|file| judge(&source, &leaves, file));
     let lists = lists.collect::<anyhow::Result<Vec<_>>>()?;
-    let checkpoints = checkpoints(&source, &newest, &leaves).await;
+    let checkpoints = checkpoints(&source, options.servers.from.as_ref(), &newest, &leaves).await;
 
     let (head, period) = (leaves.head(), newest.period());
     let mut text = format!("Period {period} commits to {} final lists", head.size);
@@ -184,19 +186,25 @@ async fn latest_ancestors(
     Ok(found)
 }
 
-/// Of the members that have answered, so none is asked offline, nor against `--from`.
-async fn checkpoints(source: &Source<'_>, newest: &Document, leaves: &Leaves) -> Vec<Checkpoint> {
+/// Of all members. But none is asked offline, and no other than `only`.
+async fn checkpoints(
+    source: &Source<'_>,
+    only: Option<&Endpoint>,
+    newest: &Document,
+    leaves: &Leaves,
+) -> Vec<Checkpoint> {
     let (trust, keys) = (source.trust_at(newest), &newest.body().checkpoint_keys());
     let ask = |(seat, member): (Seat, &Member)| {
         let server = member
             .url
             .parse()
             .ok()
-            .filter(|it| source.has_answered(it))?;
+            .filter(|it| source.saved.is_none() && only.is_none_or(|only| only == it))?;
         let origin = Origin::new(&source.network, &member.identity, leaves.first());
         let (authority, key) = (member.name.to_string(), keys.get(&seat));
         Some(async move {
             let found = async {
+                ensure!(source.has_answered(&server), "it didn't answer");
                 let key = key.context("the annex lists no key of its yet")?;
                 let note =
                     source::small(&server, &wire::log_path(leaves.first(), wire::CHECKPOINT))

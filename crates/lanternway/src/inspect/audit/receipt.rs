@@ -17,12 +17,14 @@ use crate::{
     output::Output,
 };
 
+const AUDIT: &str = "receipt";
 /// No honest authority stamps a batch whose height is further below its own.
 const MAX_STAMPERS_LEAD: u64 = 2 * MAX_BATCH_LEAD;
 
 pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
     let (descriptor, receipt) = lanternway_relay::read_evidence(relay)?;
-    let (source, newest) = options.open().await?;
+    let (source, newest) = options.open_for(AUDIT).await?;
+    source.save_start(AUDIT, newest.period())?;
     // The relay's own folder also has its secret key, so it can't be passed on.
     if let Some(folder) = source.save
         && folder.canonicalize()? != relay.canonicalize()?
@@ -124,6 +126,18 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     if let Some(lacking) = unseen {
         bail!(too_old(lacking));
     }
+    for void in due.body().voidings.0.keys() {
+        ensure!(
+            is_voided || !(void.first..=void.last.next()).contains(&from),
+            "the receipt can't be judged: the document of period {period} says that periods {} to {} are void, and this network file doesn't. Get the new network file",
+            void.first,
+            void.last
+        );
+    }
+    ensure!(
+        due.body().parent.is_some() || receipt.batch.height == Height::ZERO || period == from,
+        "the receipt can't be judged: it was given on a chain of documents from before period {period}, in which the present chain began"
+    );
     let committee = trust
         .committee_at(receipt.batch.epoch)
         .expect("it was verified");

@@ -29,14 +29,31 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         list.with_context(|| format!("{} proves nothing", path.display()))
     };
     let list = read(&options.list)?;
-    let twin = match &options.twin {
-        Some(path) => read(path)?,
-        None => options.source.open().await?.0.twin(list.id()).await?,
+    let (twin, trust) = match &options.twin {
+        Some(path) => (read(path)?, None),
+        None => {
+            let (source, newest) = options.source.open().await?;
+            (
+                source.twin(list.id()).await?,
+                Some(source.trust_at(&newest)),
+            )
+        }
     };
-    let split = Split::of(&network, [&list, &twin])?;
+    let mut split = Split::of(&network, [&list, &twin])?;
+    let caveat = match trust.filter(|it| it.newest_period() > list.period()) {
+        Some(trust) => {
+            split.doubt(&trust);
+            ""
+        }
+        None => {
+            "\nNo later list was read, so it can't tell whether any of those keys has been revoked since"
+        }
+    };
     let [first, second] = split.digests;
     output.report(
         &split,
-        format_args!("This is a split: {split}\nThe lists' digests are:\n  {first}\n  {second}"),
+        format_args!(
+            "This is a split: {split}\nThe lists' digests are:\n  {first}\n  {second}{caveat}"
+        ),
     )
 }

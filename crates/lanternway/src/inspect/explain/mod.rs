@@ -2,10 +2,10 @@
 
 mod text;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::{Assessment, Explanation, Merged, named_key, search};
+use lanternway_authority::monitoring::{Assessment, Explanation, Match, Merged, named_key, search};
 use lanternway_format::{Member, PublicKey, Word};
 use lanternway_net::Endpoint;
 use lanternway_net::wire::ASSESSMENT_PREFIX;
@@ -83,9 +83,10 @@ fn identify(merged: &Merged, query: &str) -> anyhow::Result<PublicKey> {
     let lists = [Some(&merged.document), merged.parent.as_ref()]
         .into_iter()
         .flatten();
-    let mut found = lists.map(|list| search(list.body(), query));
+    let found = lists.map(|list| search(list.body(), query));
     let period = merged.document.period();
-    let mut found = found.find(|found| !found.is_empty()).with_context(|| {
+    let found = found.filter(|it| !it.is_empty()).min_by_key(|it| it[0].0);
+    let mut found = found.with_context(|| {
         format!(
             "nothing in period {period} matches `{}`; name an unlisted relay by its id",
             printable(query)
@@ -93,11 +94,17 @@ fn identify(merged: &Merged, query: &str) -> anyhow::Result<PublicKey> {
     })?;
     let best = found[0].0;
     found.retain(|(how, _)| *how == best);
-    if let [(_, only)] = found[..] {
+    if let [(Match::Exact, only)] = found[..] {
         return Ok(only.profile.identity);
     }
     let shown = found.iter().take(MAX_CANDIDATES_SHOWN);
     let shown = shown.map(|(_, entry)| format!("{} ({})", entry.id(), entry.profile.nickname));
+    let query = printable(query);
+    ensure!(
+        best == Match::Exact,
+        "nothing in period {period} matches `{query}` in full; these match in part: {}",
+        joined(shown)
+    );
     bail!(
         "{} entries match `{query}`; give one's id: {}",
         found.len(),

@@ -71,3 +71,21 @@ fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
         "the leaves don't lead to",
     );
 }
+
+#[test]
+fn authorities_that_all_begin_anew_sign_no_second_root() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    await_some("a checkpoint with a leaf", || {
+        let (status, note) = get(&all[0], "/v1/log/checkpoint");
+        (status == 200 && note.lines().nth(1) != Some("0")).then_some(())
+    });
+    net.cluster.kill(&all);
+    for node in &all {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+    }
+    net.cluster.start(&all).unwrap();
+    net.await_document(&all[0], "a new chain", |it| it.body().final_leaves() > 1);
+    let (status, text) = get(&all[0], "/v1/log/checkpoint");
+    assert_eq!(status, 503, "{text}");
+}

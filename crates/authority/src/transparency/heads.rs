@@ -1,0 +1,54 @@
+//! The longest checkpoint that was signed under each origin.
+//!
+//! It is kept with the key, so that it outlasts the data folder. Whatever becomes of that, and even if the whole network
+//! begins again, each checkpoint extends all earlier ones of its origin.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use lanternway_files::{checked, config::FileError};
+use lanternway_format::{Hash256, Log, binary};
+use lanternway_log::{Leaves, Origin};
+
+const FILE: &str = "checkpoint.heads";
+/// An origin takes about 100.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+/// The size and the root, by origin.
+type Stored = BTreeMap<String, (u64, [u8; 32])>;
+
+pub struct SignedHeads(PathBuf);
+
+impl SignedHeads {
+    pub fn in_folder(keys: &Path) -> Self {
+        Self(keys.join(FILE))
+    }
+
+    /// Stores this log's head, and returns whether it may be signed. A shorter log may not, until it has grown.
+    pub fn advance(&self, origin: &Origin, log: &Leaves) -> Result<bool, FileError> {
+        let (mut stored, head) = (self.read()?, log.head());
+        match stored.insert(origin.to_string(), (head.size, head.root.0)) {
+            Some((size, _)) if size > head.size => return Ok(false),
+            Some((size, root))
+                if !log.extends(Log {
+                    size,
+                    root: Hash256(root),
+                }) =>
+            {
+                let cause = "the log no longer has the leaves of a checkpoint that it signed, so the network has had two chains. It signs no checkpoint until the other chain's periods are voided";
+                return Err(FileError::new(&self.0, cause));
+            }
+            Some((size, _)) if size == head.size => {}
+            _ => checked::write(&self.0, &binary::seal(&stored))?,
+        }
+        Ok(true)
+    }
+
+    fn read(&self) -> Result<Stored, FileError> {
+        if !(self.0.try_exists()).map_err(|error| FileError::new(&self.0, error))? {
+            return Ok(Stored::new());
+        }
+        let bytes = checked::read(&self.0, MAX_FILE_BYTES)?;
+        binary::open(&bytes).map_err(|error| FileError::new(&self.0, error))
+    }
+}

@@ -1,0 +1,190 @@
+//! `audit chain`: walks back from the newest document.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail, ensure};
+use lanternway_archive::check_votes;
+use lanternway_files::config::FileError;
+use lanternway_format::{Document, DocumentId, Period};
+use serde_json::json;
+
+use crate::inspect::source::{self, Source};
+use crate::inspect::table::joined;
+use crate::output::Output;
+
+const AUDIT: &str = "chain";
+
+/// The documents that were checked, by period, each with the parent that it names.
+type Walked = BTreeMap<Period, (DocumentId, Option<DocumentId>)>;
+
+pub async fn run(
+    options: &source::Options,
+    to: Option<Period>,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (source, mut oldest) = options.open_for(AUDIT).await?;
+    let newest = oldest.period();
+    source.save_start(AUDIT, newest)?;
+    let (mut walked, mut votes_saved, mut gaps, mut holes) =
+        (Walked::new(), 0, Vec::new(), Vec::new());
+    loop {
+        let named = oldest.body().parent;
+        walked.insert(oldest.period(), (oldest.id(), named));
+        ensure!(
+            !source.has_damaged_votes(oldest.id()),
+            "the archive's votes of period {} are damaged; `lanternway archive` makes them again if it can",
+            oldest.period()
+        );
+        let Some(named) = named.filter(|_| Some(oldest.period()) > to) else {
+            break;
+        };
+        let Some(parent) = source.parent(&oldest).await? else {
+            let earlier = source.earlier(named.period.min(oldest.period())).await?;
+            let Some(earlier) = earlier.filter(|_| !source.network.is_void(named.period)) else {
+                break;
+            };
+            check_parts(&oldest)?;
+            holes.insert(0, format!("{} to {}", earlier.next(), named.period));
+            oldest = source.document(earlier).await?;
+            continue;
+        };
+        check_link(&source, &parent, &oldest)?;
+        check_parts(&oldest)?;
+        votes_saved += u64::from(save_votes(&source, &oldest, Some(&parent)).await?);
+        if parent.period().next() < oldest.period() {
+            gaps.insert(0, (parent.period().next(), oldest.period().previous()));
+        }
+        oldest = parent;
+    }
+    check_parts(&oldest)?;
+    check_rivals(&source, &walked, to).await?;
+    let documents = walked.len();
+    ensure!(
+        holes.is_empty(),
+        "the archive lacks the lists of periods {}, so its {documents} others, which hold, can't be shown to form one chain",
+        joined(holes)
+    );
+    let unseen = oldest.body().parent.map(|parent| parent.period);
+    if unseen.is_none() {
+        votes_saved += u64::from(save_votes(&source, &oldest, None).await?);
+    }
+    let (is_first, oldest) = (unseen.is_none(), oldest.period());
+    let is_cut_short = to.is_none_or(|to| oldest > to);
+    let unseen = unseen.filter(|_| is_cut_short);
+    // Servers set a void document aside, so it would pass for one that they no longer keep.
+    if let Some(void) = unseen.filter(|period| source.network.is_void(*period)) {
+        bail!(
+            "period {oldest} builds on period {void}, which the network file declares void; a voiding must cover every document that follows from a void one"
+        );
+    }
+    ensure!(
+        unseen.is_none() || to.is_none(),
+        "the chain holds back to period {oldest}, whose parent is not to be had"
+    );
+    let mut text =
+        format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
+    if is_first {
+        text += "\nThe oldest is the network's first";
+    } else if let Some(parent) = unseen {
+        text += &format!("\nThe oldest's parent, of period {parent}, is no longer kept");
+    }
+    for (first, last) in &gaps {
+        text += &format!("\nNo document from period {first} to {last}");
+    }
+    if source.save.is_some() {
+        text += &format!(
+            "\nThey are saved, with the votes that were to be had, of {votes_saved} of them"
+        );
+    }
+    let object = json!({
+        "documents": documents, "oldest": oldest, "newest": newest, "reaches_first": is_first,
+        "gaps": gaps, "faults": source.faults(),
+    });
+    output.report(&object, text)
+}
+
+/// Fails if a list that an archive has beside the chain is a twin, or shows that the chain has left out a final one.
+async fn check_rivals(
+    source: &Source<'_>,
+    walked: &Walked,
+    to: Option<Period>,
+) -> anyhow::Result<()> {
+    for period in source
+        .off_chain()
+        .await?
+        .into_iter()
+        .filter(|it| Some(*it) >= to)
+    {
+        let list = source.document(period).await?;
+        if source.claimed_twin(list.id()).await?.is_some() {
+            source.twin(list.id()).await?;
+            bail!(
+                "the archive has two lists for period {period}; `audit split` names those who signed both"
+            );
+        }
+        // The chain's next list says whether it may have come by way of this parent.
+        if let Some(parent) = list.body().parent.filter(|_| list.body().follows_at_once())
+            && let Some((next, (_, named))) = walked.range(period..).next()
+        {
+            ensure!(
+                named.is_some_and(|it| it == parent || it.period > parent.period),
+                "the network has had two chains: the list of period {} was final, and that of period {next} doesn't build on it",
+                parent.period
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether they were asked for, and to be had.
+async fn save_votes(
+    source: &Source<'_>,
+    document: &Document,
+    parent: Option<&Document>,
+) -> anyhow::Result<bool> {
+    if source.save.is_none() {
+        return Ok(false);
+    }
+    let check = |votes: &[u8]| check_votes(&source.network, votes, document, parent);
+    match source.evidence(document.id(), check).await {
+        // The chain holds without them.
+        Err(error) if !error.is::<FileError>() => {
+            tracing::warn!(
+                "no votes of period {} are saved: {error:#}",
+                document.period()
+            );
+            Ok(false)
+        }
+        found => Ok(found?.is_some()),
+    }
+}
+
+fn check_parts(document: &Document) -> anyhow::Result<()> {
+    let checked = document.body().check_parts();
+    checked.with_context(|| format!("period {} contradicts itself", document.period()))
+}
+
+/// What the parent's digest alone doesn't settle.
+fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyhow::Result<()> {
+    let (before, after) = (parent.body(), child.body());
+    let broken = || {
+        format!(
+            "period {} doesn't follow from period {}",
+            after.period, before.period
+        )
+    };
+    if before.period >= after.period || after.height.since(before.height) != 1 {
+        bail!(
+            "{}: their heights are {} and {}",
+            broken(),
+            after.height,
+            before.height
+        );
+    }
+    after.check_log(Some(parent)).with_context(broken)?;
+    let trust = source.trust_at(parent);
+    trust
+        .verify((**child).clone())
+        .map(drop)
+        .with_context(broken)
+}
