@@ -1,0 +1,8 @@
+# A request for the annex told a mirror the period held
+
+A model found this. The fix and any figures come from commit a8558542, and `an_annex_request_names_no_period_that_the_bucket_hides` shows the bug.
+
+A client whose refresh brought nothing goes on with its list for three periods. If it then wanted the annex, it asked the mirror for that list's, which told a lag of 2 from one of 3.
+
+Asking for the annexes of the whole bucket would double the bytes, and the client could check only its own, so a mirror could spoil the other. The client now asks no mirror for the annex of a list that is two or more periods old.
+A list that came from a mirror to a new client is excepted, since it says nothing of the client. A client that has only mirrors thus gets no new annex in the last two periods of an outage. No path needs one.
