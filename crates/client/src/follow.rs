@@ -121,7 +121,7 @@ impl Client {
             );
             // Servers that don't answer may be swamped, and haste would add to that.
             let retry = match miss {
-                Miss::Unanswered => retry,
+                Miss::Unanswered | Miss::Busy => retry,
                 _ => {
                     let due = schedule.deadline(attempt.wanted).max(now).min(retry);
                     due + retry.since(due).mul_f64(self.haste())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternway_format::{Period, Schedule, Timestamp};
 use lanternway_net::Backoff;
 
-use crate::{Report, Witnesses};
+use crate::{Offence, Report, Witnesses};
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_FIRST_BACKOFF: Duration = Duration::from_secs(2);
@@ -62,6 +62,8 @@ pub struct Try {
 pub enum Miss {
     /// No server said anything of the list.
     Unanswered,
+    /// Nor did any, but one turned the client away, or had a line.
+    Busy,
     /// A cache said that there is none.
     Denied,
     /// A cache said so, and a witness failed.
@@ -74,7 +76,9 @@ pub enum Miss {
 impl Miss {
     /// Reads it from the download's report.
     pub fn of(report: &Report) -> Self {
+        let was_busy = (report.faults.iter()).any(|it| matches!(it.offence, Offence::Busy));
         match report.stale_answers() {
+            0 if was_busy => Self::Busy,
             0 => Self::Unanswered,
             _ if report.corroborated && report.source.is_some() => Self::Advanced,
             _ if report.failed_witnesses > 0 => Self::Doubted,
@@ -128,7 +132,8 @@ impl Retries {
         fraction: f64,
     ) -> Timestamp {
         let asked = last.witnesses.skip + last.witnesses.count;
-        if asked > 0 && miss != Miss::Unanswered {
+        let is_unanswered = matches!(miss, Miss::Unanswered | Miss::Busy);
+        if asked > 0 && !is_unanswered {
             let began = self
                 .check
                 .filter(|_| last.witnesses.skip > 0)
@@ -147,7 +152,7 @@ impl Retries {
             // The document isn't late yet.
             return between(deadline, window_closes(schedule, last.wanted), fraction);
         }
-        self.unanswered = if miss == Miss::Unanswered {
+        self.unanswered = if is_unanswered {
             self.unanswered + 1
         } else {
             0
@@ -168,7 +173,10 @@ impl Retries {
             // The servers are swamped, or this machine is offline.
             Some(doublings) => {
                 let first = (schedule.length / 30).clamp(MIN_PAUSE, MAX_FIRST_BACKOFF);
-                let most = if has_usable {
+                let most = if has_usable && miss == Miss::Busy {
+                    // Those who got a denial poll this often, and would take all the turns.
+                    poll_interval
+                } else if has_usable {
                     schedule.length / 2
                 } else {
                     (schedule.length / 2).min(MAX_BACKOFF_WITHOUT_A_LIST)

@@ -107,6 +107,17 @@ async fn an_outage_brings_polls_and_one_check_a_period_and_ends_within_five_seco
 }
 
 #[tokio::test(start_paused = true)]
+async fn clients_that_were_turned_away_do_not_pause_as_if_they_were_offline() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(101), Busy));
+    let clients = followers(&world, &links, 50);
+    world.sleep_until(world.top_of(103)).await;
+    links.put(0, Cache::new(&world.up_to(103), Honest));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(all_use(&clients, 103));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_single_refresh_leaves_the_next_document_for_later() {
     let (world, links) = (World::new([address(0)]), Links::default());
     links.put(0, Cache::new(&world.up_to(101), Honest));

@@ -108,6 +108,30 @@ fn a_line_for_a_list_that_others_deny_does_not_hold_up_the_next_poll() {
 }
 
 #[test]
+fn the_only_line_on_offer_is_joined_though_the_poll_may_ask_no_other_witness() {
+    let mut net = Net::of(&[
+        Frozen(99),
+        Frozen(99),
+        Frozen(99),
+        Frozen(99),
+        Lined(SECOND),
+        Lined(SECOND),
+        Lined(SECOND),
+    ]);
+    (net.fallbacks, net.witnesses) = ((4..7).collect(), Witnesses { skip: 0, count: 1 });
+    assert_eq!(net.warm(0).report.outcome, Outcome::Current);
+}
+
+#[test]
+#[should_panic(expected = "no poll kept its place")]
+fn a_long_line_at_the_only_guard_with_the_list_serves_some_poll() {
+    let mut net = Net::of(&[Lined(10 * SECOND), Frozen(99), Frozen(99), Frozen(99)]);
+    net.witnesses = Witnesses::NONE;
+    let is_served = (0..15).any(|seed| net.warm(seed).report.outcome == Outcome::Current);
+    assert!(is_served, "no poll kept its place");
+}
+
+#[test]
 fn a_guard_that_restarts_is_found_soon_after_though_the_client_has_queued_elsewhere() {
     for down_ms in [1000, 1500, 2000, 2500, 3000] {
         let mut net = Net::of(&[Down, Down, Down, Down, Lined(20 * SECOND)]);

@@ -99,6 +99,20 @@ impl Publisher {
         files
     }
 
+    /// Whether the chain that leads to `target` is known to have no list of `period`. Such a list may be void.
+    pub fn leaves_out(
+        &mut self,
+        target: &Document,
+        period: Period,
+        load: impl Fn(Period) -> Option<Document>,
+    ) -> bool {
+        let (steps, _) = self.steps_to(target, |id| load(id.period).filter(|it| it.id() == id));
+        let links = steps.iter().map(|it| (it.from, it.before));
+        (links.chain([(target.id(), target.body().parent)])).any(|(child, parent)| {
+            parent.map(|it| it.period) < Some(period) && period < child.period
+        })
+    }
+
     /// The steps, the latest first, and the period from which on they leave out no document.
     fn steps_to(
         &mut self,

@@ -115,7 +115,9 @@ impl Folder {
                 self.entries(SNAPSHOTS_FOLDER, snapshot_period)
                     .map(|it| it.0),
             );
-            let mut starts = starts.into_iter().filter(|it| may_start(*it, period));
+            let mut starts = starts.into_iter().filter(|it| {
+                may_start(*it, period) && !self.publisher.leaves_out(&target, *it, load)
+            });
             let start = starts.find_map(load).unwrap_or_else(|| target.clone());
             for file in self.publisher.files(&target, &start, load) {
                 self.write(&file.path, &file.bytes)?;

@@ -123,6 +123,19 @@ fn the_files_of_a_void_list_go_as_the_mirror_starts() {
 }
 
 #[test]
+fn new_clients_start_from_no_list_that_the_network_has_left_out() {
+    let site = Site::new(HOUR);
+    let start =
+        || succeed(site.folder.path(), &format!("{MIRROR} --once"))["snapshot_period"].clone();
+    let last_true = publish(&site, [7]);
+    publish(&site, [8]);
+    assert_eq!(start(), 8);
+    let body = (site.test).body(Period(10), Some(&last_true), (0..300).map(entry).collect());
+    site.archive.insert(site.test.sign(body)).unwrap();
+    assert_eq!(start(), 10);
+}
+
+#[test]
 fn a_list_that_is_imported_is_the_base_of_the_next_fetch() {
     let site = Site::new(HOUR);
     let (folder, list) = (site.folder.path(), publish(&site, [9]));

@@ -115,6 +115,10 @@ impl Questions {
                 self.ask(source, session);
                 continue;
             }
+            // There is nobody left to compare the line with.
+            if needs_place && self.join_within(Duration::MAX, session) {
+                continue;
+            }
             // Once some source has said that it lacks the list, a long-silent one makes room for another.
             // It is still listened to, unless enough have said so.
             let (is_denied, patience) = (session.roster.denials() > 0, session.patience());
