@@ -17,20 +17,23 @@ use crate::{
 pub enum PeerVersion {
     /// Of release 0.4.
     V4 = 4,
+    /// Of release 0.5.
+    V5,
     /// Of this release.
     #[default]
-    V5,
+    V6,
 }
 
 impl PeerVersion {
     /// Those that this release can speak, in order of preference.
-    pub const ALL: [Self; 2] = [Self::V5, Self::V4];
+    pub const ALL: [Self; 3] = [Self::V6, Self::V5, Self::V4];
 
     /// Whether a peer of this version can read this kind of message.
     pub fn reads(self, kind: MessageKind) -> bool {
         match self {
             Self::V4 => kind <= MessageKind::Retired,
-            Self::V5 => true,
+            Self::V5 => kind <= MessageKind::Dropped,
+            Self::V6 => true,
         }
     }
 
@@ -43,7 +46,7 @@ impl PeerVersion {
     }
 }
 
-/// What release 0.4 is told in place of a newer message.
+/// What an earlier release is told in place of a newer message.
 fn stand_in(message: Message) -> Option<Message> {
     match message {
         // It counts every pong, so it gets none from one that may have lost a document. One that has kept its memory
@@ -60,6 +63,24 @@ fn stand_in(message: Message) -> Option<Message> {
             clock_setting,
             newest,
         }),
+        Message::HoldingsAndAccepted {
+            nonce,
+            newest,
+            uploads,
+            past,
+            ..
+        } => Some(Message::Holdings {
+            nonce,
+            newest,
+            uploads,
+            past,
+        }),
+        Message::AskTaken {
+            question, mut keys, ..
+        } => {
+            keys.push((keys.first()?.0, 0, question.echo()));
+            Some(Message::AskUnaccepted(keys))
+        }
         _ => None,
     }
 }

@@ -115,7 +115,7 @@ impl Authority {
             self.spreader.start_again(cx, effects, &self.held);
             self.ledger.handle_document(cx, effects, &self.held);
         });
-        self.origin.handle_document();
+        self.origin.handle_document(cx);
         self.acceptor.handle_document();
     }
 }

@@ -1,12 +1,14 @@
 //! Catching up, finding out that it is lost, and giving way to another host of its seat.
 
-use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust};
+use lanternway_format::{
+    Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust, binary,
+};
 
 use super::{Authority, messages::may_answer};
 use crate::{
     Event, Loss, Message,
     catch_up::CatchUp,
-    message::{Dated, Past, Recall},
+    message::{Accepted, Dated, Past, Recall},
     offence::{Offence, require},
     phase::{Displaced, Journal, Phase},
     tenure::{Number, Tenure},
@@ -63,7 +65,12 @@ impl Authority {
                 may_lack_document,
             )
         };
-        if self.phase.end_catch_up(has_caught_up) {
+        if let Some(catch_up) = self.phase.end_catch_up(has_caught_up) {
+            for (peer, accepted) in catch_up.into_accepted() {
+                if let Err(error) = self.ledger.inherit(cx, effects, &accepted) {
+                    effects.refuse(Some(peer), error);
+                }
+            }
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
             self.reserve.handle_caught_up(cx, effects);
@@ -277,9 +284,19 @@ impl Authority {
         if self.memory.recall() == Recall::Kept {
             peer.named = Some((nonce, cx.newest_period(), uploads.clone()));
         }
+        // A newcomer's question doesn't say whether it has caught up before.
+        let is_newcomer = (cx.trust.handovers().iter()).any(|it| it.member.identity == from);
+        let accepted = match is_lost || is_newcomer {
+            true => self.ledger.to_hand_on(cx, &self.held),
+            false => Vec::new(),
+        };
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
         // hold up the certificates, so none goes while this one may be on its way.
-        let bytes = uploads.len() * size_of::<Digest>();
+        let bytes = uploads.len() * size_of::<Digest>()
+            + accepted
+                .iter()
+                .map(|it| binary::encode(it).len())
+                .sum::<usize>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
         let newcomer = self.held.undone.only_newcomer(cx, from);
@@ -294,11 +311,20 @@ impl Authority {
             voided: self.held.undone.tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
-        let answer = Message::Holdings {
-            nonce,
-            newest,
-            uploads,
-            past,
+        let answer = match accepted.is_empty() {
+            true => Message::Holdings {
+                nonce,
+                newest,
+                uploads,
+                past,
+            },
+            false => Message::HoldingsAndAccepted {
+                nonce,
+                newest,
+                uploads,
+                past,
+                accepted,
+            },
         };
         effects.send(from, answer);
         Ok(())
@@ -308,7 +334,7 @@ impl Authority {
         &mut self,
         from: PublicKey,
         (nonce, newest): (u64, Option<DocumentId>),
-        uploads: Vec<Dated>,
+        uploads: (Vec<Dated>, Vec<Accepted>),
         mut past: Past,
     ) -> Result<(), Offence> {
         self.correct_recall(from, &mut past);

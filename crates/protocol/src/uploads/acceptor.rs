@@ -6,22 +6,25 @@ use std::{
 };
 
 use lanternway_format::{
-    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
+    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, PublicKey, Seat, SignedDescriptor, Standing,
 };
 
 use super::{
     Dropped, Ledger, Target,
-    ledger::{Admitted, Source},
+    ledger::{Admitted, Source, listed},
     quota::PeerQuotas,
     renewals::{Proven, Renewals},
+    revisions::{self, Key},
+    seconding::{Seconding, Unsigned},
     tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
-    CertificateError, Message,
+    CertificateError, Certified, Message,
     certified::check_shape,
     context::Context,
     effects::Effects,
-    message::{Acceptance, Batch, Renewal},
+    memory::Memory,
+    message::{Acceptance, Batch, Certificate, Renewal},
     offence::{Offence, require},
     phase::Permit,
 };
@@ -30,7 +33,7 @@ use crate::{
 pub(super) const MAX_DRIFT: u64 = lanternway_format::MAX_BATCH_LEAD;
 
 /// How long descriptors whose probes have answered wait for the rest of their batch.
-const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
+pub(super) const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Acceptor {
@@ -44,13 +47,17 @@ pub(crate) struct Acceptor {
     /// to all nine, or an origin that asks again because we are slow, must not make us slower.
     signed: BTreeSet<Digest>,
     renewals: Renewals,
+    pub seconding: Seconding,
 }
 
 struct Open {
-    origin: (Seat, PublicKey),
+    origin: Seat,
     source: Source,
-    period: Period,
-    mask: u64,
+    acceptance: Unsigned,
+    /// Those of its accepted descriptors that take a revision, each with its bit.
+    keys: Vec<(usize, Key)>,
+    /// The certificate that it renews.
+    renews: Option<Certificate>,
     probes: usize,
     /// When to send the bits that the origin hasn't been told of.
     tell: Option<Duration>,
@@ -88,7 +95,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        permit: &Permit,
+        (permit, memory): (&Permit, &Memory),
         from: PublicKey,
         offer: Offer<'_>,
     ) -> Result<(), Offence> {
@@ -125,21 +132,35 @@ impl Acceptor {
             return Ok(());
         }
         let mut open = Open {
-            origin: (origin, from),
+            origin,
             source: Source::Peer {
                 origin,
                 height,
                 is_renewal: matches!(offer, Offer::Renewal { .. }),
             },
-            period,
-            mask: 0,
+            acceptance: Unsigned {
+                origin: from,
+                batch: digest,
+                period,
+                height,
+                mask: 0,
+            },
+            keys: Vec::new(),
+            renews: match offer {
+                Offer::Signed(_) => None,
+                Offer::Renewal { renewal, .. } => {
+                    // Whatever its acceptances don't cover is left out.
+                    let old = Certified::unchecked(&renewal.old, cx.committee.quorum())?;
+                    Some(old.certificate().clone().seated_by(&old.handovers))
+                }
+            },
             probes: 0,
             tell: Some(cx.now.monotonic),
         };
         if from == cx.identity && matches!(offer, Offer::Signed(_)) {
             // Each was admitted on its way into the batch.
             self.signed.extend(digests);
-            open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
+            open.acceptance.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
             let proven = match offer {
@@ -158,7 +179,7 @@ impl Acceptor {
                 match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, is_probed, open.source))
                 {
-                    Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
+                    Some(Ok(Admitted::Now)) => open.accept(cx, effects, ledger, bit, &descriptor),
                     Some(Ok(Admitted::AfterProbe(target))) => {
                         self.probing
                             .entry(target)
@@ -174,7 +195,7 @@ impl Acceptor {
         // Signing now counts against the origin's share of the thread. A tick counts against nobody's, and
         // a flood of tiny batches would make each step of the round wait for it.
         if open.probes == 0 {
-            open.answer(cx, effects, permit, digest);
+            open.answer(cx, effects, (permit, memory), &mut self.seconding);
         } else {
             self.open.insert(digest, open);
         }
@@ -192,7 +213,7 @@ impl Acceptor {
     ) {
         let all = self.probing.remove(target).unwrap_or_default().into_iter();
         let (waiting, ended): (Vec<_>, Vec<_>) = all.partition(|(digest, ..)| {
-            (ledger.probes).is_awaited(target, Some(self.open[digest].origin.0))
+            (ledger.probes).is_awaited(target, Some(self.open[digest].origin))
         });
         if !waiting.is_empty() {
             self.probing.insert(*target, waiting);
@@ -203,16 +224,16 @@ impl Acceptor {
                 .get_mut(&digest)
                 .expect("a batch stays open while it has probes");
             open.probes -= 1;
-            if open.probes == 0 && open.mask == 0 {
+            if open.probes == 0 && open.acceptance.mask == 0 {
                 open.tell = Some(cx.now.monotonic);
             }
-            *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
+            *self.probes_by_origin.entry(open.origin).or_default() -= 1;
             // We may have found out during the probe that we don't know which revisions are taken.
             if reachable
                 && permit.is_some()
                 && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
             {
-                open.mask |= 1 << bit;
+                open.accept(cx, effects, ledger, bit, &descriptor);
                 // We sign again without waiting for every probe, so that one dead relay doesn't
                 // hold up the rest of its batch.
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
@@ -231,27 +252,73 @@ impl Acceptor {
         self.renewals = Renewals::default();
     }
 
-    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
-        self.open.retain(|batch, open| {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit, memory: &Memory) {
+        self.open.retain(|_, open| {
             let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
             // The origin is told even of none, so that a batch which fails frees its place.
-            if open.tell.take_if(is_due).is_some() && (open.mask != 0 || open.probes == 0) {
-                open.answer(cx, effects, permit, *batch);
+            if open.tell.take_if(is_due).is_some()
+                && (open.acceptance.mask != 0 || open.probes == 0)
+            {
+                open.answer(cx, effects, (permit, memory), &mut self.seconding);
             }
             open.probes > 0
         });
+        for acceptance in self.seconding.tick(cx, effects) {
+            sign(cx, effects, permit, acceptance);
+        }
     }
 }
 
 impl Open {
-    fn answer(&self, cx: &Context, effects: &mut Effects, _: &Permit, batch: Digest) {
-        if let Some((signer, seat)) = cx.signer(self.period) {
-            let mask = self.mask;
-            let statement = Acceptance::statement(cx.network(), self.period, batch, mask);
-            let endorsement = signer.endorse(seat, &statement);
-            let acceptance = Acceptance { mask, endorsement };
-            effects.send(self.origin.1, Message::Accept { batch, acceptance });
+    fn accept(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ledger: &mut Ledger,
+        bit: usize,
+        descriptor: &SignedDescriptor,
+    ) {
+        self.acceptance.mask |= 1 << bit;
+        let profile = descriptor.profile();
+        if profile.standing != Standing::Retired
+            && listed(cx, profile).is_none_or(|it| it.profile.revision != profile.revision)
+        {
+            self.keys.push((bit, revisions::key(descriptor)));
+            if let Some(old) = &self.renews {
+                ledger.keep_renewed(effects, descriptor, old, self.acceptance.height);
+            }
         }
+    }
+
+    fn answer(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        (permit, memory): (&Permit, &Memory),
+        seconding: &mut Seconding,
+    ) {
+        let Unsigned { origin, period, .. } = self.acceptance;
+        // Nobody has accepted our own batch before we did.
+        match origin != cx.identity && !self.keys.is_empty() && memory.may_predate_a_loss(period) {
+            true => seconding.hold_back(cx, self.acceptance, self.keys.clone()),
+            false => sign(cx, effects, permit, self.acceptance),
+        }
+    }
+}
+
+fn sign(cx: &Context, effects: &mut Effects, _: &Permit, unsigned: Unsigned) {
+    let Unsigned {
+        origin,
+        batch,
+        period,
+        mask,
+        ..
+    } = unsigned;
+    if let Some((signer, seat)) = cx.signer(period) {
+        let statement = Acceptance::statement(cx.network(), period, batch, mask);
+        let endorsement = signer.endorse(seat, &statement);
+        let acceptance = Acceptance { mask, endorsement };
+        effects.send(origin, Message::Accept { batch, acceptance });
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How many of one origin's certificates are remembered. An honest one has far fewer under way.
-const MAX_REMEMBERED: usize = 256;
+pub(super) const MAX_REMEMBERED: usize = 256;
 
 /// The first and the longest wait before asking again. A stamp is held back for as long at any period, so these don't
 /// shrink with it. Each certificate has 72 questions, and quicker repeats kept busy authorities busy.
@@ -47,14 +47,45 @@ pub(super) struct Due {
 }
 
 struct HeldBack {
-    question: Question,
+    asking: Asking,
     due: Due,
-    give_up: Duration,
     /// The peers that have it, each with the period from which its votes name it.
     backers: BTreeMap<PublicKey, Period>,
+}
+
+/// A question whose answers count for one batch's time.
+pub(super) struct Asking {
+    pub question: Question,
+    give_up: Duration,
     ask_again: Duration,
-    /// It doubles, since a peer may be down, or may never get the certificate.
+    /// It doubles, since a peer may be down, or may never get the uploads.
     wait: Duration,
+}
+
+impl Asking {
+    pub fn new(cx: &Context, selection: Digest) -> Self {
+        let asked = cx.now.wall;
+        Self {
+            question: Question { selection, asked },
+            give_up: cx.after(cx.timing.upload),
+            // On full links, peers get the uploads up to this much later.
+            ask_again: cx.after(cx.link_wait),
+            wait: FIRST_WAIT,
+        }
+    }
+
+    /// A backer that has since lost its disk waits just this long before it counts its peers' answers.
+    pub fn is_over(&self, effects: &mut Effects) -> bool {
+        effects.wait_until(self.give_up)
+    }
+
+    pub fn is_due(&mut self, cx: &Context, effects: &mut Effects) -> bool {
+        let is_due = effects.every(&mut self.ask_again, self.wait + 2 * cx.link_wait);
+        if is_due {
+            self.wait = (2 * self.wait).min(LONGEST_WAIT);
+        }
+        is_due
+    }
 }
 
 impl Backing {
@@ -69,25 +100,20 @@ impl Backing {
 
     pub fn hold_back(&mut self, cx: &Context, due: Due) {
         let selection = due.selection;
-        if (self.held_back.iter()).any(|it| it.question.selection == selection) {
+        if (self.held_back.iter()).any(|it| it.asking.question.selection == selection) {
             return;
         }
-        let asked = cx.now.wall;
         let held_back = HeldBack {
-            question: Question { selection, asked },
+            asking: Asking::new(cx, selection),
             due,
-            give_up: cx.after(cx.timing.upload),
             backers: BTreeMap::new(),
-            // On full links, peers get the certificate up to this much later.
-            ask_again: cx.after(cx.link_wait),
-            wait: FIRST_WAIT,
         };
         push(&mut self.held_back, held_back);
     }
 
     pub fn handle_backing(&mut self, peer: PublicKey, question: Question, from: Period) {
         for each in &mut self.held_back {
-            if each.question == question {
+            if each.asking.question == question {
                 each.backers.insert(peer, from);
             }
         }
@@ -101,8 +127,7 @@ impl Backing {
             false => cx.founding_holders() - 1,
         };
         self.held_back.retain_mut(|each| {
-            // A backer that has since lost its disk waits just this long before it counts its peers' answers.
-            if effects.wait_until(each.give_up) {
+            if each.asking.is_over(effects) {
                 return false;
             }
             let timely = each.backers.values().filter(|from| Some(**from) <= next);
@@ -110,11 +135,14 @@ impl Backing {
                 backed.push(each.due);
                 return false;
             }
-            if effects.every(&mut each.ask_again, each.wait + 2 * cx.link_wait) {
-                each.wait = (2 * each.wait).min(LONGEST_WAIT);
+            if each.asking.is_due(cx, effects) {
                 let mut others = cx.peers();
                 others.retain(|peer| !each.backers.contains_key(peer));
-                effects.send_after(Mark::NONE, &others, Message::AskBacking(each.question));
+                effects.send_after(
+                    Mark::NONE,
+                    &others,
+                    Message::AskBacking(each.asking.question),
+                );
             }
             true
         });

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Period, Seat, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Height, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
 
@@ -339,6 +339,12 @@ impl Holdings {
         (self.lasting(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
     }
 
+    /// Whether a peer that catches up gets a certificate of this upload that lasts as long as a batch of this height.
+    pub(super) fn hands_on(&self, cx: &Context, descriptor: &Digest, height: Height) -> bool {
+        let lasts = |it: &Arc<Proof>| it.is_good(cx) && self.basis.count(it.date).height >= height;
+        (self.get(descriptor)).is_some_and(|upload| upload.stamped().any(lasts))
+    }
+
     /// What our vote in this period names: of each relay's stamped uploads that our newest document
     /// doesn't show, the one that the merge prefers. They are in order of relay.
     pub fn for_vote(&self, cx: &Context, period: Period) -> Vec<SignedDescriptor> {
@@ -492,7 +498,7 @@ fn is_shown(body: Option<&Body>, upload: &Upload) -> bool {
 }
 
 /// Our newest document's parent, if we have it and every later document descends from it.
-fn final_body(cx: &Context) -> Option<&Body> {
+pub(super) fn final_body(cx: &Context) -> Option<&Body> {
     let newest = cx.newest_body().filter(|body| body.follows_at_once())?;
     Some(&**cx.document(newest.parent?.digest)?.body())
 }

@@ -4,9 +4,11 @@ mod charges;
 mod dead_ends;
 mod farewells;
 mod turns;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use lanternway_format::{
     DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, Seat, SignedDescriptor,
     Standing,
@@ -19,6 +21,7 @@ use lanternway_merge::{
 
 use super::{
     Holdings, Target,
+    inheritance::Inheritance,
     probes::{Probes, needs_probe},
     repeats::MAX_ASKED_KEYS,
     retirements::Retirements,
@@ -27,8 +30,13 @@ use super::{
     waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
-    Certified, Stored, UploadError, certified::Basis, context::Context, effects::Effects,
-    phase::Permit, records::StartError,
+    Certified, Stored, UploadError,
+    certified::Basis,
+    context::Context,
+    effects::Effects,
+    message::{Accepted, Authorship},
+    phase::Permit,
+    records::StartError,
 };
 use charges::{UnderWay, over_budget};
 use dead_ends::Inquiry;
@@ -46,6 +54,7 @@ const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
 pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
+    inheritance: Inheritance,
     /// How many of each relay's we have accepted since the newest document.
     new_revisions: BTreeMap<Fingerprint, usize>,
     retirements: Retirements,
@@ -129,8 +138,13 @@ impl Ledger {
         for upload in waiting.all() {
             revisions.recall(upload.revision(), upload.height);
         }
+        let inheritance = Inheritance::restore(stored)?;
+        for (key, height) in inheritance.heights() {
+            revisions.recall(key, height);
+        }
         let mut ledger = Self {
             waiting,
+            inheritance,
             revisions,
             new_revisions: BTreeMap::new(),
             retirements: Retirements::default(),
@@ -189,12 +203,16 @@ impl Ledger {
         }
         let listed = listed(cx, profile);
         self.check_revision(descriptor, listed, cx.height())?;
-        let overtaken_by = self.revisions.overtaken_by(&revisions::key(descriptor));
+        let key = revisions::key(descriptor);
+        let overtaken_by = self.revisions.overtaken_by(&key);
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
             return Err(UploadError::Revision { known });
         }
         if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
             return self.restate(descriptor, part);
+        }
+        if let Some(known) = self.inherited_rival(&key) {
+            return Err(UploadError::Revision { known });
         }
         let admitted = match self.waiting.get(profile) {
             Some(waiting) if waiting.digest == descriptor.digest() => {
@@ -209,7 +227,11 @@ impl Ledger {
         };
         if admitted == Admitted::Now {
             let height = source.height(cx).max(cx.height());
-            (self.revisions).accept(effects, revisions::key(descriptor), height);
+            self.revisions.accept(effects, key, height);
+            if !source.is_renewal() {
+                let authorship = Authorship::Signed(Bytes::copy_from_slice(descriptor.bytes()));
+                (self.inheritance).keep(effects, key, Accepted { height, authorship }, None);
+            }
             if part == Part::Peer {
                 self.handle_left(descriptor);
             }
@@ -407,6 +429,7 @@ impl Ledger {
         self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, held);
         self.revisions.expire(effects, cx.height());
+        self.inheritance.handle_document(cx, effects);
         if let Some(body) = cx.newest_body() {
             self.waiting.handle_document(effects, body);
             self.overtaken.extend(self.revisions.overtaken_in(body));

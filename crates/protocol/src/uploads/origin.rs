@@ -118,6 +118,7 @@ impl Origin {
         if ledger.probes.is_awaited(target, cx.seat()) {
             return;
         }
+        self.tickets.forget_old_receipts(cx);
         for upload in self.probing.remove(target).unwrap_or_default() {
             if reachable {
                 self.admit(cx, effects, ledger, upload, true);
@@ -139,9 +140,8 @@ impl Origin {
         self.tickets.abandon(ticket);
     }
 
-    pub fn handle_document(&mut self) {
-        self.tickets.handle_document();
-        self.quota.handle_document();
+    pub fn handle_document(&mut self, cx: &Context) {
+        self.quota.handle_document(cx.height());
         self.carried = Carried::default();
     }
 
@@ -155,6 +155,7 @@ impl Origin {
         share_bytes: usize,
         next: Option<Period>,
     ) {
+        self.tickets.forget_old_receipts(cx);
         // After a hand-over nobody stamps the old committee's batches. Their uploads start again,
         // so that the relays notice only a delay.
         for bytes in self.receipts.withdraw(cx.committee.epoch()) {
@@ -272,7 +273,7 @@ impl Origin {
                     until: upload.until,
                 };
                 if self.tickets.enter_queue(effects, &queued) {
-                    self.quota.charge(sender, &queued.descriptor, purse);
+                    self.quota.charge(cx, sender, &queued.descriptor, purse);
                     self.queues[queue].push(queued, is_urgent);
                 }
             }

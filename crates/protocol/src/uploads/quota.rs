@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    Digest, Fingerprint, Seat, SignedDescriptor, Standing,
+    Digest, Fingerprint, Height, Seat, SignedDescriptor, Standing,
     admission::{Prefix, params::Rules},
 };
 
@@ -28,7 +28,7 @@ const UNLISTED_RETIREMENTS: usize = 16;
 /// So many more are kept for ranges that have sent none for [`RETIREMENT_MEMORY`] documents. A flood uses
 /// up its ranges' turns, so it needs this many new ones for each document.
 const SPARE_RETIREMENTS: usize = 8;
-const RETIREMENT_MEMORY: u32 = 168;
+const RETIREMENT_MEMORY: u64 = 168;
 
 /// All that an origin takes between two documents.
 pub(super) const RETIREMENTS_WITH_SPARES: usize = UNLISTED_RETIREMENTS + SPARE_RETIREMENTS;
@@ -76,8 +76,8 @@ pub(super) struct OwnQuota {
     common: Held<64>,
     newcomers: Held<8>,
     unlisted_retirements: Held<4>,
-    /// The ranges that have lately sent one of those, and how many documents have come since.
-    retiring_ranges: BTreeMap<Prefix, u32>,
+    /// The ranges that have lately sent one of those, and at which height.
+    retiring_ranges: BTreeMap<Prefix, Height>,
 }
 
 /// The part of the quota that an upload comes out of.
@@ -91,12 +91,9 @@ pub(super) enum Purse {
 }
 
 impl OwnQuota {
-    pub fn handle_document(&mut self) {
+    pub fn handle_document(&mut self, height: Height) {
         let mut retiring_ranges = std::mem::take(self).retiring_ranges;
-        retiring_ranges.retain(|_, documents| {
-            *documents += 1;
-            *documents < RETIREMENT_MEMORY
-        });
+        retiring_ranges.retain(|_, then| height.since(*then) < RETIREMENT_MEMORY);
         self.retiring_ranges = retiring_ranges;
     }
 
@@ -141,7 +138,13 @@ impl OwnQuota {
         }
     }
 
-    pub fn charge(&mut self, sender: Sender, descriptor: &SignedDescriptor, purse: Purse) {
+    pub fn charge(
+        &mut self,
+        cx: &Context,
+        sender: Sender,
+        descriptor: &SignedDescriptor,
+        purse: Purse,
+    ) {
         let profile = descriptor.profile();
         self.charged.insert(mark(&descriptor.digest()));
         match purse {
@@ -159,7 +162,7 @@ impl OwnQuota {
                 self.common.take(sender);
                 self.unlisted_retirements.take(sender);
                 self.retiring_ranges
-                    .extend(sender.range().map(|it| (it, 0)));
+                    .extend(sender.range().map(|it| (it, cx.height())));
             }
         }
     }

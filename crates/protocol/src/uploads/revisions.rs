@@ -2,9 +2,9 @@
 //!
 //! Two quorums of acceptances share an honest authority. That one alone keeps a descriptor from getting a
 //! receipt when the merge would prefer another, so it must know all that it has accepted and all that it
-//! holds, also after a restart.
+//! holds, also after a restart. After a lost disk or a hand-over it [inherits](super::inheritance) that.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use lanternway_format::{Body, Digest, Fingerprint, Height, SignedDescriptor};
 use lanternway_merge::is_expired;
@@ -33,6 +33,11 @@ struct Taken {
 pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     let profile = descriptor.profile();
     (profile.identity.id(), profile.revision, descriptor.digest())
+}
+
+/// The keys of a relay's descriptors from one revision to another.
+pub(super) fn span(id: Fingerprint, lowest: u32, highest: u32) -> RangeInclusive<Key> {
+    (id, lowest, Digest::default())..=(id, highest, Digest([u8::MAX; 32]))
 }
 
 impl Revisions {
@@ -70,6 +75,11 @@ impl Revisions {
 
     pub fn is_taken(&self, key: &Key) -> bool {
         self.0.contains_key(key)
+    }
+
+    /// Whether we will know this descriptor for as long as a batch of this height lasts.
+    pub fn lasts_as(&self, key: &Key, height: Height) -> bool {
+        self.0.get(key).is_some_and(|taken| taken.height >= height)
     }
 
     /// The greatest height of a batch in which we have accepted it, unless it is certified.
@@ -123,7 +133,7 @@ impl Revisions {
         lowest: u32,
         highest: u32,
     ) -> impl DoubleEndedIterator<Item = (&Key, &Taken)> {
-        (self.0).range((id, lowest, Digest::default())..=(id, highest, Digest([u8::MAX; 32])))
+        self.0.range(span(id, lowest, highest))
     }
 
     /// Forgets what no document after one of this height can list. What that one lists is kept as

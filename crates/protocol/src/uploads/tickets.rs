@@ -8,12 +8,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
     sync::Arc,
     time::Duration,
 };
 
-use lanternway_format::{Digest, Entry, Fingerprint, Receipt};
+use lanternway_format::{Digest, Entry, Fingerprint, Height, MAX_BATCH_LEAD, Period, Receipt};
 
 use super::{
     queue::Queued,
@@ -21,6 +20,7 @@ use super::{
 };
 use crate::{
     UploadError,
+    context::Context,
     effects::{Effects, Mark},
 };
 
@@ -70,8 +70,8 @@ pub(super) struct Tickets {
     waiting: BTreeMap<Digest, Vec<u64>>,
     /// The descriptors of those tickets, by when each ticket's time is up. Some have been answered.
     due: BTreeMap<(Duration, u64), Digest>,
-    /// Receipts made since the newest document, and since the one before.
-    made: [BTreeMap<Digest, Made>; 2],
+    /// The recent receipts, by our height and the open round when each was made.
+    made: BTreeMap<(Height, Period), BTreeMap<Digest, Made>>,
 }
 
 impl Tickets {
@@ -181,7 +181,12 @@ impl Tickets {
     /// Returns whether there is a receipt to give it, or a batch for it to wait for.
     fn join(&mut self, effects: &mut Effects, upload: &Queued) -> bool {
         let (descriptor, ticket) = (upload.descriptor.digest(), upload.ticket);
-        if let Some(made) = self.made.iter().find_map(|made| made.get(&descriptor)) {
+        if let Some(made) = self
+            .made
+            .values()
+            .rev()
+            .find_map(|made| made.get(&descriptor))
+        {
             self.reply(effects, ticket, Ok(made.clone()));
         } else if let Some(tickets) = self.waiting.get_mut(&descriptor) {
             tickets.push(ticket);
@@ -192,8 +197,14 @@ impl Tickets {
         true
     }
 
-    pub fn acknowledge(&mut self, effects: &mut Effects, descriptor: Digest, made: &Made) {
-        self.made[0].insert(descriptor, made.clone());
+    pub fn acknowledge(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        descriptor: Digest,
+        made: &Made,
+    ) {
+        (self.made.entry(age(cx)).or_default()).insert(descriptor, made.clone());
         for ticket in self.take(descriptor) {
             self.reply(effects, ticket, Ok(made.clone()));
         }
@@ -234,7 +245,7 @@ impl Tickets {
     /// Whether an upload of it would now get a receipt for which peers were asked before it came.
     pub fn is_repeat(&self, descriptor: &Digest) -> bool {
         self.waiting.contains_key(descriptor)
-            || self.made.iter().any(|it| it.contains_key(descriptor))
+            || self.made.values().any(|it| it.contains_key(descriptor))
     }
 
     pub fn is_waiting(&self, descriptor: &Digest) -> bool {
@@ -245,7 +256,16 @@ impl Tickets {
         self.waiting.remove(&descriptor).unwrap_or_default()
     }
 
-    pub fn handle_document(&mut self) {
-        self.made[1] = mem::take(&mut self.made[0]);
+    /// Forgets the receipts from before the last document but one. Their entries may have been dropped since, and
+    /// a repeat then needs a new batch. We may also have missed documents, so the clock counts too.
+    pub fn forget_old_receipts(&mut self, cx: &Context) {
+        let (height, round) = age(cx);
+        (self.made).retain(|(then, open), _| {
+            height.since(*then) <= 1 && round.0.abs_diff(open.0) <= MAX_BATCH_LEAD
+        });
     }
+}
+
+fn age(cx: &Context) -> (Height, Period) {
+    (cx.height(), cx.network().schedule().round_at(cx.now.wall))
 }

@@ -76,7 +76,13 @@ fn last_six(seats: &[usize], keeps_journal: bool) -> twins::Nine {
 
 /// Seat 5 lets the newcomer catch up. It passes on nothing else, such as releases that the six had forgotten.
 fn add_sixth_peer(nine: &mut twins::Nine) {
-    nine.is_lost = |from, _, message| from == 5 && !matches!(message, Message::Holdings { .. });
+    nine.is_lost = |from, _, message| {
+        from == 5
+            && !matches!(
+                message,
+                Message::Holdings { .. } | Message::HoldingsAndAccepted { .. }
+            )
+    };
     nine.split(&[LAST_SIX, &[5, NEWCOMER]]);
 }
 

@@ -1,4 +1,4 @@
-//! A repeated upload of a key that has since been retired, at an origin that has missed the retirement.
+//! A repeated upload of a key that has since been retired or dropped, at an origin that has missed that.
 
 use lanternway_protocol::{Message, UploadError};
 
@@ -47,4 +47,18 @@ fn a_repeat_needs_five_peers_and_two_cannot_refuse_it() {
     assert_eq!(outcome(2, 5), None);
     assert_eq!(outcome(2, 4), Some(UploadError::NoQuorum));
     assert_eq!(outcome(3, 0), Some(UploadError::Retired));
+}
+
+#[test]
+fn an_origin_that_was_away_repeats_no_receipt_of_an_entry_that_has_been_dropped() {
+    for has_the_document in [true, false] {
+        let mut rig = Rig::new();
+        let relay = rig.relay(1);
+        let first = rig.upload(&relay).unwrap();
+        match has_the_document {
+            true => _ = rig.publish(|body| body.height = body.height.after(26)),
+            false => rig.wait(27 * PERIOD),
+        }
+        assert_ne!(rig.upload(&relay).unwrap().batch, first.batch);
+    }
 }

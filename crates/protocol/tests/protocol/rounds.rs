@@ -23,7 +23,10 @@ pub fn shows_document(period: u64, message: &Message) -> bool {
     match message {
         Message::Pong { newest, .. }
         | Message::UnreadyPong { newest, .. }
-        | Message::Holdings { newest, .. } => newest.is_some_and(|id| id.period.0 >= period),
+        | Message::Holdings { newest, .. }
+        | Message::HoldingsAndAccepted { newest, .. } => {
+            newest.is_some_and(|id| id.period.0 >= period)
+        }
         Message::Published { id, .. } => id.period.0 >= period,
         message => is_signature(message),
     }

@@ -60,7 +60,7 @@ fn release_0_4_is_sent_its_own_messages_as_they_are_and_no_report() {
         newest: PERIOD,
     });
     let sent = PeerVersion::ALL.map(|it| it.translate(&report.encode()));
-    assert_eq!(sent, [Some(report.encode()), None]);
+    assert_eq!(sent, [Some(report.encode()), Some(report.encode()), None]);
 }
 
 #[test]

@@ -21,7 +21,8 @@ impl Behaviour for HiddenDocument {
             Message::Claim(signed) if signed.claim.purpose() == Purpose::Document => return None,
             Message::Pong { newest, .. }
             | Message::UnreadyPong { newest, .. }
-            | Message::Holdings { newest, .. } => {
+            | Message::Holdings { newest, .. }
+            | Message::HoldingsAndAccepted { newest, .. } => {
                 *newest = newest.filter(|id| id.period < cabal.period);
             }
             Message::Published { id, .. } => {

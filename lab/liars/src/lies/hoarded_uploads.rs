@@ -29,7 +29,10 @@ impl Behaviour for HoardedUploads {
             .as_ref()
             .is_some_and(|kept_out| kept_out.contains(&letter.to));
         match letter.message {
-            Message::Hold(_) | Message::Certificate(_) | Message::Holdings { .. }
+            Message::Hold(_)
+            | Message::Certificate(_)
+            | Message::Holdings { .. }
+            | Message::HoldingsAndAccepted { .. }
                 if is_kept_out =>
             {
                 None

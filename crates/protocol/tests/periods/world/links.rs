@@ -58,7 +58,10 @@ impl World {
         }
         let is_news = !matches!(
             message,
-            Message::Pong { .. } | Message::UnreadyPong { .. } | Message::Holdings { .. }
+            Message::Pong { .. }
+                | Message::UnreadyPong { .. }
+                | Message::Holdings { .. }
+                | Message::HoldingsAndAccepted { .. }
         );
         if let Some(step) = step_of(message).filter(|_| is_news) {
             (self.due).extend(self.waiting.extract_if(.., |it| it.when == When::On(step)));
@@ -86,7 +89,8 @@ impl World {
                 match &mut message {
                     Message::Pong { newest, .. }
                     | Message::UnreadyPong { newest, .. }
-                    | Message::Holdings { newest, .. } => *newest = None,
+                    | Message::Holdings { newest, .. }
+                    | Message::HoldingsAndAccepted { newest, .. } => *newest = None,
                     _ => continue,
                 }
                 bytes = message.encode();
@@ -113,7 +117,8 @@ fn step_of(message: &Message) -> Option<Step> {
         Message::Published { .. }
         | Message::Pong { .. }
         | Message::UnreadyPong { .. }
-        | Message::Holdings { .. } => Step::Document,
+        | Message::Holdings { .. }
+        | Message::HoldingsAndAccepted { .. } => Step::Document,
         Message::Body { signatures, .. } if !signatures.is_empty() => Step::Document,
         Message::Handover { .. } | Message::Approved(_) => Step::Handover,
         Message::Revocation { .. } => Step::Revocation,

@@ -245,7 +245,10 @@ fn a_leaver_that_has_not_heard_of_its_void_handover_helps_nobody_to_catch_up() {
     nine.wipe(5);
     nine.restart(8);
     nine.is_lost = |from, to, message| {
-        let tells = matches!(message, Message::Holdings { .. } | Message::Voided(_));
+        let tells = matches!(
+            message,
+            Message::Holdings { .. } | Message::HoldingsAndAccepted { .. } | Message::Voided(_)
+        );
         tells && to == 8 && from < 9
     };
     assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 5, 8], 6);

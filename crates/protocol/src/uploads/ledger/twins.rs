@@ -1,0 +1,67 @@
+//! What peers are told, and what is taken from them, so that no revision gets two certificates across a loss.
+
+use lanternway_format::{Height, MAX_BATCH_DESCRIPTORS, SignedDescriptor};
+
+use super::Ledger;
+use crate::{
+    CertificateError,
+    context::Context,
+    effects::Effects,
+    message::{Accepted, Authorship, Certificate},
+    phase::Permit,
+    uploads::{
+        Holdings,
+        revisions::{self, Key},
+    },
+};
+
+impl Ledger {
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Vec<Accepted> {
+        self.inheritance.to_hand_on(cx, held)
+    }
+
+    /// Takes what one peer has handed on. What comes before a lie counts all the same.
+    pub fn inherit(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        answer: &[Accepted],
+    ) -> Result<(), CertificateError> {
+        let outcome = self.inheritance.inherit(cx, effects, answer);
+        for (key, height) in self.inheritance.heights() {
+            self.revisions.recall(key, height);
+        }
+        outcome
+    }
+
+    /// Must follow the admission of a renewal, whose descriptor has no signature to keep.
+    pub fn keep_renewed(
+        &mut self,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        old: &Certificate,
+        height: Height,
+    ) {
+        let authorship =
+            Authorship::Certified(old.clone().carrying([descriptor.digest()].into()).into());
+        let accepted = Accepted { height, authorship };
+        (self.inheritance).keep(effects, revisions::key(descriptor), accepted, None);
+    }
+
+    /// The revision that bars a descriptor because our seat may have accepted its twin. One that has a certificate
+    /// has no twin that could get one.
+    pub(super) fn inherited_rival(&self, key: &Key) -> Option<u32> {
+        (self.inheritance.rival_of(key)).filter(|_| !self.revisions.is_certified(key))
+    }
+
+    /// A bit for each of these whose twins we refuse for as long as a batch of this height lasts, and have never accepted.
+    pub fn taken_among(&self, _: &Permit, height: Height, keys: &[Key]) -> u64 {
+        let is_taken = |key: &Key| {
+            self.revisions.lasts_as(key, height)
+                && self.revisions.holder(key.0, key.1) == Some(key.2)
+                && self.inherited_rival(key).is_none()
+        };
+        let keys = keys.iter().take(MAX_BATCH_DESCRIPTORS).enumerate();
+        keys.fold(0, |mask, (bit, key)| mask | u64::from(is_taken(key)) << bit)
+    }
+}

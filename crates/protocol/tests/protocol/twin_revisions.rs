@@ -1,0 +1,313 @@
+//! Once an upload has a receipt, no other descriptor of its revision is listed, though acceptors lose disks or seats.
+
+use lanternway_format::{Epoch, Handover, Seat, SignedDescriptor, Standing, testing};
+use lanternway_protocol::{
+    Input, Message, PeerVersion, StoragePlace, UploadError,
+    message::{Accepted, Authorship, Batch},
+};
+
+use crate::{
+    relays::*,
+    rig::{twins::Nine, *},
+    rounds::secs,
+};
+
+/// Seats 7 and 8 lie. With seat 0, they make a quorum beside seats 1 to 3, and another beside seats 4 to 6.
+const NEAR: &[usize] = &[0, 1, 2, 3, 7, 8];
+
+/// A change and a farewell of one revision. The merge prefers the change.
+fn twins(nine: &Nine) -> [SignedDescriptor; 2] {
+    let farewell = descriptor(nine, 0, |it| {
+        (it.revision, it.standing) = (2, Standing::Leaving)
+    });
+    let change = |number| {
+        let nickname = format!("changed{number}").parse().unwrap();
+        descriptor(nine, 0, |it| (it.revision, it.nickname) = (2, nickname))
+    };
+    let change = (0..999)
+        .map(change)
+        .find(|it| it.digest() < farewell.digest());
+    [change.unwrap(), farewell]
+}
+
+fn batch_of_a_liar(nine: &Nine, upload: &SignedDescriptor) -> Batch {
+    let (mut batch, newest) = (
+        Rig::new().batch(std::slice::from_ref(upload)),
+        nine.newest(4),
+    );
+    (batch.header.period, batch.header.height) = (newest.period().next(), newest.body().height);
+    batch.header.origin = Seat(7);
+    batch
+}
+
+fn send_as_liar(nine: &mut Nine, hosts: &[usize], message: &Message) {
+    for host in hosts {
+        let (from, bytes) = (nine.hosts[7].signer.identity, message.encode());
+        nine.give(*host, Input::Message { from, bytes });
+    }
+    nine.wait(RESEND);
+}
+
+fn offer(nine: &mut Nine, hosts: &[usize], batch: &Batch) {
+    send_as_liar(nine, hosts, &Message::Admit(batch.clone()));
+}
+
+/// Whether the liars have the four honest acceptances that they need for a certificate.
+fn is_certified(nine: &Nine, batch: &Batch) -> bool {
+    count!(&nine.hosts, host if host.accepted.contains(&batch.header.digest())) >= 4
+}
+
+#[track_caller]
+fn lose_disk(nine: &mut Nine, host: usize, helpers: &[usize]) {
+    nine.split(&[&[&[host], helpers].concat()]);
+    nine.wipe(host);
+    nine.wait(secs(12));
+    assert_eq!(nine.hosts[host].awaited, None);
+}
+
+fn gets_receipt(nine: &mut Nine, side: &[usize], upload: &SignedDescriptor) -> bool {
+    nine.split(&[side]);
+    nine.upload_to(&[1], upload)[0].is_ok()
+}
+
+#[test]
+fn three_acceptors_that_lose_their_disks_in_turn_still_refuse_a_twin() {
+    let mut nine = after_a_document();
+    let [change, farewell] = twins(&nine);
+    nine.split(&[&ALL[..6]]);
+    nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
+    assert_eq!(nine.receipt(0, &change), None);
+    for host in 1..=3 {
+        lose_disk(&mut nine, host, &ALL[1..]);
+    }
+    assert_eq!(nine.receipt(6, &farewell), None);
+    let refusal = Err(UploadError::Revision { known: 2 });
+    assert_eq!(nine.upload_to(&[1], &farewell), [refusal]);
+    let next = descriptor(&nine, 0, |it| it.revision = 3);
+    assert!(nine.receipt(6, &next).is_some());
+}
+
+#[test]
+fn a_certificate_that_liars_keep_bars_a_twin_after_a_lost_disk_and_a_restart() {
+    let mut nine = after_a_document();
+    let [change, farewell] = twins(&nine);
+    let batch = batch_of_a_liar(&nine, &change);
+    offer(&mut nine, &[0, 4, 5, 6], &batch);
+    assert!(is_certified(&nine, &batch));
+    nine.restart(4);
+    nine.wait(secs(2));
+    lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
+    nine.split(&[NEAR]);
+    nine.restart(0);
+    nine.wait(secs(2));
+    assert!(!gets_receipt(&mut nine, NEAR, &farewell));
+}
+
+#[test]
+fn it_does_so_once_all_its_honest_acceptors_have_lost_their_disks() {
+    let mut nine = after_a_document();
+    let [change, farewell] = twins(&nine);
+    let batch = batch_of_a_liar(&nine, &change);
+    offer(&mut nine, &[0, 4, 5, 6], &batch);
+    for (host, helper) in [(0, 4), (4, 0), (5, 4), (6, 5), (0, 6)] {
+        lose_disk(&mut nine, host, &[1, 2, 3, helper, 7, 8]);
+    }
+    assert!(!gets_receipt(&mut nine, NEAR, &farewell));
+}
+
+#[test]
+fn it_does_so_though_the_twin_is_handed_on_too_and_a_higher_revision_hides_it() {
+    for is_hidden in [false, true] {
+        for (kept, other) in [(0, 1), (1, 0)] {
+            let mut nine = after_a_document();
+            let (twins, higher) = (twins(&nine), descriptor(&nine, 0, |it| it.revision = 3));
+            let batches =
+                [&twins[kept], &twins[other], &higher].map(|it| batch_of_a_liar(&nine, it));
+            offer(&mut nine, &[0, 4, 5, 6], &batches[0]);
+            offer(&mut nine, &[1], &batches[1]);
+            offer(&mut nine, &[4][..is_hidden.into()], &batches[2]);
+            lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
+            assert!(!gets_receipt(&mut nine, NEAR, &twins[other]));
+        }
+    }
+}
+
+#[test]
+fn a_forgotten_acceptance_that_a_liar_keeps_makes_no_certificate_after_the_recovery() {
+    let mut nine = after_a_document();
+    let [change, farewell] = twins(&nine);
+    let batch = batch_of_a_liar(&nine, &change);
+    offer(&mut nine, &[0], &batch);
+    lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
+    assert!(gets_receipt(&mut nine, NEAR, &farewell));
+    // The liars' other faces back the change, and the far three hear nothing of the farewell.
+    let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &nine.newest(4)));
+    nine.is_lost = |_, to, it| !NEAR.contains(&to) && matches!(it, Message::Certificate(_));
+    nine.split(&[&[0, 1, 2, 3, 4, 5, 6, seven, eight]]);
+    for _ in 0..3 {
+        offer(&mut nine, &[0, 1, 2, 3, 4, 5, 6, eight], &batch);
+    }
+    assert!(!is_certified(&nine, &batch));
+    assert!(nine.hosts[5].accepted.contains(&batch.header.digest()));
+}
+
+#[test]
+fn a_newcomer_refuses_the_twin_of_what_its_leaver_accepted() {
+    let mut nine = Nine::with(in_production);
+    let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
+    let handover = Handover {
+        seat: Seat(0),
+        member: testing::member(9, &identity),
+        approvals: Vec::new(),
+        ..rig.handover(START + 3, 0).handover
+    };
+    let newcomer = nine.add(testing::signer(&identity, 1, 0), Some(nine.newest(0)));
+    nine.split(&[&[ALL, &[newcomer]].concat()]);
+    for host in [1, newcomer] {
+        nine.give(host, Input::Handover(rig.approved(handover.clone(), 0)));
+    }
+    let [change, farewell] = twins(&nine);
+    let batch = batch_of_a_liar(&nine, &change);
+    offer(&mut nine, &[0, 4, 5, 6], &batch);
+    assert!(is_certified(&nine, &batch));
+    nine.pass(4);
+    assert_eq!(nine.newest(newcomer).body().epoch(), Epoch(1));
+    let side = [newcomer, 1, 2, 3, 7, 8];
+    assert!(!gets_receipt(&mut nine, &side, &farewell));
+    let next = descriptor(&nine, 0, |it| it.revision = 3);
+    assert!(gets_receipt(&mut nine, &side, &next));
+}
+
+/// It loses its disk, and seat 8 says that it has accepted this.
+fn recover_beside(rig: &mut Rig, height: u64, authorship: Authorship) {
+    rig.script([8], |peer| peer.helps_catch_up = false);
+    rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
+    let nonce = find!(rig.sent(8).iter().rev(), Message::CatchUp { nonce, .. } => *nonce);
+    let height = lanternway_format::Height(height);
+    let answer = Message::HoldingsAndAccepted {
+        nonce: nonce.unwrap(),
+        newest: None,
+        uploads: Vec::new(),
+        past: Default::default(),
+        accepted: vec![Accepted { height, authorship }],
+    };
+    _ = rig.hear(8, answer);
+    rig.wait(3 * PING);
+}
+
+#[test]
+fn a_revision_that_a_peer_hands_on_counts_only_if_its_relay_is_known_to_have_signed_it() {
+    let signed = |it: &SignedDescriptor| Authorship::Signed(it.bytes().clone());
+    let rig = Rig::new();
+    let high = rig.revision(1, 900);
+    let forged = (high.descriptor().clone()).sign(&rig.net.network, &testing::key("liar", 0));
+    let certificate = rig.certificate(high.clone());
+    let mut false_certificate = certificate.clone();
+    false_certificate.acceptances[5].endorsement.seat = Seat(7);
+    for (authorship, counts) in [
+        (signed(&high), true),
+        (signed(&forged), false),
+        (Authorship::Certified(certificate.into()), true),
+        (Authorship::Certified(false_certificate.into()), false),
+    ] {
+        let mut rig = Rig::new();
+        recover_beside(&mut rig, START, authorship);
+        assert_eq!(rig.accepts(&rig.revision(1, 2)), !counts);
+        assert!(rig.accepts(&rig.revision(1, 901)));
+    }
+}
+
+#[test]
+fn what_is_handed_on_expires_whatever_height_it_claims() {
+    for (documents, is_free) in [(15, false), (16, true)] {
+        let mut rig = Rig::new();
+        let high = Authorship::Signed(rig.revision(1, 900).bytes().clone());
+        recover_beside(&mut rig, u64::MAX, high);
+        rig.pass(documents);
+        assert_eq!(rig.records(StoragePlace::Disk, "authorship-") == 0, is_free);
+        assert_eq!(rig.accepts(&rig.revision(1, 2)), is_free);
+    }
+}
+
+#[test]
+fn a_signature_is_kept_only_until_its_revision_is_final() {
+    let mut rig = Rig::new();
+    assert!(rig.accepts(&rig.relay(1)));
+    rig.publish(|body| list(body, [1]));
+    assert_eq!(rig.records(StoragePlace::Disk, "authorship-"), 1);
+    rig.pass(1);
+    assert_eq!(rig.records(StoragePlace::Disk, "authorship-"), 0);
+}
+
+/// It has answered a lost peer, and holds its acceptance of a batch back. Returns that, and its question.
+fn holding_back(rig: &mut Rig) -> (Batch, Message) {
+    let (nonce, tenure, is_lost) = (7, None, true);
+    let question = Message::CatchUp {
+        nonce,
+        tenure,
+        is_lost,
+    };
+    rig.hear(2, question).unwrap();
+    rig.script(1..=8, |peer| peer.accepts = false);
+    let batch = rig.batch(&rig.relays(1..=2));
+    assert_eq!(rig.offer(&batch), Ok(0));
+    let question = find!(rig.sent(3).into_iter().rev(), it @ Message::AskTaken { .. } => it);
+    (batch, question.unwrap())
+}
+
+#[test]
+fn an_acceptance_that_is_held_back_needs_five_peers_that_answer_its_question_in_time() {
+    for (wait, earlier, mask, accepted) in [
+        (secs(10) - INSTANT, 0, 0b11, 0b11),
+        (secs(10), 0, 0b11, 0),
+        (INSTANT, 1, 0b11, 0),
+        (INSTANT, 0, 0b10, 0b10),
+    ] {
+        let mut rig = Rig::new();
+        let (batch, asked) = holding_back(&mut rig);
+        let mut question = find!([asked], Message::AskTaken { question, .. } => question).unwrap();
+        for seat in [1, 2, 3, 4, 4] {
+            let mask = u64::MAX;
+            rig.hear(seat, Message::Taken { question, mask }).unwrap();
+        }
+        rig.wait(wait);
+        question.asked.0 -= earlier;
+        rig.hear(5, Message::Taken { question, mask }).unwrap();
+        rig.wait(RESEND);
+        assert_eq!(rig.accepted(&batch), accepted);
+    }
+}
+
+#[test]
+fn peers_of_every_release_back_an_acceptance_if_they_have_taken_its_revision() {
+    for version in PeerVersion::ALL {
+        let (mut rig, mut peer) = (Rig::new(), Rig::new());
+        let (batch, question) = holding_back(&mut rig);
+        assert!(peer.accepts(&peer.relay(2)));
+        let question = Message::decode(&version.translate(&question.encode()).unwrap());
+        peer.forget();
+        peer.hear(3, question.unwrap()).unwrap();
+        let answer = peer.sent(3).remove(0);
+        assert!(version.reads((&answer).into()));
+        (1..=5).for_each(|seat| rig.hear(seat, answer.clone()).unwrap());
+        rig.wait(RESEND);
+        assert_eq!(rig.accepted(&batch), 0b10, "{version:?}");
+    }
+}
+
+#[test]
+fn a_peer_backs_no_batch_that_would_outlast_its_own_note() {
+    let (mut rig, mut peer) = (Rig::new(), Rig::new());
+    let (batch, asked) = holding_back(&mut rig);
+    peer.offer(&batch).unwrap();
+    for (ahead, backed) in [(0, 0b11), (1, 0)] {
+        let mut asked = asked.clone();
+        find!([&mut asked], Message::AskTaken { height, .. } => height.0 += ahead).unwrap();
+        peer.forget();
+        peer.hear(3, asked).unwrap();
+        assert_eq!(
+            find!(peer.sent(3), Message::Taken { mask, .. } => mask),
+            Some(backed)
+        );
+    }
+}
