@@ -32,6 +32,7 @@ If that one had accepted the descriptor by then, it hands it on. Otherwise it kn
 
 - What is handed on carries its relay's signature, so a liar can't claim a revision. Its height is capped, so it expires within 15 documents.
 - Only a key's highest revision is handed on, since liars can have 16 accepted for each document. The heir therefore refuses every lower one that has no certificate, even one that another peer handed on.
+- At first all came with the answer to the catch-up. In the simulator, liars then had each peer accept 1.3 MB that nobody stamped, and a list took 27.5 s in place of 11.5 s. No vote needs acceptances, so a large lot is now fetched afterwards, and only receipts wait for it.
 - Earlier releases can't read the new question. They are asked which of the descriptors they have never accepted, along with a digest that nobody has, which dates their answer.
 
 ## The cost

@@ -1,7 +1,7 @@
 //! Catching up, finding out that it is lost, and giving way to another host of its seat.
 
 use lanternway_format::{
-    Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust, binary,
+    Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Timestamp, Trust, binary,
 };
 
 use super::{Authority, messages::may_answer};
@@ -18,6 +18,9 @@ use crate::{
 
 /// How many pings may go unanswered before it stops voting.
 const PINGS_IN_TOUCH: u32 = 3;
+
+/// The most acceptances that go with the answer to a catch-up, and so can delay a vote.
+const MAX_ACCEPTED_BYTES: usize = 16 << 10;
 
 impl Authority {
     /// Whether any peer has been heard lately. If all have turned to another host of our seat, none can tell
@@ -66,11 +69,7 @@ impl Authority {
             )
         };
         if let Some(catch_up) = self.phase.end_catch_up(has_caught_up) {
-            for (peer, accepted) in catch_up.into_accepted() {
-                if let Err(error) = self.ledger.inherit(cx, effects, &accepted) {
-                    effects.refuse(Some(peer), error);
-                }
-            }
+            catch_up.bequeath(cx, effects, &mut self.ledger);
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
             self.reserve.handle_caught_up(cx, effects);
@@ -287,16 +286,13 @@ impl Authority {
         // A newcomer's question doesn't say whether it has caught up before.
         let is_newcomer = (cx.trust.handovers().iter()).any(|it| it.member.identity == from);
         let accepted = match is_lost || is_newcomer {
-            true => self.ledger.to_hand_on(cx, &self.held),
-            false => Vec::new(),
+            true => (self.ledger.to_hand_on(cx, &self.held))
+                .filter(|it| binary::encode(it).len() <= MAX_ACCEPTED_BYTES),
+            false => Some(Vec::new()),
         };
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
         // hold up the certificates, so none goes while this one may be on its way.
-        let bytes = uploads.len() * size_of::<Digest>()
-            + accepted
-                .iter()
-                .map(|it| binary::encode(it).len())
-                .sum::<usize>();
+        let bytes = uploads.len() * size_of::<Digest>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
         let newcomer = self.held.undone.only_newcomer(cx, from);
@@ -311,7 +307,7 @@ impl Authority {
             voided: self.held.undone.tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
-        let answer = match accepted.is_empty() {
+        let answer = match accepted.as_ref().is_some_and(Vec::is_empty) {
             true => Message::Holdings {
                 nonce,
                 newest,
@@ -330,11 +326,36 @@ impl Authority {
         Ok(())
     }
 
+    /// Gives a member the acceptances that were too many for its catch-up.
+    pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp, is_lost: bool) {
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        let next = &mut self.peers.entry(to).or_default().next_accepted;
+        if self.phase.ready().is_ok()
+            && cx.committee.seat_of(&to).is_some()
+            && may_answer(cx, next)
+            && let Some(accepted) = self.ledger.to_hand_on(cx, &self.held)
+        {
+            if is_lost {
+                self.memory.note_loss(cx, effects);
+            }
+            *next += Rate::of_a_connection(cx).time_for(binary::encode(&accepted).len());
+            let newest = cx.newest_period();
+            effects.send(
+                to,
+                Message::AllAccepted {
+                    asked,
+                    newest,
+                    accepted,
+                },
+            );
+        }
+    }
+
     pub(super) fn handle_holdings(
         &mut self,
         from: PublicKey,
         (nonce, newest): (u64, Option<DocumentId>),
-        uploads: (Vec<Dated>, Vec<Accepted>),
+        uploads: (Vec<Dated>, Option<Vec<Accepted>>),
         mut past: Past,
     ) -> Result<(), Offence> {
         self.correct_recall(from, &mut past);

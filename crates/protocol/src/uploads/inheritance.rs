@@ -84,7 +84,7 @@ impl Inheritance {
         let mut places = 0..;
         for some in answer.chunks(MAX_BATCH_DESCRIPTORS) {
             for ((descriptor, mut accepted), place) in
-                checked(cx, some)?.into_iter().zip(&mut places)
+                checked(cx, some, &self.0)?.into_iter().zip(&mut places)
             {
                 // A peer's answer counts only once we have its newest document.
                 accepted.height = accepted.height.min(cx.height().after(MAX_BATCH_LEAD));
@@ -151,12 +151,19 @@ impl Inheritance {
 fn checked(
     cx: &Context,
     some: &[Accepted],
+    known: &BTreeMap<Key, Kept>,
 ) -> Result<Vec<(SignedDescriptor, Accepted)>, CertificateError> {
-    let (mut signed, mut renewed) = (Vec::new(), Vec::new());
+    let (mut signed, mut proven) = (Vec::new(), Vec::new());
     for accepted in some {
         match &accepted.authorship {
             Authorship::Signed(bytes) => {
-                signed.push((SignedDescriptor::parse(bytes.clone())?, accepted.clone()))
+                let descriptor = SignedDescriptor::parse(bytes.clone())?;
+                // Most peers hand on the same.
+                let kept = known.get(&revisions::key(&descriptor));
+                let is_checked =
+                    kept.is_some_and(|it| it.accepted.authorship == accepted.authorship);
+                signed.extend((!is_checked).then(|| descriptor.clone()));
+                proven.push((descriptor, accepted.clone()));
             }
             Authorship::Certified(certificate) => {
                 let old = Certified::unchecked(certificate, cx.committee.quorum())?;
@@ -164,16 +171,15 @@ fn checked(
                 // Keys that no longer count may be in the liars' hands.
                 if old.proves(cx, descriptor.digest()) {
                     old.verify_as_seated(&cx.trust, Revoked::Ignored)?;
-                    renewed.push((descriptor, accepted.clone()));
+                    proven.push((descriptor, accepted.clone()));
                 }
             }
         }
     }
-    let descriptors = Vec::from_iter(signed.iter().map(|(descriptor, _)| descriptor));
+    let descriptors = Vec::from_iter(&signed);
     for verdict in SignedDescriptor::verify_each(&descriptors, cx.network()) {
         verdict?;
     }
-    signed.append(&mut renewed);
-    signed.retain(|(it, _)| it.profile().standing != Standing::Retired);
-    Ok(signed)
+    proven.retain(|(it, _)| it.profile().standing != Standing::Retired);
+    Ok(proven)
 }

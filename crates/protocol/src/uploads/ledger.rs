@@ -20,7 +20,7 @@ use lanternway_merge::{
 };
 
 use super::{
-    Holdings, Target,
+    Heir, Holdings, Target,
     inheritance::Inheritance,
     probes::{Probes, needs_probe},
     repeats::MAX_ASKED_KEYS,
@@ -36,7 +36,7 @@ use crate::{
     effects::Effects,
     message::{Accepted, Authorship},
     phase::Permit,
-    records::StartError,
+    records::{self, HEIR, StartError},
 };
 use charges::{UnderWay, over_budget};
 use dead_ends::Inquiry;
@@ -55,6 +55,7 @@ pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
     inheritance: Inheritance,
+    heir: Option<Heir>,
     /// How many of each relay's we have accepted since the newest document.
     new_revisions: BTreeMap<Fingerprint, usize>,
     retirements: Retirements,
@@ -145,6 +146,7 @@ impl Ledger {
         let mut ledger = Self {
             waiting,
             inheritance,
+            heir: records::read(stored, HEIR)?,
             revisions,
             new_revisions: BTreeMap::new(),
             retirements: Retirements::default(),
@@ -210,6 +212,9 @@ impl Ledger {
         }
         if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
             return self.restate(descriptor, part);
+        }
+        if self.heir.is_some() && !self.revisions.is_certified(&key) {
+            return Err(UploadError::NotReady);
         }
         if let Some(known) = self.inherited_rival(&key) {
             return Err(UploadError::Revision { known });

@@ -14,6 +14,7 @@ mod backing;
 mod copies;
 mod dropped;
 mod hearsay;
+mod heir;
 mod holdings;
 mod inheritance;
 mod lacking;
@@ -46,6 +47,7 @@ use lanternway_format::PublicKey;
 
 pub(crate) use acceptor::{Acceptor, Offer};
 pub(crate) use dropped::Dropped;
+pub(crate) use heir::Heir;
 pub(crate) use holdings::{Ground, Holdings, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;

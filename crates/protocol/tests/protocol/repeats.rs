@@ -56,7 +56,7 @@ fn an_origin_that_was_away_repeats_no_receipt_of_an_entry_that_has_been_dropped(
         let relay = rig.relay(1);
         let first = rig.upload(&relay).unwrap();
         match has_the_document {
-            true => _ = rig.publish(|body| body.height = body.height.after(26)),
+            true => rig.publish(|body| body.height = body.height.after(26)),
             false => rig.wait(27 * PERIOD),
         }
         assert_ne!(rig.upload(&relay).unwrap().batch, first.batch);

@@ -133,6 +133,29 @@ fn it_does_so_though_the_twin_is_handed_on_too_and_a_higher_revision_hides_it() 
 }
 
 #[test]
+fn one_that_has_much_to_inherit_votes_first_and_accepts_once_any_six_have_given_it() {
+    let mut nine = after_a_document();
+    let [change, farewell] = twins(&nine);
+    let batch = batch_of_a_liar(&nine, &change);
+    offer(&mut nine, &[0, 4, 5, 6], &batch);
+    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. } | Message::AllAccepted { .. });
+    for relay in 1..150 {
+        nine.post(7, &descriptor(&nine, relay << 16, |_| {}));
+    }
+    nine.wait(secs(10));
+    lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
+    nine.restart(0);
+    nine.is_lost = |from, _, it| from > 6 && matches!(it, Message::AllAccepted { .. });
+    assert!(crate::memory::publish(&mut nine, NEAR));
+    assert!(!gets_receipt(&mut nine, NEAR, &farewell));
+    nine.split(&[ALL]);
+    nine.pass(1);
+    assert!(!gets_receipt(&mut nine, NEAR, &farewell));
+    let next = descriptor(&nine, 0, |it| it.revision = 3);
+    assert!(gets_receipt(&mut nine, NEAR, &next));
+}
+
+#[test]
 fn a_forgotten_acceptance_that_a_liar_keeps_makes_no_certificate_after_the_recovery() {
     let mut nine = after_a_document();
     let [change, farewell] = twins(&nine);
@@ -189,7 +212,7 @@ fn recover_beside(rig: &mut Rig, height: u64, authorship: Authorship) {
         newest: None,
         uploads: Vec::new(),
         past: Default::default(),
-        accepted: vec![Accepted { height, authorship }],
+        accepted: Some(vec![Accepted { height, authorship }]),
     };
     _ = rig.hear(8, answer);
     rig.wait(3 * PING);

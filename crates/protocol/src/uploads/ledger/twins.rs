@@ -1,6 +1,6 @@
 //! What peers are told, and what is taken from them, so that no revision gets two certificates across a loss.
 
-use lanternway_format::{Height, MAX_BATCH_DESCRIPTORS, SignedDescriptor};
+use lanternway_format::{Height, MAX_BATCH_DESCRIPTORS, PublicKey, SignedDescriptor, Timestamp};
 
 use super::Ledger;
 use crate::{
@@ -9,15 +9,51 @@ use crate::{
     effects::Effects,
     message::{Accepted, Authorship, Certificate},
     phase::Permit,
+    records::HEIR,
     uploads::{
-        Holdings,
+        Heir, Holdings,
         revisions::{self, Key},
     },
 };
 
 impl Ledger {
-    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Vec<Accepted> {
-        self.inheritance.to_hand_on(cx, held)
+    /// Returns nothing while we lack acceptances ourselves.
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Option<Vec<Accepted>> {
+        (self.heir.is_none()).then(|| self.inheritance.to_hand_on(cx, held))
+    }
+
+    pub fn await_inheritance(&mut self, cx: &Context, effects: &mut Effects, heir: Heir) {
+        if !heir.has_all(cx) {
+            effects.store(HEIR, self.heir.insert(heir));
+        } else if self.heir.take().is_some() {
+            effects.forget(HEIR);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
+        if self.heir.take_if(|it| it.has_all(cx)).is_some() {
+            effects.forget(HEIR);
+        } else if let Some(heir) = &mut self.heir {
+            heir.tick(cx, effects);
+        }
+    }
+
+    pub fn handle_all_accepted(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        from: PublicKey,
+        asked: Timestamp,
+        answer: &[Accepted],
+    ) -> Result<(), CertificateError> {
+        let counts = |heir: &mut Heir| {
+            (cx.committee.seat_of(&from).is_some() || heir.debtors.contains(&from))
+                && heir.count(from, asked)
+        };
+        match self.heir.as_mut().is_some_and(counts) {
+            true => self.inherit(cx, effects, answer),
+            false => Ok(()),
+        }
     }
 
     /// Takes what one peer has handed on. What comes before a lie counts all the same.
@@ -57,7 +93,8 @@ impl Ledger {
     /// A bit for each of these whose twins we refuse for as long as a batch of this height lasts, and have never accepted.
     pub fn taken_among(&self, _: &Permit, height: Height, keys: &[Key]) -> u64 {
         let is_taken = |key: &Key| {
-            self.revisions.lasts_as(key, height)
+            self.heir.is_none()
+                && self.revisions.lasts_as(key, height)
                 && self.revisions.holder(key.0, key.1) == Some(key.2)
                 && self.inherited_rival(key).is_none()
         };

@@ -1,0 +1,66 @@
+//! Waits for the [inheritance](super::inheritance) that was too large to come with a catch-up.
+//!
+//! Liars can have each peer accept megabytes that they never get stamped. No vote needs those, so they must not keep
+//! an authority from its round. It fetches them between rounds, and until then accepts no new revision.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use lanternway_format::{Height, MAX_BATCH_LEAD, PublicKey, Timestamp};
+use lanternway_merge::is_expired;
+use serde::{Deserialize, Serialize};
+
+use super::share::until_cut;
+use crate::{Message, context::Context, effects::Effects};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heir {
+    /// The peers whose answers to its catch-up left their acceptances out.
+    pub debtors: BTreeSet<PublicKey>,
+    /// Those that have kept their memory, and have handed on all.
+    pub givers: BTreeSet<PublicKey>,
+    /// Otherwise it is a newcomer.
+    is_lost: bool,
+    asked: Timestamp,
+    /// No batch that its seat accepted before has a greater height.
+    height: Height,
+    #[serde(skip)]
+    ask_again: Duration,
+}
+
+impl Heir {
+    pub fn new(cx: &Context, is_lost: bool) -> Self {
+        Self {
+            debtors: BTreeSet::new(),
+            givers: BTreeSet::new(),
+            is_lost,
+            asked: cx.now.wall,
+            height: cx.height().after(MAX_BATCH_LEAD),
+            ask_again: Duration::ZERO,
+        }
+    }
+
+    /// A liar may never give what it left out, so any six peers will do.
+    pub fn has_all(&self, cx: &Context) -> bool {
+        self.debtors.is_empty()
+            || self.givers.len() > cx.enough_peers()
+            || is_expired(self.height, cx.height())
+    }
+
+    /// Returns whether this is the peer's first answer to our question.
+    pub fn count(&mut self, peer: PublicKey, asked: Timestamp) -> bool {
+        let is_first = asked == self.asked && self.givers.insert(peer);
+        self.debtors.retain(|it| !self.givers.contains(it));
+        is_first
+    }
+
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
+        let time_needed = (2 * cx.timing.upload).min(cx.network().schedule().length / 3);
+        if until_cut(cx) > time_needed && effects.every(&mut self.ask_again, time_needed / 2) {
+            // A leaver is no peer.
+            let all = BTreeSet::from_iter(cx.peers().into_iter().chain(self.debtors.clone()));
+            let others = Vec::from_iter(all.difference(&self.givers).copied());
+            let Self { asked, is_lost, .. } = *self;
+            effects.send_to(&others, Message::AskAccepted { asked, is_lost });
+        }
+    }
+}
