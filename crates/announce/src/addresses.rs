@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dns_lookup::{AddrFamily, AddrInfoHints, LookupErrorKind};
 use lanternway_format::{Network, admission};
-use lanternway_net::Endpoint;
+use lanternway_net::{Endpoint, Host};
 
 use crate::Description;
 use crate::description::set_addresses;
@@ -67,7 +68,7 @@ impl Addresses {
     async fn follow_with<F: Future<Output = Found>>(
         mut self,
         description: &Description,
-        lookup: impl Fn(Endpoint) -> F,
+        lookup: impl Fn((Endpoint, Vec<SocketAddr>)) -> F,
     ) -> Infallible {
         let mut is_failing = false;
         loop {
@@ -90,14 +91,16 @@ impl Addresses {
     /// Looks each name up, and gives the first failure. A name that fails keeps what it gave last.
     async fn look_up<F: Future<Output = Found>>(
         &mut self,
-        lookup: &impl Fn(Endpoint) -> F,
+        lookup: &impl Fn((Endpoint, Vec<SocketAddr>)) -> F,
     ) -> Result<(), AddressError> {
         let mut outcome = Ok(());
         for (endpoint, last) in &mut self.names {
-            let found = lookup(endpoint.clone()).await.map_err(|cause| {
-                let endpoint = endpoint.clone();
-                AddressError::Resolve { endpoint, cause }
-            });
+            let found = lookup((endpoint.clone(), last.clone()))
+                .await
+                .map_err(|cause| {
+                    let endpoint = endpoint.clone();
+                    AddressError::Resolve { endpoint, cause }
+                });
             let chosen = found.and_then(|found| choose(found, &self.current, &self.network));
             outcome = outcome.and(chosen.map(|chosen| *last = chosen));
         }
@@ -141,8 +144,44 @@ fn choose(
 
 type Found = io::Result<Vec<SocketAddr>>;
 
-async fn system_lookup(endpoint: Endpoint) -> Found {
-    endpoint.look_up().await
+/// A name's addresses, given what it gave last.
+async fn system_lookup((endpoint, last): (Endpoint, Vec<SocketAddr>)) -> Found {
+    let found = endpoint.look_up().await?;
+    let Host::Name(name) = endpoint.host else {
+        return Ok(found);
+    };
+    let complete = move || with_unanswered(found, &last, |old| is_denied(&name, old));
+    Ok(tokio::task::spawn_blocking(complete).await?)
+}
+
+/// A lookup asks for each IP version, and succeeds if either gets an answer. So a version that it lacks
+/// keeps its `last` address, until the name server denies that there is one.
+fn with_unanswered(
+    mut found: Vec<SocketAddr>,
+    last: &[SocketAddr],
+    is_denied: impl Fn(SocketAddr) -> bool,
+) -> Vec<SocketAddr> {
+    for &old in last {
+        if found.iter().all(|new| new.is_ipv4() != old.is_ipv4()) && !is_denied(old) {
+            found.push(old);
+        }
+    }
+    found
+}
+
+/// Whether the name is said to have no address of this one's version.
+fn is_denied(name: &str, like: SocketAddr) -> bool {
+    let family = if like.is_ipv4() {
+        AddrFamily::Inet
+    } else {
+        AddrFamily::Inet6
+    };
+    let hints = AddrInfoHints {
+        address: family.into(),
+        ..AddrInfoHints::default()
+    };
+    dns_lookup::getaddrinfo(Some(name), None, Some(hints))
+        .is_err_and(|it| matches!(it.kind(), LookupErrorKind::NoName | LookupErrorKind::NoData))
 }
 
 #[cfg(test)]
@@ -153,6 +192,20 @@ mod tests {
     use lanternway_format::testing;
 
     use super::*;
+
+    #[test]
+    fn an_ip_version_is_dropped_only_when_the_name_server_denies_it() {
+        let [four, six, moved] =
+            ["127.0.0.1:1", "[::1]:1", "[::2]:1"].map(|it| it.parse().unwrap());
+        assert_eq!(
+            with_unanswered(vec![moved], &[four, six], |_| false),
+            [moved, four]
+        );
+        assert_eq!(
+            with_unanswered(vec![moved], &[four, six], |_| true),
+            [moved]
+        );
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_name_is_followed_when_it_moves_and_only_then() {
@@ -197,7 +250,7 @@ mod tests {
         let names = ["[::1]:6", "127.0.0.5:4"].map(|it| it.parse().unwrap());
         let addresses = Addresses::resolve(network, names.into()).await.unwrap();
         let description = Description::from(testing::descriptor(0, now));
-        let lookup = |name: Endpoint| {
+        let lookup = |(name, _): (Endpoint, _)| {
             ready(match name.port {
                 4 => Ok(vec!["127.0.0.2:4".parse().unwrap()]),
                 _ => Err(io::Error::other("no record")),

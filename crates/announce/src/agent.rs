@@ -21,7 +21,7 @@ use crate::probe::Responder;
 use crate::upload::{NoteFailure, upload_noting};
 use crate::{
     Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, UploadError, old_key,
-    succession, upload, upload_order, vouching,
+    published, succession, upload, upload_order, vouching,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -67,6 +67,8 @@ pub struct Agent {
     promised: Option<Descriptor>,
     /// The document on which an onion key was last uploaded alone in vain.
     key_alone_failed: Option<Period>,
+    /// A revision that the authorities have, and the period by which a document shows it if it has a receipt.
+    unseen: Option<(u32, Period)>,
     /// While the network takes no capabilities or second key, the relay is listed without them.
     omits_extras: bool,
 }
@@ -103,6 +105,7 @@ impl Agent {
             note_failure: Box::new(|_, _| {}),
             promised: None,
             key_alone_failed: None,
+            unseen: None,
             omits_extras: false,
         }
     }
@@ -253,6 +256,17 @@ impl Agent {
                 report(Event::Retired(period))?;
                 match self.stand_down(Event::Retired, newest, report).await? {}
             }
+            if self.seen.is_none()
+                && !self.signed.profile().extras.is_empty()
+                && published::is_none(&*self.transport, &self.trust).await
+            {
+                tracing::warn!(
+                    "a network with no list takes no capabilities or second key; they will be announced once it has one"
+                );
+                self.omits_extras = true;
+                self.revise_above(self.revision());
+                continue;
+            }
             let mut pause = retry.pause(rand::random());
             let wait = error.wait(&self.trust);
             if let Some(told) = wait {
@@ -335,7 +349,10 @@ impl Agent {
         // three down one conflict leaves no quorum. It does so ever less often, because each revision
         // takes one of the places that the key has until the next document.
         let vouched = conflicts.get(self.trust.committee().liars()).copied();
-        if vouched.is_none() {
+        if let Some(revision) = vouched {
+            let round = self.trust.network().schedule().round_at(system_time());
+            self.unseen = Some((revision, round.next()));
+        } else {
             self.doubtful_conflicts = self.doubtful_conflicts.saturating_add(1);
             if !self.doubtful_conflicts.is_power_of_two() {
                 return Err(error);
@@ -346,13 +363,25 @@ impl Agent {
         self.try_for_vouched(newest).await
     }
 
-    /// Uploads a new onion key with what else stands, while the other changes must wait for room. Clients
-    /// would go on using the old key meanwhile, and a new key alone needs no room.
+    /// Uploads a new onion key or address with what else stands, while the other changes must wait for room.
+    /// Clients would go on using the old one meanwhile, and that change alone needs no room.
     async fn upload_key_alone(&mut self, newest: &impl Fn() -> Option<Document>) {
         let Some(document) = newest().filter(|it| Some(it.period()) != self.key_alone_failed)
         else {
             return;
         };
+        // Another host may have a receipt that withdraws what the document still shows.
+        let known = old_key::last_known(
+            document.body(),
+            self.signed.profile(),
+            self.promised.as_ref(),
+        );
+        if let Some(((revision, shown_by), known)) = self.unseen.zip(known)
+            && known.revision < revision
+            && document.period() < shown_by
+        {
+            return;
+        }
         let whole = self.signed.descriptor().clone();
         let alone = old_key::replaced_alone(document.body(), &whole, self.promised.as_ref());
         let Some(alone) = alone.filter(|_| !self.is_withdrawn(&document)) else {
@@ -361,7 +390,7 @@ impl Agent {
         self.sign_above(alone, self.revision());
         match self.try_for_vouched(newest).await {
             Ok(Acknowledgement { listed_at, .. }) => tracing::info!(
-                "the new onion key is listed from {listed_at}, and the other changes wait"
+                "the new onion key or address is listed from {listed_at}, and the other changes wait"
             ),
             // Each try takes a revision, and only a new document refills a budget.
             Err(_) => self.key_alone_failed = Some(document.period()),

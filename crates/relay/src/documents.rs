@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use lanternway_client::{Client, Directory, RefreshError, Unusable, WrongClock};
-use lanternway_format::{AgeError, Document, LeanDocument, Network, Period, Trust};
+use lanternway_format::{
+    AgeError, Document, LeanDocument, Network, Period, Span, Timestamp, Trust,
+};
 use lanternway_net::system_time;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -25,31 +27,50 @@ pub(crate) struct Documents {
     newest: watch::Sender<Option<Document>>,
 }
 
-/// How far this machine's clock is ahead. By a fast clock every document has expired.
+/// How far this machine's clock is ahead, in milliseconds. By a fast clock every document has expired, and
+/// by a slow one each is fetched too late for its key proof.
 ///
-/// Only the authorities can add to it. Other servers can only bring the agent back to the machine's clock.
+/// Only the authorities can set the agent behind the machine's clock. Other servers can bring it back to
+/// that, or take it ahead for as long as its newest list is current, which costs it no list.
 #[derive(Clone, Default)]
-struct ClockLead(Arc<Mutex<Duration>>);
+struct ClockLead(Arc<Mutex<i64>>);
 
 impl ClockLead {
-    fn get(&self) -> MutexGuard<'_, Duration> {
+    fn get(&self) -> MutexGuard<'_, i64> {
         self.0.lock().expect("no holder panics")
     }
 
+    fn now(&self) -> Timestamp {
+        Timestamp(system_time().0.saturating_sub_signed(*self.get()))
+    }
+
     /// Takes up evidence against the corrected clock. Returns what is left of it for the client to report.
-    fn correct(&self, evidence: Option<WrongClock>, is_settled: bool) -> Option<WrongClock> {
+    /// `stale_from` is when the newest list goes stale.
+    fn correct(
+        &self,
+        evidence: Option<WrongClock>,
+        is_settled: bool,
+        stale_from: Timestamp,
+    ) -> Option<WrongClock> {
         let mut lead = self.get();
-        match evidence? {
-            WrongClock::Ahead(_) if !is_settled => return evidence,
+        let corrected = match evidence? {
             WrongClock::Ahead(by) => {
-                *lead = lead.saturating_add(by);
-                let whole = WrongClock::Ahead(*lead);
-                warn!("{whole}; {SET_IT_RIGHT}");
+                let most = if is_settled { i64::MAX } else { (*lead).max(0) };
+                lead.saturating_add(Span::from(by).0).min(most)
             }
-            _ if lead.is_zero() => return evidence,
             WrongClock::Behind(by) | WrongClock::ProvenBehind(by) => {
-                *lead = lead.saturating_sub(by);
+                let least = Span::between(stale_from, system_time()).0.min(*lead).min(0);
+                lead.saturating_sub(Span::from(by).0).max(least)
             }
+        };
+        if std::mem::replace(&mut *lead, corrected) == corrected {
+            return evidence;
+        }
+        let whole = Duration::from_millis(corrected.unsigned_abs());
+        match corrected {
+            0 => {}
+            1.. => warn!("{}; {SET_IT_RIGHT}", WrongClock::Ahead(whole)),
+            _ => warn!("{}; {SET_IT_RIGHT}", WrongClock::Behind(whole)),
         }
         None
     }
@@ -63,7 +84,7 @@ impl Documents {
         let mut builder = Client::builder(network)
             .checking_clock()
             .for_relay()
-            .clock(move || system_time() - *lead.get());
+            .clock(move || lead.now());
         if let Some(dir) = dir {
             builder = builder.state_dir(dir);
         }
@@ -74,6 +95,12 @@ impl Documents {
             clock_lead,
             newest: watch::Sender::default(),
         })
+    }
+
+    fn correct_clock(&self, evidence: Option<WrongClock>, is_settled: bool) -> Option<WrongClock> {
+        let schedule = self.client.network().schedule();
+        let stale_from = self.newest_period().map(|it| schedule.valid_until(it));
+        (self.clock_lead).correct(evidence, is_settled, stale_from.unwrap_or_default())
     }
 
     pub fn newest(&self) -> Option<Document> {
@@ -103,7 +130,7 @@ impl Documents {
     pub async fn refresh(&self) -> Option<Directory> {
         let refresh = match self.client.refresh().await {
             Err(RefreshError::NoList(error)) if error.clock.is_some() => {
-                if let Some(wrong) = self.clock_lead.correct(error.clock, error.clock_settled) {
+                if let Some(wrong) = self.correct_clock(error.clock, error.clock_settled) {
                     warn!("{wrong}; {SET_IT_RIGHT}");
                 }
                 self.client.refresh().await
@@ -119,9 +146,7 @@ impl Documents {
         let mut quiet_until = Instant::now() + 2 * period;
         let following = self.client.clone().follow_with(|refresh| match refresh {
             Ok(mut refresh) => {
-                refresh.clock = self
-                    .clock_lead
-                    .correct(refresh.clock, refresh.clock_settled);
+                refresh.clock = self.correct_clock(refresh.clock, refresh.clock_settled);
                 refresh.log();
             }
             Err(RefreshError::NoList(error)) => {
@@ -132,7 +157,7 @@ impl Documents {
                 } else {
                     debug!("{error}");
                 }
-                self.clock_lead.correct(error.clock, error.clock_settled);
+                self.correct_clock(error.clock, error.clock_settled);
             }
         });
         let annexes = async {
@@ -224,9 +249,21 @@ mod tests {
     fn only_the_authorities_set_the_agents_clock_back() {
         for (is_settled, expected) in [(false, Duration::ZERO), (true, PERIOD)] {
             let lead = ClockLead::default();
-            lead.correct(Some(WrongClock::Ahead(PERIOD)), is_settled);
-            assert_eq!(*lead.get(), expected);
+            lead.correct(Some(WrongClock::Ahead(PERIOD)), is_settled, system_time());
+            assert_eq!(*lead.get(), Span::from(expected).0);
         }
+    }
+
+    #[test]
+    fn a_slow_clock_is_corrected_but_never_past_the_newest_list() {
+        let (lead, stale_from) = (ClockLead::default(), system_time() + 100 * PERIOD);
+        let hear = |evidence| lead.correct(Some(evidence), false, stale_from);
+        hear(WrongClock::Behind(PERIOD));
+        assert_eq!(*lead.get(), -Span::from(PERIOD).0);
+        hear(WrongClock::Behind(1000 * PERIOD));
+        assert!(*lead.get() >= -Span::from(100 * PERIOD).0);
+        hear(WrongClock::Ahead(1000 * PERIOD));
+        assert_eq!(*lead.get(), 0);
     }
 
     /// Sends the whole annex of `list`, and has nothing else.

@@ -3,8 +3,12 @@
 use std::net::SocketAddr;
 
 use lanternway_announce::{describe, set_addresses};
-use lanternway_format::{Descriptor, Entry, ExitPolicy, Extras, PublicKey, Role, Standing};
+use lanternway_format::{
+    Descriptor, Entry, ExitPolicy, Extras, Profile, PublicKey, Role, Standing,
+};
 use lanternway_net::system_time;
+
+use crate::RelayError;
 
 /// What is known of a relay that is to be withdrawn.
 pub(crate) struct Known<'a> {
@@ -77,11 +81,29 @@ impl Known<'_> {
     }
 }
 
+/// What it means that a farewell was refused, after it had been signed anew up to revision `last_sent`.
+pub(crate) fn refusal(
+    cause: String,
+    farewell: &Profile,
+    last_sent: Option<u32>,
+    listed: Option<&Entry>,
+) -> RelayError {
+    let is_leaving = |it: &Profile| it.standing == Standing::Leaving;
+    // A conflict with the revision that it knew takes one step.
+    if last_sent > Some(farewell.revision.saturating_add(1)) {
+        RelayError::Overtaken(cause)
+    } else if is_leaving(farewell) && listed.is_some_and(|it| is_leaving(&it.profile)) {
+        RelayError::HasLeft(cause)
+    } else {
+        RelayError::Refused(cause)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
-    use lanternway_format::{Profile, testing};
+    use lanternway_format::testing;
 
     use super::*;
 
@@ -102,6 +124,15 @@ mod tests {
             revision: profile.revision + 1,
             ..profile.clone()
         }
+    }
+
+    #[test]
+    fn a_relay_is_not_said_to_have_left_once_authorities_name_a_newer_revision() {
+        let entry = Entry::new(leaving(&testing::entry(1).profile));
+        let own = &entry.profile;
+        let after = |steps| refusal(String::new(), own, Some(own.revision + steps), Some(&entry));
+        assert!(matches!(after(1), RelayError::HasLeft(_)));
+        assert!(matches!(after(2), RelayError::Overtaken(_)));
     }
 
     #[test]

@@ -228,17 +228,26 @@ impl Relay {
             listed,
             addresses: &addresses,
         };
-        let has_left = standing == Standing::Leaving
-            && (known.listed).is_some_and(|it| it.profile.standing == standing);
-        let farewell = known.farewell(standing);
-        let agent = self.agent(farewell.ok_or(RelayError::Unknown(self.id()))?.into())?;
+        let farewell = known
+            .farewell(standing)
+            .ok_or(RelayError::Unknown(self.id()))?;
+        let (own, (note, sent)) = (farewell.profile.clone(), mpsc::channel());
+        let store = self.folder.revision_writer(identity);
+        let agent = self
+            .agent(farewell.into())?
+            .noting_revisions(move |revision| {
+                store(revision);
+                let _ = note.send(revision);
+            });
         let outcome = tokio::select! {
             never = documents.follow() => match never {},
             outcome = self.first_receipt(agent, limit) => outcome,
         };
         outcome.map_err(|error| match error {
             RelayError::TimedOut { .. } => RelayError::Unsettled(error.into()),
-            RelayError::Refused(cause) if has_left => RelayError::HasLeft(cause),
+            RelayError::Refused(cause) => {
+                crate::farewell::refusal(cause, &own, sent.try_iter().max(), listed)
+            }
             error => error,
         })
     }

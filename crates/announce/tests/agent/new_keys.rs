@@ -233,3 +233,46 @@ async fn an_agent_that_restarts_at_each_document_stops_answering_for_a_replaced_
         assert!(!is_answered, "probes are still answered for the old key");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_inside_the_range_goes_ahead_of_changes_that_wait_for_room() {
+    let (authorities, mut wanted) = (room_for::<2>(), testing::descriptor(0, system_time()));
+    let newest = old_listing(&authorities.network, LISTED_FROM);
+    let address = wanted.profile.ipv4.as_mut().unwrap();
+    address.set_ip((address.ip().to_bits() ^ 2).into());
+    let mut alone = wanted.profile.clone();
+    (alone.revision, wanted.profile.version) = (2, "0.1.10".parse().unwrap());
+    let agent = authorities.agent_for(wanted.into());
+    run_for(mock::PERIOD, agent, || Some(newest.clone())).await;
+    assert!(authorities.uploads.lock().unwrap().contains(&alone));
+}
+
+/// Its former host has a receipt for revision 2, which withdrew the exit policy.
+#[tokio::test(start_paused = true)]
+async fn on_a_new_host_an_onion_key_waits_for_the_document_that_shows_the_last_receipt() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        ..=2 => Answer::Conflict(2),
+        4 => GOOD,
+        _ => NO_ROOM,
+    });
+    let (network, start) = (&authorities.network, tokio::time::Instant::now());
+    let documents = [(1, "accept:80,443"), (2, "reject:1-65535")].map(|(revision, policy)| {
+        let mut entry = testing::entry(0);
+        (entry.profile.revision, entry.profile.policy) = (revision, policy.parse().unwrap());
+        network.sign(network.body(Period(revision.into()), None, vec![entry]))
+    });
+    let mut wanted = rekeyed();
+    wanted.profile.policy = "accept:22,53,110,143".parse().unwrap();
+    let newest = || Some(documents[usize::from(start.elapsed() >= mock::PERIOD)].clone());
+    run_for(
+        2 * mock::PERIOD,
+        authorities.agent_for(wanted.into()),
+        newest,
+    )
+    .await;
+    let alone = authorities
+        .distinct_uploads()
+        .into_iter()
+        .find(|it| it.revision == 4);
+    assert_eq!(alone.unwrap().policy, "reject:1-65535".parse().unwrap());
+}

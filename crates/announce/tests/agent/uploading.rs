@@ -248,3 +248,25 @@ async fn refusals_are_not_final_while_an_honest_authority_asks_for_a_higher_revi
     let (cause, is_refusal) = authorities.first_outcome().await.unwrap_err();
     assert!(cause.contains("probe") && !is_refusal, "{cause}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn before_the_first_list_a_relay_is_uploaded_without_its_second_key() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        1 => Answer::Status(503, "not ready"),
+        _ => GOOD,
+    });
+    let mut wanted = testing::descriptor(0, system_time());
+    wanted.profile.extras =
+        lanternway_format::Extras::new(&Default::default(), Some(PublicKey([7; 32])));
+    let first = |event: Event<'_>| {
+        ControlFlow::Break(
+            matches!(event, Event::Acknowledged(it, _) if it.profile().extras.is_empty()),
+        )
+    };
+    assert!(
+        authorities
+            .agent_for(wanted.into())
+            .run(|| None, first)
+            .await
+    );
+}
