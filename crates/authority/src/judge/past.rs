@@ -50,6 +50,11 @@ impl Past {
         }
     }
 
+    /// Whether any pattern has hit it. The merge forgets that as soon as it is under no sanction.
+    pub fn has_hits(&self) -> bool {
+        !self.hits.is_empty()
+    }
+
     /// Why the list behind a sanction, `Valid` or `BadExit`, names the relay that now has this profile.
     pub fn naming(&self, config: &Config, sanction: Flags, profile: &Profile) -> Option<Naming> {
         let list = match sanction {
@@ -59,7 +64,15 @@ impl Past {
         if list.name(profile) {
             return Some(Naming::Now);
         }
-        let by_hit = self.hits.iter().find_map(|it| list.matching(*it).next());
+        // A bad exit that its family keeps marked escapes nothing, and the address that it has left may be
+        // rejected for a new tenant.
+        let is_a_tenants = |hit: &Selectors, pattern: &Pattern| {
+            (sanction, self.imposed) == (Flags::VALID, Flags::BAD_EXIT)
+                && matches!(pattern, Pattern::Range(_))
+                && hit.family.is_some_and(|it| config.bad_exits.have_id(it))
+        };
+        let by_hit = (self.hits.iter())
+            .find_map(|hit| list.matching(*hit).find(|it| !is_a_tenants(hit, it)));
         let as_listed = self.listed.and_then(|it| list.matching(it).next());
         let naming = match by_hit.or(as_listed)? {
             // A relay that was sanctioned as it arrived has no hit on record until the next document.

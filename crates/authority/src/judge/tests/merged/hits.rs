@@ -237,3 +237,46 @@ async fn a_neighbour_that_has_moved_away_is_freed_by_a_narrower_range_or_a_pardo
         assert!(is_good(chain.entry(RELAY)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_that_became_a_bad_exits_mark_is_not_shed_by_returning_as_a_cache() {
+    let mut chain = Chain::after_a_hit(ALL, Flags::VALID, RANGE, into_range).await;
+    chain.leave_until_dropped().await;
+    name(&chain, ALL, Flags::VALID, &[]);
+    name(&chain, ALL, Flags::BAD_EXIT, &[RANGE]);
+    let as_cache = chain.arrival(RELAY, |it| it.profile.role = Role::Cache);
+    chain.round(&[as_cache]).await;
+    chain.rounds(2).await;
+    chain.change(|it| it.profile.role = Role::Relay).await;
+    chain.round(&[]).await;
+    assert!(!is_good(chain.entry(RELAY)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_exit_by_its_family_stays_valid_when_its_former_address_is_rejected() {
+    let edit: Edit = |it| {
+        into_range(it);
+        it.profile.family = Some(family());
+    };
+    let mut chain = Chain::after_a_hit(ALL, Flags::BAD_EXIT, &family().to_string(), edit).await;
+    chain.change(shed_all).await;
+    for (rejected, is_valid) in [(RANGE.into(), true), (family().to_string(), false)] {
+        name(&chain, ALL, Flags::VALID, &[&rejected]);
+        chain.rounds(2).await;
+        let flags = chain.entry(RELAY).flags;
+        assert!(flags.contains(Flags::BAD_EXIT));
+        assert_eq!(flags.contains(Flags::VALID), is_valid, "{rejected}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has escaped")]
+async fn a_relay_that_moves_while_operators_come_to_agree_is_sanctioned() {
+    let mut chain = Chain::new([]);
+    chain.round(&[chain.arrival(RELAY, into_range)]).await;
+    name(&chain, 5..9, Flags::VALID, &[RANGE]);
+    chain.change(shed_all).await;
+    name(&chain, ALL, Flags::VALID, &[RANGE]);
+    chain.rounds(2).await;
+    assert!(!is_good(chain.entry(RELAY)), "it has escaped");
+}
