@@ -160,6 +160,15 @@ impl Status {
             let is_usable = in_use.is_some_and(|it| schedule.check_usable(it, now).is_ok());
             return (is_usable, Finding::bad(text));
         }
+        if let Some(signed) = self.archive.signed_ahead() {
+            let text = format!(
+                "the authorities have signed period {signed}, which is in the future by its clock; check that, or give it the network file that voids that period"
+            );
+            // If the clock is at fault, its own list has expired.
+            let is_usable =
+                in_use.is_some_and(|it| schedule.cut(signed) <= schedule.usable_until(it));
+            return (is_usable, Finding::bad(text));
+        }
         let Some(period) = in_use else {
             let text = "no document is in use yet".into();
             let is_good = current == Period(0);

@@ -591,3 +591,26 @@ fn keys_inside_the_data_folder_are_refused() {
         assert_eq!(is_refused, is_inside, "{keys}");
     }
 }
+
+#[tokio::test]
+async fn a_cache_whose_clock_is_far_behind_the_signed_lists_is_not_healthy() {
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let test = network(10, server.local_addr().unwrap(), &[]);
+    let (documents, mut tasks) = (chain(&test, [10, 15], relays(20)), JoinSet::new());
+    canned(
+        &mut tasks,
+        server,
+        lanternway_codec::encode(None, &documents[1]),
+    )
+    .await;
+    let cache = Cache::start(&test, &documents[..1]);
+    cache.says("the authorities have signed period 15").await;
+    assert_eq!(
+        fetch(cache.address, "/health").await.status(),
+        StatusCode::SERVICE_UNAVAILABLE
+    );
+    eventually("the metric", async || {
+        (text(cache.address, "/metrics").await).contains("archive_periods_behind 4")
+    })
+    .await;
+}

@@ -40,6 +40,10 @@ impl Distrusted {
         })
     }
 
+    pub fn heard(&self) -> &BTreeMap<PublicKey, u32> {
+        &self.heard
+    }
+
     pub fn has(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
         let below = self.heard.get(identity).max(self.recorded.get(identity));
         below.is_some_and(|below| key.serial < *below)

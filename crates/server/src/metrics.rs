@@ -99,7 +99,7 @@ impl Metrics {
             ),
             periods_behind: gauge(
                 "archive_periods_behind",
-                "How far the list in use is behind the clock.",
+                "How far the list in use is behind the clock, or behind a signed list that the clock has yet to reach.",
             ),
             registry,
         }

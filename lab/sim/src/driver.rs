@@ -112,6 +112,7 @@ impl World<'_> {
         if self.crashes_at(host, &action) {
             return Ok(());
         }
+        self.note_in_diary(host, &action);
         let storage = &mut self.facts.hosts[host].storage;
         if matches!(
             action,

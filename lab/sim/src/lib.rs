@@ -6,6 +6,7 @@
 
 mod check;
 mod costs;
+mod diary;
 mod draw;
 mod driver;
 mod gauges;
@@ -22,6 +23,7 @@ mod verdict;
 mod world;
 
 pub use costs::Calibration;
+pub use diary::{Diary, Told};
 pub use draw::Family;
 pub use gauges::{GOALS, Readings};
 pub use plan::{

@@ -104,6 +104,7 @@ pub(crate) struct World<'a> {
     pub network: Arc<Network>,
     pub checks: Checks,
     pub gauges: Gauges,
+    pub diary: Option<crate::Diary>,
     pub calibration: Option<&'a mut Calibration>,
     pub lines: Lines,
     pub uploads: Uploads,
@@ -150,7 +151,7 @@ pub(crate) enum Happening {
 }
 
 impl<'a> World<'a> {
-    fn new(plan: &'a Plan, trace: bool, calibration: Option<&'a mut Calibration>) -> Self {
+    pub fn new(plan: &'a Plan, trace: bool, calibration: Option<&'a mut Calibration>) -> Self {
         let founders = TestNetwork::new(plan.schedule().genesis, plan.schedule().length);
         let (prebuilt, network) = (population::prebuilt(plan, &founders), founders.network);
         let mut hosts: Vec<Host> = (0..HOSTS)
@@ -175,6 +176,7 @@ impl<'a> World<'a> {
             },
             checks: Checks::new(&network, prebuilt),
             gauges: Gauges::default(),
+            diary: None,
             calibration,
             lines: Lines::default(),
             uploads: Uploads::default(),
@@ -190,7 +192,7 @@ impl<'a> World<'a> {
         }
     }
 
-    fn play(&mut self) -> Verdict {
+    pub fn play(&mut self) -> Verdict {
         let plan = self.facts.plan;
         for host in (0..SEATS).filter(|host| !plan.down.contains(*host)) {
             let delay = Duration::from_millis(self.rng.random_range(0..1000));

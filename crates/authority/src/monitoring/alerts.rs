@@ -271,10 +271,21 @@ impl Alerts {
         if let Some(&version) = highest.filter(|highest| **highest > in_use) {
             let names: Vec<_> = lacking(version).map(|peer| peer.name.as_str()).collect();
             if !names.is_empty() {
+                // One member can hold the move up for good, and the old version's faults stay meanwhile.
+                let can_be_ordered = peers.len() - names.len() >= status.outlook.quorum;
+                let (level, advice) = match can_be_ordered {
+                    true => (
+                        Level::Warning,
+                        format!(
+                            "; the faults of version {in_use} stay until all upgrade, or operators order the move"
+                        ),
+                    ),
+                    false => (Level::Notice, String::new()),
+                };
                 self.add(
-                    Level::Notice,
+                    level,
                     format!(
-                        "merge version {version} is not yet offered by {}",
+                        "merge version {version} is not yet offered by {}{advice}",
                         names.join(", ")
                     ),
                 );
@@ -330,6 +341,12 @@ impl Alerts {
                 Level::Warning,
                 format!("{name} was missing in the last {rounds} rounds"),
             ),
+        }
+        if peer.key_revoked && peer.identity != status.identity {
+            let text = format!(
+                "the key that {name} last signed with is revoked, so it is no spare until it signs with another"
+            );
+            self.add(Level::Warning, text);
         }
         // A reading is only good to half of its round trip.
         let tolerance_ms = skew_ms + peer.round_trip_ms.unwrap_or(0) / 2;

@@ -49,6 +49,7 @@ pub fn status(state: &State, own: &Report, now: Timestamp) -> Status {
         Some((at, report)) if is_recent(*at) => Some(report),
         _ => None,
     };
+    let merge_version = lanternway_merge::plan_after(list.as_deref()).next;
     let peers = committee.seats().zip(committee.members());
     let authorities = peers.map(|(seat, member)| {
         let is_self = member.identity == record.identity;
@@ -65,20 +66,22 @@ pub fn status(state: &State, own: &Report, now: Timestamp) -> Status {
         let own_key = is_self.then(|| state.signer.borrow().certificate);
         let key = own_key.or(used_key).or(listed_key);
         let clock = (record.clocks.get(&member.identity)).filter(|clock| is_recent(clock.at));
+        let offered = (record.merge_versions.get(&seat))
+            .filter(|(at, _)| now.since(*at) < schedule.length * STALE_OFFER_PERIODS)
+            .map(|(_, versions)| versions);
         Peer {
             name: member.name.clone(),
             identity: member.identity,
             connected: is_self || linked.contains(&member.identity),
             cannot_vote: report_of(&member.identity).is_some_and(|it| !it.can_vote),
+            key_revoked: key.is_some_and(|it| health::is_revoked(&record, &member.identity, &it)),
+            cannot_merge: offered.is_some_and(|it| !it.contains(&merge_version)),
             clock_offset_ms: clock.map(|clock| clock.offset_ms),
             round_trip_ms: clock.map(|clock| clock.round_trip.as_millis() as u64),
             key_until: key.map(|key| Timestamp::from_secs(key.until)),
             key_due: key.is_some_and(|key| is_due(&key, now)),
             missed_rounds: missed_rounds(&rounds, seat.index()),
-            merge_versions: (record.merge_versions.get(&seat))
-                .filter(|(at, _)| now.since(*at) < schedule.length * STALE_OFFER_PERIODS)
-                .map(|(_, versions)| versions.clone())
-                .unwrap_or_default(),
+            merge_versions: offered.cloned().unwrap_or_default(),
         }
     });
     let authorities: Vec<_> = authorities.collect();
@@ -133,12 +136,13 @@ pub fn status(state: &State, own: &Report, now: Timestamp) -> Status {
         period: schedule.period_at(now),
         newest,
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
-        merge_version: lanternway_merge::plan_after(list.as_deref()).next,
+        merge_version,
         unhealthy: health::health(state, linked, now).err(),
         outlook,
         sitting_out: SittingOut::of(&record, now),
         reboot: Reboot::of(&record, newest, now),
         unfit_file: participation::unfit_file(&record).map(String::from),
+        clock_jumped: record.clock_jump_ms.is_some(),
         used_through: newest.max(record.entered_before_start),
         alerts: Vec::new(),
         links: mesh.faults(committee.liars()),

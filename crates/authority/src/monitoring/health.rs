@@ -72,7 +72,11 @@ pub fn can_vote(state: &State, now: Timestamp) -> Result<(), String> {
             "another host has taken its seat, so its peers refuse this one; stop one of the two"
                 .into(),
         )
-    } else if let Some(ms) = record.wrong_clock_ms.filter(|_| used > round.next()) {
+    } else if let Some(ms) = record
+        .wrong_clock_ms
+        .filter(|ms| *ms < 0 || used > round.next())
+    {
+        // Peers hold a fast clock back, but nothing hurries a slow one, whose vote comes too late.
         Err(wrong_clock(ms))
     } else if used > round.next().next() {
         let start = schedule.valid_after(used);
@@ -94,12 +98,18 @@ fn describe(obstacle: Waiting, record: &Record, key: &KeyCertificate, now: Times
             wrong_clock,
         )),
         Waiting::SittingOut => SittingOut::of(record, now).map(|out| out.to_string()),
-        Waiting::Key if key.serial < record.trust.revoked_below(&record.identity) => Some(
+        Waiting::Key if is_revoked(record, &record.identity, key) => Some(
             "every signing key that it has is revoked; give it the new one, or run `keys rotate`".into(),
         ),
         _ => None,
     };
     detail.unwrap_or_else(|| obstacle.to_string())
+}
+
+/// Whether a document has revoked this key, or the protocol has heard that one will.
+pub fn is_revoked(record: &Record, identity: &PublicKey, key: &KeyCertificate) -> bool {
+    let heard = record.revoked_below.get(identity).copied().unwrap_or(0);
+    key.serial < record.trust.revoked_below(identity).max(heard)
 }
 
 /// Why clients can't use the list of the present period. A newer one that is signed is of no use until it starts.

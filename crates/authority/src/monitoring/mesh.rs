@@ -54,12 +54,12 @@ impl Mesh<'_> {
         largest_group(&self.working(), |a, b| !a.misses(b) && !b.misses(a))
     }
 
-    /// The most between which every link is known to work.
+    /// The most that have each lately said that they can vote, under a key that counts, and that the
+    /// others answer them. Silence proves nothing: one with a hung disk still answers pings.
     pub fn largest_proven(&self) -> usize {
-        // An answer has crossed both ways, so one end's report is enough.
-        largest_group(&self.working(), |a, b| {
-            a.report.or(b.report).is_some() && !a.doubts(b) && !b.doubts(a)
-        })
+        let mut ends = self.working();
+        ends.retain(|end| end.report.is_some() && !end.peer.key_revoked);
+        largest_group(&ends, |a, b| !a.doubts(b) && !b.doubts(a))
     }
 
     /// Leaves out the links of one that is down, as it is unless we or more peers than `liars` reach it.

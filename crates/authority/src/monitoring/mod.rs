@@ -213,7 +213,8 @@ impl Monitor {
         let glance = self.recent_glance(now);
         let unfit_file = participation::unfit_file(&self.state.record());
         let outlook = glance.as_ref().map(|it| &it.outlook);
-        let (Ok(reboot) | Err(reboot)) = reboot.advice(outlook, unfit_file);
+        let clock_jumped = self.state.record().clock_jump_ms.is_some();
+        let (Ok(reboot) | Err(reboot)) = reboot.advice(outlook, unfit_file, clock_jumped);
         let mut findings = self.state.port_findings();
         findings.extend(
             glance

@@ -24,7 +24,7 @@ pub struct Outlook {
     /// The most authorities that can vote, weren't missing in the last round, and have no link that is
     /// known to be broken, to the reporter or among themselves.
     pub working: usize,
-    /// The same, counting only links that are known to work. Release 0.4 knows of none between its peers.
+    /// The same, counting only authorities and links that are known to work. Release 0.4 reports on neither.
     #[serde(default)]
     pub proven: usize,
     /// How many more would be working, but for broken links.

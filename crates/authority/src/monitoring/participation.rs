@@ -47,7 +47,11 @@ impl Reboot {
         self,
         outlook: Option<&Outlook>,
         unfit_file: Option<&str>,
+        clock_jumped: bool,
     ) -> Result<String, String> {
+        if clock_jumped {
+            return Err("not safe to reboot until its system clock is set right".into());
+        }
         if let Some(file) = unfit_file {
             return Err(format!(
                 "not safe to reboot, since trouble with its {file} may keep it from starting"

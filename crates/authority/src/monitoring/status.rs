@@ -47,6 +47,9 @@ pub struct Status {
     /// A file that a start needs, and that has a problem now.
     #[serde(default)]
     pub unfit_file: Option<String>,
+    /// Whether its system clock has jumped to a time that it doesn't believe, and would after a reboot.
+    #[serde(default)]
+    pub clock_jumped: bool,
     /// The latest period that it holds a document for, or may have voted in before its start.
     pub used_through: Period,
     /// Why `/health` fails, if it does.
@@ -96,7 +99,11 @@ impl Status {
 
     /// The same advice, as an error unless a reboot is safe.
     pub fn may_reboot(&self) -> Result<String, String> {
-        (self.reboot).advice(Some(&self.outlook), self.unfit_file.as_deref())
+        (self.reboot).advice(
+            Some(&self.outlook),
+            self.unfit_file.as_deref(),
+            self.clock_jumped,
+        )
     }
 
     /// An alert for each authority that its proofs convict.
@@ -181,6 +188,12 @@ pub struct Peer {
     /// Whether it has lately said that it can't vote.
     #[serde(default)]
     pub cannot_vote: bool,
+    /// Whether the key that it last signed with is revoked. It may have a new one that nobody has seen.
+    #[serde(default)]
+    pub key_revoked: bool,
+    /// Whether its latest vote didn't offer the merge version of the next round.
+    #[serde(default)]
+    pub cannot_merge: bool,
     /// How far its clock is ahead of the reporter's, if they were compared lately.
     pub clock_offset_ms: Option<i64>,
     /// The round trip of that comparison.
@@ -198,7 +211,7 @@ pub struct Peer {
 impl Peer {
     /// Whether the next round can count on it.
     pub fn is_working(&self) -> bool {
-        self.connected && !self.cannot_vote && self.missed_rounds == 0
+        self.connected && !self.cannot_vote && !self.cannot_merge && self.missed_rounds == 0
     }
 }
 
@@ -369,6 +382,9 @@ impl Round {
         self.stalled_at.map_or_else(String::new, |step| {
             let lack = format!(", for lack of a quorum of {}s", step_noun(step));
             match names.is_empty() {
+                true if self.seats.iter().all(|it| it.steps_ms.is_empty()) => {
+                    format!("{lack}; nobody was seen to vote")
+                }
                 true => lack,
                 false => format!("{lack}; missing: {}", names.join(", ")),
             }

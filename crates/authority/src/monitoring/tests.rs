@@ -18,6 +18,7 @@ mod ages;
 mod judging;
 mod links;
 mod present;
+mod reboots;
 
 const PERIOD: Period = Period(7);
 const WELL: &str = "Nothing needs attention";

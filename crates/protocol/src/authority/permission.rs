@@ -1,6 +1,8 @@
 //! When an authority may sign, vote and stamp, and what it tells its operator if it may not.
 
-use lanternway_format::{Committee, Period};
+use std::collections::BTreeMap;
+
+use lanternway_format::{Committee, Period, PublicKey};
 
 use super::Authority;
 use crate::{
@@ -13,6 +15,7 @@ use crate::{
 pub(super) struct Reported {
     waiting: Option<(Period, Waiting)>,
     obstacle: Option<Result<(), Waiting>>,
+    revoked: BTreeMap<PublicKey, u32>,
 }
 
 impl Authority {
@@ -102,17 +105,27 @@ impl Authority {
         require(!self.phase.is_displaced(), Waiting::Displaced)?;
         self.is_current()?;
         require(self.clocks.agreed(cx).is_some(), Waiting::Clock)?;
-        if !self.round.is_published(cx) {
-            return self.may_vote_in(self.round.period(), &cx.committee);
+        let mut period = self.round.period();
+        if self.round.is_published(cx) {
+            period = cx.newest_period().next();
+            self.may_vote_in(period, &self.seating.committee(cx, period))?;
+        } else {
+            self.may_vote_in(period, &cx.committee)?;
         }
-        let next = cx.newest_period().next();
-        self.may_vote_in(next, &self.seating.committee(cx, next))
+        // It would still cast one under a key whose revocation no document has yet, but nobody commits by that.
+        let key = cx.key_for(period).ok_or(Waiting::Key)?.certificate;
+        require(!cx.distrusted.has(&cx.identity, &key), Waiting::Key)
     }
 
     pub(super) fn report_obstacle(&mut self) {
         let outcome = self.would_vote();
         if self.reported.obstacle.replace(outcome) != Some(outcome) {
             self.effects.emit(Event::Obstacle(outcome.err()));
+        }
+        if self.reported.revoked != *self.cx.distrusted.heard() {
+            self.reported.revoked = self.cx.distrusted.heard().clone();
+            self.effects
+                .emit(Event::Revoked(self.reported.revoked.clone()));
         }
     }
 

@@ -204,3 +204,27 @@ fn a_report_goes_from_the_driver_to_each_peers_driver() {
     let heard = find!(rig.events(), Event::Report { peer, report } => (*peer, report));
     assert_eq!(heard, Some((rig.identity(2), &sent)));
 }
+
+#[test]
+fn it_reports_its_key_as_soon_as_it_hears_that_it_is_revoked() {
+    let mut rig = Rig::new();
+    let (identity, next) = (rig.identity(0), rig.revoking_key(0, 2));
+    let certificate = next.certificate;
+    rig.hear(
+        1,
+        Message::Revocation {
+            identity,
+            certificate,
+        },
+    )
+    .unwrap();
+    rig.wait(RESEND);
+    assert_eq!(obstacle(&rig), Some(Waiting::Key));
+    assert_eq!(
+        find!(rig.events().rev(), Event::Revoked(it) => it[&identity]),
+        Some(2)
+    );
+    rig.give(lanternway_protocol::Input::NewKey(next)).unwrap();
+    rig.wait(RESEND);
+    assert_eq!(obstacle(&rig), None);
+}

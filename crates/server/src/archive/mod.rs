@@ -344,6 +344,12 @@ impl Archive {
         (index.is_clock_unchecked, index.published) = (false, index.published.max(period));
     }
 
+    /// The period of a list that another server has shown, if no round for it has opened by this clock.
+    pub fn signed_ahead(&self) -> Option<Period> {
+        let latest = self.schedule().round_at(self.now()).next();
+        Some(self.shared.index().published).filter(|it| *it > latest)
+    }
+
     /// Whether the newest document on its disk is one that it can't read.
     pub(crate) fn hides_a_newer_document(&self) -> bool {
         let index = self.shared.index();

@@ -443,6 +443,7 @@ where
         metrics.write_failed.set(archive.has_write_failed().into());
         // Not by the newest, which may be of the future.
         let in_use = archive.in_use(current).unwrap_or_default();
-        (metrics.periods_behind).set((current.0 - in_use.0) as i64);
+        let due = archive.signed_ahead().map_or(current, |it| it.previous());
+        (metrics.periods_behind).set((due.0 - in_use.0) as i64);
     }
 }

@@ -238,7 +238,8 @@ impl<'a> Timeline<'a> {
 
     fn due(&self, seat: Seat, step: Step) -> Option<i64> {
         match step {
-            Step::Vote if self.own == Some(seat) => Some(0),
+            // If nobody votes, the reporter is no more to blame than the rest.
+            Step::Vote if self.own == Some(seat) => self.times(step).next().map(|_| 0),
             Step::Vote => self.times(step).min().map(|first| first.max(0)),
             Step::Propose => self
                 .views

@@ -218,3 +218,13 @@ fn a_round_in_which_nobody_is_missing_gives_no_empty_list_of_names() {
     let hindrance = round(&seen.1, PERIOD, seen.at(20_000)).hindrance();
     assert_eq!(hindrance, ", for lack of a quorum of prepares");
 }
+
+#[test]
+fn when_nobody_votes_the_reporter_is_not_singled_out() {
+    let mut seen = Seen::new();
+    seen.hear(1..9, 1000);
+    let (period, reason) = (PERIOD, lanternway_protocol::Waiting::Key);
+    seen.1
+        .add_event(Event::Waiting { period, reason }, seen.at(0));
+    assert_eq!(seen.verdict(20_000), (Outcome::Overdue, String::new()));
+}

@@ -108,7 +108,7 @@ fn two_liars_take_no_more_than_their_own_seats_and_hide_no_break() {
 
 #[test]
 fn links_between_peers_that_send_no_reports_are_unknown_and_give_nothing_to_spare() {
-    for (reporting, spare) in [(8, 3), (7, 2), (6, 1), (5, 0), (1, 0)] {
+    for (reporting, spare) in [(9, 3), (8, 2), (7, 1), (6, 0), (5, 0), (1, 0)] {
         let status = Scene::new().status_with(|seat, report| (seat < reporting).then_some(report));
         assert_eq!(status.outlook.spare(), spare);
         assert_eq!(
@@ -120,7 +120,7 @@ fn links_between_peers_that_send_no_reports_are_unknown_and_give_nothing_to_spar
                 .outlook
                 .to_string()
                 .contains("Some links are unknown"),
-            reporting < 8
+            reporting < 9
         );
         assert_eq!(
             alerts(&status).concat().contains("7, 8 are unknown"),
