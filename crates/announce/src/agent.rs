@@ -69,6 +69,7 @@ pub struct Agent {
     key_alone_failed: Option<Period>,
     /// A revision that the authorities have, and the period by which a document shows it if it has a receipt.
     unseen: Option<(u32, Period)>,
+    started: Timestamp,
     /// While the network takes no capabilities or second key, the relay is listed without them.
     omits_extras: bool,
 }
@@ -106,6 +107,7 @@ impl Agent {
             promised: None,
             key_alone_failed: None,
             unseen: None,
+            started: system_time(),
             omits_extras: false,
         }
     }
@@ -370,16 +372,7 @@ impl Agent {
         else {
             return;
         };
-        // Another host may have a receipt that withdraws what the document still shows.
-        let known = old_key::last_known(
-            document.body(),
-            self.signed.profile(),
-            self.promised.as_ref(),
-        );
-        if let Some(((revision, shown_by), known)) = self.unseen.zip(known)
-            && known.revision < revision
-            && document.period() < shown_by
-        {
+        if self.may_lag_a_receipt(&document) {
             return;
         }
         let whole = self.signed.descriptor().clone();
@@ -396,6 +389,20 @@ impl Agent {
             Err(_) => self.key_alone_failed = Some(document.period()),
         }
         self.sign_above(whole, self.revision());
+    }
+
+    /// Whether another host may have a receipt that withdraws what the document still shows.
+    fn may_lag_a_receipt(&self, document: &Document) -> bool {
+        let promised = self.promised.as_ref();
+        let Some(known) = old_key::last_known(document.body(), self.signed.profile(), promised)
+        else {
+            return false;
+        };
+        let is_ours = promised.is_some_and(|it| it.profile.revision >= known.revision);
+        let predates_us = self.trust.network().schedule().cut(document.period()) < self.started;
+        let is_unseen =
+            |(revision, shown_by)| known.revision < revision && document.period() < shown_by;
+        predates_us && !is_ours || self.unseen.is_some_and(is_unseen)
     }
 
     /// Tries every authority for a receipt that a current list vouches for. No other is noted or reported.

@@ -276,3 +276,15 @@ async fn on_a_new_host_an_onion_key_waits_for_the_document_that_shows_the_last_r
         .find(|it| it.revision == 4);
     assert_eq!(alone.unwrap().policy, "reject:1-65535".parse().unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn without_a_receipt_nothing_goes_ahead_on_a_list_from_before_the_start() {
+    for (period, uploads) in [(Period(2), 1), (LISTED_FROM, 2)] {
+        let mut authorities = Authorities::new(|_, _| NO_ROOM);
+        authorities.network = mock::sealed_network(system_time() - 2 * mock::PERIOD);
+        let newest = old_listing(&authorities.network, period);
+        let agent = authorities.agent_for(new_key_and_version(&authorities.network));
+        run_for(mock::PERIOD, agent, || Some(newest.clone())).await;
+        assert_eq!(authorities.distinct_uploads().len(), uploads);
+    }
+}

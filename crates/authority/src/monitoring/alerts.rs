@@ -1,6 +1,8 @@
 //! Decides what needs an operator's attention.
 
-use lanternway_format::{KeyProofsHindrance, KeyRecord, Seat, admission::params::FOUNDING_RANGES};
+use lanternway_format::{
+    Flags, KeyProofsHindrance, KeyRecord, Seat, Standing, admission::params::FOUNDING_RANGES,
+};
 use lanternway_protocol::Waiting;
 
 use super::{
@@ -49,6 +51,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_planned_move(state);
     alerts.on_key_proofs(state);
     alerts.on_founding(state);
+    alerts.on_usable_relays(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
@@ -237,6 +240,32 @@ impl Alerts {
                 "the next document moves from merge version {used} to {next}; going back to a release that lacks {next} would stop publication"
             );
             self.add(Level::Notice, text);
+        }
+    }
+
+    fn on_usable_relays(&mut self, state: &State) {
+        let Some(list) = state.list.borrow().clone() else {
+            return;
+        };
+        // Founders upload early, and may start their relays much later.
+        let rules = state.knowledge.rules();
+        let needed = match rules.are_strict() && rules.is_founding() {
+            true => Flags::VALID,
+            false => Flags::VALID | Flags::RUNNING,
+        };
+        let active = || {
+            list.relays()
+                .filter(|it| it.profile.standing == Standing::Active)
+        };
+        let (relays, unusable) = (
+            active().count(),
+            active().filter(|it| !it.flags.contains(needed)).count(),
+        );
+        if unusable > relays / 2 {
+            let text = format!(
+                "clients can't use {unusable} of the {relays} relays; `lanternway explain` says why"
+            );
+            self.add(Level::Warning, text);
         }
     }
 

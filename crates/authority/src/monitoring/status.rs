@@ -118,8 +118,8 @@ impl Status {
             },
             own: false,
             text: match is_seated {
-                true => format!("{name} signed two conflicting messages"),
-                false => format!("a former member named {name} signed two conflicting messages"),
+                true => format!("{name} {ACCUSATION}"),
+                false => format!("a former member named {name} {ACCUSATION}"),
             },
         };
         BTreeSet::from_iter(accused)
@@ -162,6 +162,15 @@ pub struct Alert {
     pub own: bool,
     /// For people.
     pub text: String,
+}
+
+const ACCUSATION: &str = "signed two conflicting messages";
+
+impl Alert {
+    /// Whether it reads as one of [`Status::accusations`].
+    pub fn is_accusation(&self) -> bool {
+        self.text.contains(ACCUSATION)
+    }
 }
 
 /// How urgent an alert is.

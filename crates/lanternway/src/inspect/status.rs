@@ -9,7 +9,7 @@ use std::{
 
 use clap::Args;
 use lanternway_authority::monitoring::{
-    Alert, Level, LinkFaults, Peer, Proof, Reboot, Round, SittingOut, Status,
+    Alert, Level, LinkFaults, Peer, Reboot, Round, SittingOut, Status,
 };
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
 use lanternway_net::Endpoint;
@@ -81,7 +81,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             reboot_advice: status.map(Status::reboot_advice),
             used_through: status.map(|status| status.used_through),
             has_other_void_periods: status.is_some_and(|status| void(&status.void) != own_void),
-            alerts: alerts.filter(|alert| alert.own).collect(),
+            alerts: alerts.filter(|it| it.own && !it.is_accusation()).collect(),
         }
     });
     let wrong_sealing_keys = match options.servers.from {
@@ -119,25 +119,12 @@ fn with_shared_links(agreed: &Account, accounts: &Accounts) -> Status {
     status
 }
 
-/// A proof speaks for itself, so one holder is enough.
+/// A proof speaks for itself, so one holder is enough. No account's word counts, not even the one that is shown.
 async fn with_all_proofs(mut status: Status, accounts: &Accounts) -> Status {
-    let is_news = |proof: &Proof| {
-        let is_same = |it: &Proof| (&it.accused, it.identity) == (&proof.accused, proof.identity);
-        !status.proofs.iter().any(is_same)
-    };
-    let (convictions, _) = proofs::collect(accounts, is_news).await;
-    status
-        .proofs
-        .extend(convictions.into_iter().map(|it| it.proof));
-    for accusation in status.accusations() {
-        if status
-            .alerts
-            .iter()
-            .all(|it| it.own || it.text != accusation.text)
-        {
-            status.alerts.push(accusation);
-        }
-    }
+    let (convictions, _) = proofs::collect(accounts).await;
+    status.proofs = convictions.into_iter().map(|it| it.proof).collect();
+    status.alerts.retain(|it| !it.is_accusation());
+    status.alerts.extend(status.accusations());
     status.alerts.sort_by_key(|alert| alert.level);
     status
 }

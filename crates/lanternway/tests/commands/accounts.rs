@@ -412,3 +412,18 @@ fn status_proves_a_split_among_the_authorities_and_takes_nobodys_word_for_one() 
     let alert = "critical: two lists were signed for period 5; authority3, authority4, authority5 signed both";
     assert!(status.contains(alert) && !status.contains(WELL), "{status}");
 }
+
+#[test]
+fn nobody_is_accused_on_the_word_of_the_account_that_is_shown() {
+    let nine = Nine::new();
+    nine.tell(0, &[], 0, |it| {
+        it.proofs
+            .extend(Proof::of(&nine.net.trust(), &nine.two_votes(4)));
+        it.alerts = it.accusations();
+    });
+    assert!(
+        !nine.status().contains("authority4 signed"),
+        "{}",
+        nine.status()
+    );
+}

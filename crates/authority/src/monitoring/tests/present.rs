@@ -464,3 +464,14 @@ fn one_that_has_gone_silent_is_named_as_holding_up_the_move() {
         "merge version 4 is not yet offered by authority8"
     ));
 }
+
+#[test]
+fn a_list_whose_relays_are_mostly_unusable_needs_attention() {
+    let mut scene = Scene::new();
+    scene.play_round(0..9, |body| {
+        body.entries = (0..3).map(testing::entry).collect();
+        body.entries.sort_by_key(Entry::id);
+        (body.entries[..2].iter_mut()).for_each(|it| it.flags = Flags::RUNNING);
+    });
+    assert!(scene.page().contains("use 2 of the 3 relays") && !scene.page().contains(WELL));
+}
