@@ -12,7 +12,7 @@ A peer's vote was due once any had come, and the reporter's own at the cut.
 
 ## Fix
 
-Its own is due only if some vote has come. Otherwise the alert says that nobody was seen to vote.
+If it knew that it couldn't vote, and a quorum that it heard cast none either, the alert says that nobody was seen to vote. The first attempt excused it whenever no vote came, and so excused one that had been paused.
 
 ## Tests
 

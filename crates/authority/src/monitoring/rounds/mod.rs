@@ -238,8 +238,7 @@ impl<'a> Timeline<'a> {
 
     fn due(&self, seat: Seat, step: Step) -> Option<i64> {
         match step {
-            // If nobody votes, the reporter is no more to blame than the rest.
-            Step::Vote if self.own == Some(seat) => self.times(step).next().map(|_| 0),
+            Step::Vote if self.own == Some(seat) => (!self.do_all_abstain()).then_some(0),
             Step::Vote => self.times(step).min().map(|first| first.max(0)),
             Step::Propose => self
                 .views
@@ -249,6 +248,16 @@ impl<'a> Timeline<'a> {
             Step::ViewChange => None,
             _ => self.times(step).min(),
         }
+    }
+
+    /// Whether the reporter knew that it couldn't vote, and a quorum that it heard cast no vote either. It is then
+    /// no more to blame than they are.
+    fn do_all_abstain(&self) -> bool {
+        let abstains = |(_, event): &(_, Event)| matches!(event, Event::Waiting { reason, .. } if *reason != Waiting::Clock);
+        self.times(Step::Vote).next().is_none()
+            && self.seen.published.is_none()
+            && self.seen.events.iter().any(abstains)
+            && self.seen.heard.len() + 1 >= self.committee.quorum()
     }
 
     fn times(&self, wanted: Step) -> impl Iterator<Item = i64> {

@@ -90,8 +90,8 @@ fn after(seconds: u64) -> Duration {
     time_of(schedule().cut(LAST)) + Duration::from_secs(seconds)
 }
 
-/// When the operator of host 0 asks. The next cut is 5 s later.
-const ASKED_S: u64 = 55;
+/// When the operator of host 0 asks. The next cut is 10 s later.
+const ASKED_S: u64 = 50;
 
 /// Two are down throughout.
 fn plan(seed: u64) -> Plan {
@@ -136,7 +136,9 @@ fn is_called_safe(plan: &Plan) -> bool {
             .add_event(Event::Report { peer, report }, now);
     }
     let own = reports::own(&states[0], &linked, now);
-    gather::status(&states[0], &own, now).may_reboot().is_ok()
+    let advice = gather::status(&states[0], &own, now).may_reboot();
+    println!("seed {}: {advice:?}", plan.seed);
+    advice.is_ok()
 }
 
 fn reboot(host: usize, at: Duration, downtime_s: u64) -> (std::ops::Range<Duration>, Fault) {
@@ -184,7 +186,7 @@ fn with_a_break(seed: u64, from: usize, to: usize, at_s: u64) -> Plan {
 #[test]
 fn whenever_a_reboot_is_called_safe_the_next_list_comes_without_that_authority() {
     for host in 1..7 {
-        let (seed, from_s) = (host as u64, 5 * host as u64);
+        let (seed, from_s) = (host as u64, 4 * host as u64);
         let with = |fault| Plan {
             faults: vec![fault],
             ..plan(seed)
