@@ -12,7 +12,7 @@ Only the proofs that the shown account lacked were fetched and checked.
 
 ## Fix
 
-Every proof is checked, and accusations are made only from those.
+An accusation needs a checked proof, or the word of more members than can lie. The first attempt demanded the proof, and so hid what all nine said whenever it couldn't be fetched.
 
 ## What remains
 

@@ -62,7 +62,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         ),
         None => {
             let accounts = Accounts::gather(&options.servers).await?;
-            let (convictions, faults) = collect(&accounts).await;
+            let (convictions, faults) = collect(&accounts, |_| true).await;
             let (_, agreed) = accounts.most_agreed();
             let failed = accounts.0.iter().filter(|(_, answer)| answer.is_err());
             let names =
@@ -101,12 +101,15 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     output.report(&object, lines.join("\n"))
 }
 
-/// Fetches and checks each proof that any authority lists. Also names those that offer a bad one.
-pub async fn collect(accounts: &Accounts) -> (Vec<Conviction>, Vec<String>) {
+/// Fetches and checks each wanted proof that any authority lists. Also names those that offer a bad one.
+pub async fn collect(
+    accounts: &Accounts,
+    is_wanted: impl Fn(&Proof) -> bool,
+) -> (Vec<Conviction>, Vec<String>) {
     let (mut convictions, mut faults) = (Vec::<Conviction>::new(), Vec::new());
     for (server, account) in accounts.answered() {
         for listed in account.status.proofs.iter().take(MAX_PROOFS_PER_SERVER) {
-            if convictions.iter().any(|it| it.proof.id == listed.id) {
+            if !is_wanted(listed) || convictions.iter().any(|it| it.proof.id == listed.id) {
                 continue;
             }
             let bytes = source::small(server, &format!("{PROOF_PREFIX}{}", listed.id)).await;

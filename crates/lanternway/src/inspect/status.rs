@@ -9,7 +9,7 @@ use std::{
 
 use clap::Args;
 use lanternway_authority::monitoring::{
-    Alert, Level, LinkFaults, Peer, Reboot, Round, SittingOut, Status,
+    Alert, Level, LinkFaults, Peer, Proof, Reboot, Round, SittingOut, Status,
 };
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
 use lanternway_net::Endpoint;
@@ -100,7 +100,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         wrong_sealing_keys,
         clocks_ahead_ms,
         source,
-        status: &with_all_proofs(status, &accounts).await,
+        status: &with_all_proofs(status, agreed, &accounts).await,
         answers: answers.collect(),
     };
     output.report(&report, &report)
@@ -119,14 +119,25 @@ fn with_shared_links(agreed: &Account, accounts: &Accounts) -> Status {
     status
 }
 
-/// A proof speaks for itself, so one holder is enough. No account's word counts, not even the one that is shown.
-async fn with_all_proofs(mut status: Status, accounts: &Accounts) -> Status {
-    let (convictions, _) = proofs::collect(accounts).await;
-    status.proofs = convictions.into_iter().map(|it| it.proof).collect();
+/// A proof speaks for itself, so one holder is enough. One that can't be fetched counts only on the word of more
+/// members than can lie, even if it is in the account that is shown.
+async fn with_all_proofs(mut status: Status, agreed: &Account, accounts: &Accounts) -> Status {
+    let members =
+        || (accounts.answered()).filter(|(server, _)| agreed.sitting_at(server).is_some());
+    status.proofs.retain(|proof| {
+        let accusers = members().filter(|(_, it)| has_like(&it.status, proof));
+        accusers.count() > agreed.sitting.liars()
+    });
+    let (convictions, _) = proofs::collect(accounts, |it| !has_like(&status, it)).await;
+    (status.proofs).extend(convictions.into_iter().map(|it| it.proof));
     status.alerts.retain(|it| !it.is_accusation());
     status.alerts.extend(status.accusations());
     status.alerts.sort_by_key(|alert| alert.level);
     status
+}
+
+fn has_like(status: &Status, proof: &Proof) -> bool {
+    (status.proofs.iter()).any(|it| (&it.accused, it.identity) == (&proof.accused, proof.identity))
 }
 
 impl fmt::Display for Report<'_> {
