@@ -5,11 +5,13 @@ mod verifier;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use lanternway_format::Timestamp;
 use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject as _;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::time_provider::TimeProvider;
 use tokio_rustls::TlsConnector;
 
 use self::verifier::Verifier;
@@ -25,9 +27,7 @@ pub struct Roots(OnceLock<Arc<ClientConfig>>);
 impl Roots {
     /// The certificates in this text, and no others.
     pub fn from_pem(pem: &[u8]) -> io::Result<Self> {
-        let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem);
-        let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem).collect();
-        let config = config(certificates.map_err(io::Error::other)?);
+        let config = config(certificates_in(pem)?);
         let none = || io::Error::other("it has no certificate in PEM form");
         Ok(Self(config.ok_or_else(none)?.into()))
     }
@@ -36,17 +36,36 @@ impl Roots {
         &self,
         stream: Box<dyn Stream>,
         host: &str,
+        now: Timestamp,
     ) -> io::Result<Box<dyn Stream>> {
         let config = match self.0.get() {
             Some(config) => config,
             None => system_config().map(|config| self.0.get_or_init(|| config))?,
         };
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let secured = TlsConnector::from(config.clone())
+        let mut config = ClientConfig::clone(config);
+        config.time_provider = Arc::new(Moment(now));
+        let secured = TlsConnector::from(Arc::new(config))
             .connect(name, stream)
             .await;
         Ok(Box::new(secured.map_err(explain)?))
     }
+}
+
+/// The client's time, which its program may have corrected where the system's is wrong.
+#[derive(Debug)]
+struct Moment(Timestamp);
+
+impl TimeProvider for Moment {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(self.0.since(Timestamp(0))))
+    }
+}
+
+fn certificates_in(pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {
+    let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem);
+    let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem).collect();
+    certificates.map_err(io::Error::other)
 }
 
 /// A phone keeps its roots where only its own languages can read them, so Mozilla's are built in.
@@ -57,7 +76,10 @@ fn system_config() -> io::Result<Arc<ClientConfig>> {
 
 #[cfg(not(any(target_os = "android", target_os = "ios")))]
 fn system_config() -> io::Result<Arc<ClientConfig>> {
-    let found = rustls_native_certs::load_native_certs();
+    let mut found = rustls_native_certs::load_native_certs();
+    // That passes over a certificate that follows a byte-order mark.
+    let named = std::env::var_os("SSL_CERT_FILE").and_then(|path| std::fs::read(path).ok());
+    (found.certs).extend(certificates_in(&named.unwrap_or_default()).unwrap_or_default());
     config(found.certs).ok_or_else(|| {
         let cause = found.errors.first().map(|it| format!(" ({it})"));
         io::Error::other(format!(

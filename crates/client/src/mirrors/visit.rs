@@ -81,6 +81,7 @@ impl<'a> Reader<'a> {
             &*settings.transport,
             &settings.roots,
             &settings.policy,
+            settings.clock.machine_time(),
         );
         Self {
             client,

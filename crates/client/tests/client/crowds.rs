@@ -111,3 +111,16 @@ fn such_a_refusal_costs_no_rest_while_no_other_server_has_the_question() {
         assert!(took < 2 * SECOND, "{second:?}: {took:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "no authority was asked")]
+fn a_poll_beside_a_crowd_finds_the_list_that_only_the_authorities_can_give() {
+    let mut net = Net::of(&[[Frozen(99); 4], [Busy, Silent, Silent, Silent]].concat());
+    (net.fallbacks, net.authorities) = ((4..8).collect(), Some(Honest));
+    net.witnesses = Witnesses { skip: 0, count: 4 };
+    assert_eq!(
+        net.warm(0).report.outcome,
+        Outcome::Current,
+        "no authority was asked"
+    );
+}

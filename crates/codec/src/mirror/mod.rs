@@ -15,7 +15,7 @@ pub use transfer::{Folder, Head};
 
 use crate::DecodeError;
 
-/// The longest file that a client reads. A snapshot of this length has over 100,000 relays.
+/// The longest file that a client reads, but for an annex. A snapshot of this length has over 100,000 relays.
 const MAX_FILE_BYTES: usize = 8 << 20;
 /// The most text that one delta may expand to before its signatures are checked.
 const MAX_TEXT_BYTES: usize = 32 << 20;
@@ -45,8 +45,8 @@ pub enum Flaw {
         "is a web page (HTML), as a captive portal sends: this network may want you to sign in"
     )]
     WebPage,
-    #[error("is longer than the limit of {MAX_FILE_BYTES} bytes")]
-    TooLarge,
+    #[error("is longer than the limit of {0} bytes")]
+    TooLarge(usize),
     #[error("is cut short or damaged: the mirror may be half written")]
     Damaged,
     #[error("belongs to network {got}, and the network file describes {expected}")]

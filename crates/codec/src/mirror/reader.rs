@@ -100,6 +100,8 @@ pub async fn annex<F: Folder>(
         Visit::new(folder, nonce),
         annex_path(list.period(), base.is_some()),
     );
+    // Relays choose most of its text, which needn't compress.
+    visit.limit_bytes = MAX_TEXT_BYTES;
     let join = |bytes: Vec<u8>| {
         let base = base.map(|base| &**base.body());
         let whole = crate::decode_annex_within(list, base, &bytes, MAX_TEXT_BYTES);

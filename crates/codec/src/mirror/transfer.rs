@@ -61,6 +61,8 @@ pub(super) struct Visit<'a, F> {
     pub folder: &'a mut F,
     /// That of the last reply.
     pub head: Option<Head>,
+    /// The most that [`get`](Self::get) reads.
+    pub limit_bytes: usize,
     nonce: u32,
     /// The snapshots that were damaged even past the proxies. None is fetched a third time.
     damaged: Vec<Digest>,
@@ -80,6 +82,7 @@ impl<'a, F: Folder> Visit<'a, F> {
         Self {
             folder,
             head: None,
+            limit_bytes: MAX_FILE_BYTES,
             nonce,
             damaged: Vec::new(),
         }
@@ -89,8 +92,8 @@ impl<'a, F: Folder> Visit<'a, F> {
         self.open(path, route, 0).await?;
         let mut bytes = Vec::new();
         while self.folder.read(&mut bytes).await.map_err(Error::Folder)? {
-            if bytes.len() > MAX_FILE_BYTES {
-                return Err(Flaw::TooLarge.at(path));
+            if bytes.len() > self.limit_bytes {
+                return Err(Flaw::TooLarge(self.limit_bytes).at(path));
             }
         }
         Ok(bytes)
@@ -98,7 +101,7 @@ impl<'a, F: Folder> Visit<'a, F> {
 
     pub async fn snapshot(&mut self, snapshot: Snapshot) -> Result<Vec<u8>, Error<F::Error>> {
         if snapshot.length > MAX_FILE_BYTES {
-            return Err(Flaw::TooLarge.at(&snapshot.path()));
+            return Err(Flaw::TooLarge(MAX_FILE_BYTES).at(&snapshot.path()));
         }
         if self.damaged.contains(&snapshot.digest) {
             return Err(Flaw::Damaged.at(&snapshot.path()));

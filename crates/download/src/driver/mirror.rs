@@ -26,17 +26,18 @@ pub struct MirrorVisit<'a> {
 }
 
 impl<'a> MirrorVisit<'a> {
-    /// It connects with the first request.
+    /// It connects with the first request. Certificates must be valid `now`.
     pub fn new(
         mirror: &'a MirrorUrl,
         transport: &'a dyn Transport,
         roots: &'a Roots,
         policy: &'a Policy,
+        now: Timestamp,
     ) -> Self {
         Self {
             report: Report::default(),
             mirror,
-            link: MirrorLink::new(mirror, transport, roots),
+            link: MirrorLink::new(mirror, transport, roots, now),
             policy,
             began: Instant::now(),
             least_age_s: u64::MAX,

@@ -280,7 +280,7 @@ fn with_no_server_left_a_client_follows_through_nginx_and_a_caching_proxy() {
         succeed(folder, &format!("{MIRROR} --once"));
         if period == 10 {
             drop(site.servers.take());
-            // The proxy remembers that this list was missing, until the mirror's clock shows another second.
+            // The proxy remembers that this list was missing.
             let second = system_time().as_secs();
             eventually("the next second", || system_time().as_secs() > second + 1);
         }
@@ -330,4 +330,41 @@ fn with_no_server_left_a_client_follows_through_nginx_and_a_caching_proxy() {
             "{warm}"
         );
     }
+}
+
+#[test]
+#[ignore = "needs nginx, Varnish and OpenSSL"]
+fn a_certificate_is_judged_by_the_clients_clock_and_by_roots_as_they_were_saved() {
+    let site = Site::new(HOUR);
+    let folder = site.folder.path();
+    make_certificates(folder);
+    let ([direct, ..], _running) = start_web_servers(folder);
+    publish(&site, [10]);
+    succeed(folder, &format!("{MIRROR} --once"));
+    let url = format!("https://localhost:{}/lists", direct.port());
+    let pem = format!(
+        "\u{feff}{}",
+        fs::read_to_string(folder.join("root.pem")).unwrap()
+    );
+    fs::write(folder.join("saved.pem"), &pem).unwrap();
+    let line = format!("fetch --network network.toml --state state --from {url}");
+    let mut fetch = command(folder, &line);
+    let fetched = fetch.env("SSL_CERT_FILE", "saved.pem").output().unwrap();
+
+    let client = Client::builder(site.test.network.clone())
+        .only_from([url.parse().unwrap()])
+        .tls_roots(Roots::from_pem(pem.as_bytes()).unwrap())
+        .clock(|| system_time() + HOUR * 24 * 365);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let error = runtime
+        .block_on(client.build().unwrap().refresh())
+        .unwrap_err();
+    assert_eq!(
+        (
+            fetched.status.success(),
+            error.to_string().contains("certificate is refused")
+        ),
+        (true, true),
+        "{fetched:?}, {error}"
+    );
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::header::RANGE;
 use http::{Request, Response, response::Parts};
-use lanternway_format::MirrorUrl;
+use lanternway_format::{MirrorUrl, Timestamp};
 
 use super::{Body, HttpError};
 use crate::{Roots, Transport};
@@ -17,17 +17,24 @@ pub struct MirrorLink<'a> {
     mirror: &'a MirrorUrl,
     transport: &'a dyn Transport,
     roots: &'a Roots,
+    now: Timestamp,
     /// That of the last reply.
     body: Option<Body>,
 }
 
 impl<'a> MirrorLink<'a> {
-    /// It connects with the first request.
-    pub fn new(mirror: &'a MirrorUrl, transport: &'a dyn Transport, roots: &'a Roots) -> Self {
+    /// It connects with the first request. Certificates must be valid `now`.
+    pub fn new(
+        mirror: &'a MirrorUrl,
+        transport: &'a dyn Transport,
+        roots: &'a Roots,
+        now: Timestamp,
+    ) -> Self {
         Self {
             mirror,
             transport,
             roots,
+            now,
             body: None,
         }
     }
@@ -88,7 +95,11 @@ impl<'a> MirrorLink<'a> {
         let connect = async {
             let stream = self.transport.connect(&self.mirror.into()).await?;
             match self.mirror.is_https() {
-                true => self.roots.secure(stream, self.mirror.host()).await,
+                true => {
+                    self.roots
+                        .secure(stream, self.mirror.host(), self.now)
+                        .await
+                }
                 false => Ok(stream),
             }
         };

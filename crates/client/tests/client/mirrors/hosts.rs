@@ -1,5 +1,7 @@
 //! A visit fails only when the mirror has no usable list, however it is hosted or copied.
 
+use lanternway_format::Digest;
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -122,4 +124,23 @@ async fn with_every_server_blocked_the_annex_comes_from_the_network_files_mirror
         let directory = client.refresh().await.unwrap().directory;
         client.with_annex(&directory, None).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_annex_may_be_longer_than_any_snapshot() {
+    let scene = Scene::new(&[]);
+    let with_contact = |number: u32| {
+        let noise = (0..8u8).flat_map(|part| Digest::of_value(&(number, part)).0);
+        let contact = String::from_iter(noise.map(|it| char::from(b'!' + it % 94)));
+        let mut entry = entry(number);
+        entry.profile.contact = Some(contact.parse().unwrap());
+        entry
+    };
+    let test = &scene.world.test;
+    let list = test.sign(test.body(Period(100), None, (0..36_000).map(with_contact).collect()));
+    scene.net.a.publish(&[list], 100, 100);
+    assert!(scene.net.a.state().files["v1/list/100/annex-new.bin"].len() > 8 << 20);
+    let client = scene.from(&[A]).build().unwrap();
+    let directory = client.refresh().await.unwrap().directory;
+    client.with_annex(&directory, None).await.unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternway_format::Digest;
+use lanternway_format::{Digest, binary};
 
 use super::*;
 use crate::mock::{Cache, Conduct, Content};
@@ -204,4 +204,24 @@ async fn an_annex_request_names_no_period_that_the_bucket_hides() {
             "{held:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the bucket fell apart")]
+async fn a_false_delta_draws_the_same_requests_from_the_whole_bucket() {
+    let (scene, path) = (Scene::new(&[]), "v1/list/100/list-3.bin");
+    scene.publish(100);
+    let file = scene.net.a.state().files.remove(path).unwrap();
+    let mut recipe: (Digest, Option<()>, Vec<Vec<u8>>) =
+        binary::decode(&file[1..file.len() - size_of::<Digest>()]).unwrap();
+    *recipe.2[0].last_mut().unwrap() ^= 1;
+    let mut file = binary::seal(&recipe);
+    file.extend(Digest::of(&file).0);
+    scene.net.a.state().files.insert(path.into(), file);
+    let mut seen = Vec::new();
+    for held in [97, 98] {
+        refresh(scene.from(&[A]).holding(scene.list(held))).await;
+        seen.push(scene.net.a.take_paths());
+    }
+    assert_eq!(seen[0], seen[1], "the bucket fell apart");
 }
