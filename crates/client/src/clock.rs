@@ -45,7 +45,11 @@ impl Clock {
 
     /// Nobody signs a period's document before its cut, by a clock that is at most the skew fast.
     pub fn handle_verified(&self, schedule: &Schedule, period: Period) {
-        let reached = schedule.cut(period) - schedule.skew();
+        self.advance_to(schedule.cut(period) - schedule.skew());
+    }
+
+    /// Counts on from a time that has been `reached`, unless a later one has.
+    pub fn advance_to(&self, reached: Timestamp) {
         let mut proven = self.proven.lock().unwrap_or_else(PoisonError::into_inner);
         if reached > proven.0 + proven.1.elapsed() {
             *proven = (reached, Instant::now());

@@ -14,7 +14,7 @@ use lanternway_format::{LeanDocument, Period, Timestamp};
 use lanternway_net::time::Instant;
 
 use crate::assembler::MAX_PERIODS_AHEAD;
-use crate::clock::{DATE_TOLERANCE, is_short_of};
+use crate::clock::{DATE_TOLERANCE, brought_forward, is_short_of};
 use crate::{Client, Via};
 use lanternway_download::{Offence, Outcome, Report, ServerTime};
 
@@ -123,6 +123,35 @@ impl Client {
         let doubted = passed.fold(self.time_shown(), Timestamp::max) - DATE_TOLERANCE;
         (self.may_poll() && self.is_contested_in(report, doubted)).then_some(())?;
         self.hear_witnesses(doubted).await
+    }
+
+    /// Moves the time on, if by what servers have `said` the list in use expires before the switch to the next.
+    ///
+    /// The next one proves only its cut, at which a list that is four periods older is still usable. The time goes no
+    /// further than its top, so nobody's word can leave the client without a list.
+    pub(crate) async fn hear_of_expiry(&self, said: &[ServerTime]) {
+        let (schedule, clock) = (self.schedule(), &self.0.settings.clock);
+        let lists = self.held().lists.clone();
+        let Some((current, next)) = lists.current.zip(lists.next) else {
+            return;
+        };
+        let (expiry, top) = (
+            schedule.usable_until(current.period()),
+            schedule.valid_after(next.period()),
+        );
+        let (now, mut times) = (self.now(), Vec::from_iter(said.iter().map(brought_forward)));
+        let is_too_late =
+            |time: &Timestamp| *time > expiry || *time + top.since(now) > expiry + DATE_TOLERANCE;
+        times.retain(is_too_late);
+        if times.is_empty() || now >= top || top > expiry {
+            return;
+        }
+        // Without the authorities, most servers' word still counts against a clock that a list has proved slow.
+        let is_borne_out = clock.lead() > schedule.skew() && times.len() > said.len() / 2;
+        let unsettled = times.into_iter().min().filter(|_| is_borne_out);
+        if let Some(time) = self.settle_time(said).await.or(unsettled) {
+            clock.advance_to(time.min(top));
+        }
     }
 
     async fn hear_witnesses(&self, doubted: Timestamp) -> Option<Timestamp> {

@@ -248,6 +248,7 @@ impl Client {
         began: Instant,
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
+        self.hear_of_expiry(&report.times).await;
         let settled = self.hear_dispute(&report).await;
         let (settled, heard) = (
             settled.or_else(|| self.settled_time(&report.times)),

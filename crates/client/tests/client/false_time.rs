@@ -383,3 +383,49 @@ async fn servers_that_dispute_a_true_time_cost_each_authority_one_question_a_per
     let questions = questions_to_one_authority(24 * HOUR).await;
     assert!((1..=2).contains(&questions), "{questions} in two periods");
 }
+
+/// The list of period 100 proves only its cut, at which that of period 96 was still usable.
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_does_not_keep_an_expired_list_in_use_beside_the_current_one() {
+    for (asks_one_server, reaches_authorities) in [(false, true), (false, false), (true, false)] {
+        let stage = Stage::new(HOUR, 10..13);
+        stage.sleep_until(stage.top_of(100) + HOUR / 2).await;
+        match reaches_authorities {
+            true => publish(&stage, 100),
+            false => stage.serve(10..13, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE),
+        }
+        let true_time = stage.clone();
+        let mut client = stage.client().clock(move || true_time.now() - 24 * HOUR);
+        if asks_one_server {
+            client = client.only(url(10).parse().unwrap());
+        }
+        let client = client.holding(stage.list(96, &[], 0..9)).build().unwrap();
+        assert_eq!(
+            refresh(&client).await.0,
+            Some(100),
+            "{asks_one_server}, {reaches_authorities}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_that_give_a_late_time_do_not_end_the_use_of_a_good_list() {
+    for (behind, reaches_authorities) in [(24 * HOUR, true), (Duration::ZERO, false)] {
+        let stage = Stage::new(HOUR, 10..13);
+        let cut = stage.test.network.schedule().cut(Period(101));
+        stage.sleep_until(cut + SECOND).await;
+        if reaches_authorities {
+            publish(&stage, 101);
+        }
+        let next = stage.list(101, &[], 0..9);
+        for number in 10..13 {
+            let (late, content) = (stage.top_of(101) + HOUR / 2, holding(&[&next]));
+            stage.put(number, move |call| {
+                answer(call, number, late, content.clone(), NO_QUEUE)
+            });
+        }
+        let client = slow_client(&stage, behind, 97);
+        assert_eq!(refresh(&client).await.0, Some(97), "{behind:?}");
+        assert_eq!(client.newest_period(), Some(Period(101)));
+    }
+}
