@@ -42,7 +42,10 @@ pub(crate) struct Settings {
     pub roots: Roots,
     pub first: Option<Endpoint>,
     pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
+    pub spawn: Spawn,
 }
+
+type Spawn = fn(Box<dyn FnOnce() + Send>) -> std::io::Result<()>;
 
 impl Builder {
     pub(crate) fn new(network: Arc<Network>) -> Self {
@@ -62,6 +65,7 @@ impl Builder {
             roots: Roots::default(),
             first: None,
             on_progress: Box::new(drop),
+            spawn: crate::waiting::new_thread,
         };
         Self {
             settings,
@@ -140,6 +144,13 @@ impl Builder {
         self
     }
 
+    /// Has `spawn` start the thread for each save that a call which isn't `async` needs. It may outlast that call.
+    #[doc(hidden)]
+    pub fn threads(mut self, spawn: Spawn) -> Self {
+        self.settings.spawn = spawn;
+        self
+    }
+
     /// Reads the time from `clock` instead of the system's.
     pub fn clock(mut self, clock: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
         self.settings.clock = Clock::new(Arc::new(clock));
@@ -196,10 +207,6 @@ impl Builder {
     pub fn build(mut self) -> Result<Client, FileError> {
         let trust = Trust::new(self.settings.network.clone());
         self.settings.store = self.state_dir.map(Store::open).transpose()?;
-        if let Some(store) = &self.settings.store {
-            // Each save tries again, and reports the failure.
-            let _ = store.load_pins(&self.settings.pins);
-        }
         Client::new(self.settings, trust, self.holding, self.reach)
     }
 }

@@ -86,7 +86,7 @@ impl Client {
         let (mut lists, mut memory, mut earlier_base) = (Lists::default(), Memory::default(), None);
         if let Some(store) = &settings.store {
             // Each save tries again, and reports the failure.
-            memory = store.load_memory().unwrap_or_default();
+            memory = store.load_memory().unwrap_or_else(|_| Memory::lost());
             lists = store.load(&trust, memory.base, settings.clock.now())?;
             if let Base::Earlier(Some(period)) = memory.base {
                 let given = given.clone().filter(|given| given.period() == period);

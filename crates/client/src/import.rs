@@ -51,6 +51,8 @@ impl Client {
         }
         let newest = self.held().lists.newest_period();
         if Some(period) <= newest.max(self.0.settings.holding.passed()) {
+            // The list may be held from a call that failed to store it.
+            driven(self.save()).await?;
             return Ok(Imported {
                 period,
                 is_new: false,

@@ -4,6 +4,7 @@ use lanternway_format::{Period, binary};
 use serde::{Deserialize, Serialize};
 
 use crate::path_guards::PathGuards;
+use crate::pins::Pinned;
 use lanternway_download::Guards;
 
 /// The content of the state folder's file `guards`.
@@ -12,6 +13,19 @@ pub(crate) struct Memory {
     pub directory_guards: Guards,
     pub path_guards: PathGuards,
     pub base: Base,
+    /// As of a read or a write of the folder, where they have a file of their own.
+    #[serde(skip)]
+    pub pins: Pinned,
+}
+
+impl Memory {
+    /// In place of one that is damaged or can't be read. That may have said that the newest list must not be named.
+    pub fn lost() -> Self {
+        Self {
+            base: Base::Earlier(None),
+            ..Self::default()
+        }
+    }
 }
 
 /// The document that requests name, and that deltas start from.

@@ -90,10 +90,11 @@ impl PathGuards {
         (known.map(|guard| (guard.id, guard.addresses.clone()))).collect()
     }
 
-    /// Takes back what [`addresses`](Self::addresses) gave.
+    /// Takes back what [`addresses`](Self::addresses) gave, for the guards that have none.
     pub fn recall(&mut self, known: Addresses) {
         for (id, addresses) in known {
-            if let Some(guard) = self.0.iter_mut().find(|guard| guard.id == id) {
+            let lacks_them = |guard: &&mut Guard| guard.id == id && guard.addresses.is_empty();
+            if let Some(guard) = self.0.iter_mut().find(lacks_them) {
                 guard.addresses = addresses;
             }
         }

@@ -98,6 +98,8 @@ impl Client {
             {
                 (path_guards, guarded) = (stored.path_guards.clone(), None);
             }
+            path_guards.recall(stored.path_guards.addresses());
+            path_guards.recall(held.memory.path_guards.addresses());
             saved.memory = stored.clone();
         }
         let undrawn = held.memory.directory_guards.clone();
@@ -107,11 +109,20 @@ impl Client {
         let (splits, times_gone_on) = (held.splits.kept.clone(), held.saves.times_gone_on);
         drop(held);
 
-        let pinned = (store.zip(stored.as_ref().ok()))
-            .map(|(store, stored)| store.save_pins(&self.0.settings.pins, stored));
+        let mut pins = self.0.settings.pins.lock();
+        // The stored ones came first, so they take the place of any others.
+        pins.extend(stored.iter().flat_map(|it| &it.pins));
+        memory.pins = pins.clone();
+        drop(pins);
+        guarded.take_if(|_| path_guards.is_empty());
+        // Guards that can't be read may be whole, and it is better to have no path for now than new guards.
+        let may_draw =
+            stored.is_ok() || !path_guards.is_empty() || store.is_some_and(Store::is_forbidden);
         if let Some(newest) = self.list_to_draw_from(&lists, guarded) {
-            let directory = self.directory_of(newest, &path_guards, &reach);
-            path_guards.replenish(&directory, &mut crate::random::rng());
+            if may_draw {
+                let directory = self.directory_of(newest, &path_guards, &reach);
+                path_guards.replenish(&directory, &mut crate::random::rng());
+            }
             guarded = Some(newest.period());
         }
         memory.path_guards = path_guards;
@@ -125,7 +136,7 @@ impl Client {
             kept?;
             let in_use = lists.current_period();
             in_use.map_or(Ok(()), |it| prune(store, it, saved.memory.base))?;
-            pinned.unwrap_or(Ok(()))
+            Ok(())
         });
 
         let mut held = self.held();

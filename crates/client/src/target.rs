@@ -111,7 +111,8 @@ impl Client {
     /// The id and the key that a hop must authenticate with, given the proof that it sent.
     ///
     /// If the hop [needs no proof](Target::needs_proof), they are the list's, and `proof` is ignored. Otherwise use
-    /// them for one handshake only. A guard's first proof pins its id, and may wait half a second for the state folder.
+    /// them for one handshake only. A guard's first proof pins its id, and waits up to four seconds until that is
+    /// stored. If it isn't by then, [`unsaved`](Self::unsaved) says so.
     pub fn keys_of(&self, target: &Target, proof: &[u8]) -> Result<EntryKeys, ProofError> {
         self.schedule().check_usable(target.period, self.now())?;
         match target.expected {
@@ -141,9 +142,14 @@ impl Client {
             return Ok(());
         }
         let unpinned = (names.iter()).find(|name| is_alias(**name) && !pins.contains_key(name));
-        pins.insert(*unpinned.ok_or(ProofError::OtherGuard(id))?, id);
+        let name = *unpinned.ok_or(ProofError::OtherGuard(id))?;
+        pins.insert(name, id);
         drop(pins);
-        self.save_switch();
-        Ok(())
+        self.save_blocking();
+        // The save may have found that another client had pinned this guard.
+        match self.0.settings.pins.id_of(name) == Some(id) {
+            true => Ok(()),
+            false => Err(ProofError::OtherGuard(id)),
+        }
     }
 }

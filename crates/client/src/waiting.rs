@@ -12,10 +12,13 @@ use std::time::Duration;
 
 use lanternway_download::Guards;
 use lanternway_files::config::FileError;
+use lanternway_net::time::Instant;
 
-use self::spawn::{on_runtime, on_thread};
+pub(crate) use self::spawn::new_thread;
+use self::spawn::on_runtime;
 use crate::Client;
 use crate::runtime::driven;
+use crate::store::Store;
 
 /// A little longer than another client can keep the folder's lock.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -33,6 +36,10 @@ pub(crate) struct Queue {
     /// The one that hasn't begun.
     next: Option<Arc<Ticket>>,
     unfinished: usize,
+    /// When the turn of the oldest of them came.
+    busy_since: Option<Instant>,
+    /// That of the last one to end.
+    failure: Option<FileError>,
     pub draws: Vec<Draw>,
     /// Whether nobody is to wait for them.
     pub is_stalled: bool,
@@ -64,8 +71,18 @@ impl Ticket {
 }
 
 impl Client {
+    /// Why something is held in memory only: the last save has failed, or one has taken over four seconds.
+    pub fn unsaved(&self) -> Option<FileError> {
+        let (store, saves) = (self.0.settings.store.as_ref()?, &self.held().saves);
+        let is_late = saves.busy_since.is_some_and(|it| it.elapsed() >= PATIENCE);
+        match saves.is_stalled || is_late {
+            true => Some(stall_of(store)),
+            false => saves.failure.clone(),
+        }
+    }
+
     /// Stores what is held, however long the state folder takes. A program that is about to end needs it only
-    /// if [`Refresh::unsaved`](crate::Refresh) was set.
+    /// if something is [`unsaved`](Self::unsaved).
     pub async fn flush(&self) -> Result<(), FileError> {
         driven(async { self.result_of(&self.ask_to_save(on_runtime)).await }).await
     }
@@ -121,6 +138,7 @@ impl Client {
         }
         let ticket = held.saves.next.insert(Arc::default()).clone();
         held.saves.unfinished += 1;
+        held.saves.busy_since.get_or_insert_with(Instant::now);
         drop(held);
         let job = Arc::new(Job {
             client: self.clone(),
@@ -165,9 +183,18 @@ impl Client {
         (held.shown, held.reach) = (held.lists.clone(), held.next_reach.clone());
         held.saves.times_gone_on += 1;
         self.0.gained.notify_waiters();
-        let cause = format!("its disk has taken over {} s", PATIENCE.as_secs());
-        Err(FileError::new(store.folder(), cause))
+        Err(stall_of(store))
     }
+}
+
+fn on_thread(job: Arc<Job>) -> bool {
+    let spawn = job.client.0.settings.spawn;
+    spawn(Box::new(move || job.run())).is_ok()
+}
+
+fn stall_of(store: &Store) -> FileError {
+    let cause = format!("its disk has taken over {} s", PATIENCE.as_secs());
+    FileError::new(store.folder(), cause)
 }
 
 #[cfg(not(target_family = "wasm"))]
@@ -184,20 +211,19 @@ mod spawn {
         catch_unwind(AssertUnwindSafe(spawn)).is_ok()
     }
 
-    pub(super) fn on_thread(job: Arc<Job>) -> bool {
-        thread::Builder::new().spawn(move || job.run()).is_ok()
+    pub(crate) fn new_thread(work: Box<dyn FnOnce() + Send>) -> std::io::Result<()> {
+        thread::Builder::new().spawn(work).map(drop)
     }
 }
 
 /// There are no threads, and the host says when its files may be used.
 #[cfg(target_family = "wasm")]
 mod spawn {
-    pub(super) use self::on_runtime as on_thread;
-    use super::{Arc, Job};
+    pub(super) use super::on_thread as on_runtime;
 
-    pub(super) fn on_runtime(job: Arc<Job>) -> bool {
-        lanternway_files::fs::in_turn(move || job.run());
-        true
+    pub(crate) fn new_thread(work: Box<dyn FnOnce() + Send>) -> std::io::Result<()> {
+        lanternway_files::fs::in_turn(work);
+        Ok(())
     }
 }
 
@@ -226,6 +252,8 @@ impl Job {
         self.leave(saves);
         saves.unfinished -= 1;
         saves.is_stalled &= saves.unfinished > 0;
+        saves.busy_since = (saves.unfinished > 0).then(Instant::now);
+        saves.failure = result.clone().err();
         *self.ticket.result() = Some(result);
         self.ticket.ended.notify_all();
         self.client.0.gained.notify_waiters();

@@ -131,6 +131,23 @@ impl Store {
     }
 
     pub fn save(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
+        match self.save_once(document, is_unused) {
+            Err(_) if self.remove_drafts_of_lists() => self.save_once(document, is_unused),
+            saved => saved,
+        }
+    }
+
+    /// Frees the room that kills have left taken, and returns whether there was any.
+    pub(super) fn remove_drafts_of_lists(&self) -> bool {
+        let mut drafts = self.file_names().unwrap_or_default();
+        drafts.retain(|file| {
+            Draft::target_name(file).and_then(Name::parse).is_some()
+                && remove(&self.folder.join(file)).is_ok()
+        });
+        !drafts.is_empty()
+    }
+
+    fn save_once(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
         self.make_folder()?;
         let (period, form) = (document.period(), document.form());
         if is_unused {

@@ -11,7 +11,7 @@ use lanternway_format::{AgeError, Entry, Flags, LeanDocument, Period, Role, Time
 
 use crate::world::PERIOD;
 
-fn network() -> TestNetwork {
+pub fn network() -> TestNetwork {
     TestNetwork::with(Timestamp::from_secs(60), PERIOD, |file| {
         file.test_network = false
     })
@@ -33,13 +33,13 @@ fn relay(number: u8) -> Entry {
     relay
 }
 
-fn relays() -> Vec<Entry> {
+pub fn relays() -> Vec<Entry> {
     let mut relays = Vec::from_iter((10..60).map(relay));
     relays[7].profile.role = Role::Cache;
     relays
 }
 
-fn list(period: u64, entries: Vec<Entry>, proves_keys: bool) -> LeanDocument {
+pub fn list(period: u64, entries: Vec<Entry>, proves_keys: bool) -> LeanDocument {
     let mut body = network().body(Period(period), None, entries);
     if proves_keys {
         testing::prove_keys(&mut body);
@@ -47,19 +47,19 @@ fn list(period: u64, entries: Vec<Entry>, proves_keys: bool) -> LeanDocument {
     network().sign(body).lean()
 }
 
-fn holding(list: &LeanDocument) -> Builder {
+pub fn holding(list: &LeanDocument) -> Builder {
     let now = list.body().valid_after;
     (Client::builder(network().network).clock(move || now)).holding(list.clone())
 }
 
-fn start(list: &LeanDocument, folder: &Path) -> (Client, Directory) {
+pub fn start(list: &LeanDocument, folder: &Path) -> (Client, Directory) {
     let client = holding(list).state_dir(folder).build().unwrap();
     let directory = client.directory().unwrap();
     (client, directory)
 }
 
 /// What the running relay at that address would send.
-fn proof(list: &LeanDocument, target: &Target) -> Vec<u8> {
+pub fn proof(list: &LeanDocument, target: &Target) -> Vec<u8> {
     let id = listed(list, target).id;
     list.body().key_tree().prove(id).unwrap().to_bytes()
 }
@@ -69,12 +69,12 @@ fn listed<'a>(list: &'a LeanDocument, target: &Target) -> &'a LeanEntry {
     list.body().relays().find(is_it).unwrap()
 }
 
-fn first_hop(directory: &Directory) -> Target {
+pub fn first_hop(directory: &Directory) -> Target {
     directory.target(Hop::Guard, directory.path(443).unwrap().guard)
 }
 
 /// Where the client goes when it can reach none.
-fn guards(directory: &Directory) -> Vec<SocketAddr> {
+pub fn guards(directory: &Directory) -> Vec<SocketAddr> {
     let (mut ids, mut addresses) = (Vec::new(), Vec::new());
     while let Ok(path) = directory.path_avoiding(&ids, 443) {
         ids.push(path.guard.id);
@@ -87,7 +87,7 @@ fn guards(directory: &Directory) -> Vec<SocketAddr> {
     addresses
 }
 
-fn at(relays: &mut [Entry], address: SocketAddr) -> &mut Entry {
+pub fn at(relays: &mut [Entry], address: SocketAddr) -> &mut Entry {
     (relays
         .iter_mut()
         .find(|it| it.profile.addresses().next() == Some(address)))

@@ -66,11 +66,12 @@ fn ask<T>(
     call(&host()?, &path.as_ref().to_string_lossy()).map_err(failure)
 }
 
-/// It tells apart the failures with which a client still starts.
+/// It tells apart a missing file, and the failures with which a client still starts.
 fn failure(error: js_sys::Error) -> io::Error {
     let code = js_sys::Reflect::get(&error, &"code".into()).ok();
     let kind = match code.and_then(|it| it.as_string()).as_deref() {
         Some("EACCES" | "EPERM") => io::ErrorKind::PermissionDenied,
+        Some("ENOENT") => io::ErrorKind::NotFound,
         Some("EROFS") => io::ErrorKind::ReadOnlyFilesystem,
         Some("ENOSPC" | "EDQUOT") => io::ErrorKind::StorageFull,
         _ => io::ErrorKind::Other,

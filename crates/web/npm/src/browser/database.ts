@@ -171,7 +171,7 @@ export class Database implements Files {
 
   #keyOf(path: string): string {
     const key = this.#index.get(nameOf(path));
-    if (key === undefined) throw new Error("there is no such file");
+    if (key === undefined) throw Object.assign(new Error("there is no such file"), { code: "ENOENT" });
     return key;
   }
 

@@ -1,0 +1,159 @@
+//! Guards, their addresses and their pins, where a save is cut short or a file can't be read.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::sync::Mutex;
+
+use lanternway_client::{Client, ProofError};
+use lanternway_format::LeanDocument;
+use lanternway_format::testing::key;
+
+use crate::proofs::{at, first_hop, guards, holding, list, proof, relays, start};
+
+const FILES: [&str; 3] = ["guards", "guard-addresses", "guard-pins"];
+
+/// Has the first guard prove its id.
+fn greet(client: &Client, list: &LeanDocument) -> Result<(), ProofError> {
+    let guard = first_hop(&client.directory().unwrap());
+    client.keys_of(&guard, &proof(list, &guard)).map(drop)
+}
+
+/// A later list, in which a stranger has the address of this client's first guard.
+fn usurped(client: &Client) -> LeanDocument {
+    let (mut relays, drawn) = (relays(), guards(&client.directory().unwrap()));
+    at(&mut relays, drawn[0]).profile.identity = key("usurper", 0).public();
+    list(2, relays, true)
+}
+
+fn assert_refuses_the_stranger(list: &LeanDocument, folder: &Path) {
+    let greeted = greet(&start(list, folder).0, list);
+    assert!(matches!(greeted, Err(ProofError::OtherGuard(_))));
+}
+
+/// Permissions don't stop root, but a link to itself fails even a `stat`.
+fn make_unreadable(file: &Path) {
+    fs::rename(file, file.with_extension("away")).unwrap();
+    symlink(file, file).unwrap();
+}
+
+fn bring_back(file: &Path) {
+    let _ = fs::remove_dir(file);
+    fs::rename(file.with_extension("away"), file).unwrap();
+}
+
+/// A write that fails leaves what a kill just before it would.
+#[test]
+fn a_save_that_stops_at_any_file_as_key_proofs_go_off_costs_no_guard() {
+    for name in &FILES[..2] {
+        let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+        let drawn = guards(&start(&map, folder.path()).1);
+        let (lock, whole) = (folder.path().join("lock"), list(2, relays(), false));
+        fs::remove_file(&lock).unwrap();
+        let (file, now) = (folder.path().join(name), whole.body().valid_after);
+        let unblocked = Mutex::new(Some(file.clone()));
+        // A save reads the clock after the folder, and before it writes.
+        let blocking = move || {
+            if let Some(file) = unblocked.lock().unwrap().take_if(|_| lock.exists()) {
+                fs::rename(&file, file.with_extension("away")).unwrap();
+                fs::create_dir(&file).unwrap();
+                fs::create_dir(file.with_file_name("document-2")).unwrap();
+            }
+            now
+        };
+        let client = holding(&whole).state_dir(folder.path()).clock(blocking);
+        client.build().unwrap();
+        bring_back(&file);
+        assert_eq!(guards(&start(&map, folder.path()).1), drawn, "{name}");
+    }
+}
+
+/// Release 0.5 writes the addresses after the guards.
+#[tokio::test]
+async fn a_client_that_starts_between_two_writes_of_another_takes_its_guards() {
+    let (map, [first, shared]) = (
+        list(1, relays(), true),
+        [(); 2].map(|()| tempfile::tempdir().unwrap()),
+    );
+    let drawn = guards(&start(&map, first.path()).1);
+    let write = |name| fs::copy(first.path().join(name), shared.path().join(name)).unwrap();
+    write("guards");
+    let now = map.body().valid_after;
+    let second = Client::builder(crate::proofs::network().network).clock(move || now);
+    let second = second.state_dir(shared.path()).build().unwrap();
+    write("guard-addresses");
+    second.import(&map.to_text()).await.unwrap();
+    assert_eq!(guards(&second.directory().unwrap()), drawn);
+}
+
+#[tokio::test]
+async fn one_save_brings_back_whichever_files_of_guards_were_removed() {
+    for removed in 1..1 << FILES.len() {
+        let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+        let (client, _) = start(&map, folder.path());
+        greet(&client, &map).unwrap();
+        client.flush().await.unwrap();
+        for (_, name) in (0..).zip(FILES).filter(|(bit, _)| removed >> bit & 1 == 1) {
+            fs::remove_file(folder.path().join(name)).unwrap();
+        }
+        client.flush().await.unwrap();
+        assert_refuses_the_stranger(&usurped(&client), folder.path());
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_at_the_start_costs_no_guard_and_no_pin() {
+    for name in FILES {
+        let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+        let (client, directory) = start(&map, folder.path());
+        greet(&client, &map).unwrap();
+        client.flush().await.unwrap();
+        make_unreadable(&folder.path().join(name));
+        let (client, meanwhile) = start(&map, folder.path());
+        assert_eq!(guards(&meanwhile), [], "{name}");
+        assert!(client.flush().await.unwrap_err().path.ends_with(name));
+        bring_back(&folder.path().join(name));
+        client.flush().await.unwrap();
+        assert_eq!(guards(&client.directory().unwrap()), guards(&directory));
+        assert_refuses_the_stranger(&usurped(&client), folder.path());
+    }
+}
+
+#[tokio::test]
+async fn a_pin_that_another_client_has_stored_holds_from_the_first_contact() {
+    let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+    let (first, _) = start(&map, folder.path());
+    let later = usurped(&first);
+    let (second, _) = start(&later, folder.path());
+    greet(&first, &map).unwrap();
+    first.flush().await.unwrap();
+    assert!(matches!(
+        greet(&second, &later),
+        Err(ProofError::OtherGuard(_))
+    ));
+}
+
+#[tokio::test]
+async fn importing_a_list_again_succeeds_only_once_it_is_stored() {
+    let folder = tempfile::tempdir().unwrap();
+    let (client, _) = start(&list(1, relays(), false), folder.path());
+    let blocked = ["document-2", "document-2.from-1"].map(|it| folder.path().join(it));
+    blocked.iter().for_each(|it| fs::create_dir(it).unwrap());
+    let text = list(2, relays(), false).to_text();
+    for _ in 0..2 {
+        client.import(&text).await.unwrap_err();
+    }
+    blocked.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    client.import(&text).await.unwrap();
+    assert!(blocked.iter().any(|it| it.is_file()));
+}
+
+#[test]
+fn a_list_that_cannot_be_written_is_given_the_room_of_the_drafts_that_kills_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let left = folder.path().join(".document-1.0123abcd.draft");
+    fs::write(&left, "half a list").unwrap();
+    fs::create_dir(folder.path().join("document-2")).unwrap();
+    start(&list(2, relays(), false), folder.path());
+    assert!(!left.exists());
+}
