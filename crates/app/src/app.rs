@@ -25,7 +25,6 @@ pub struct App {
 pub(crate) struct News {
     progress: Progress,
     pub error: Option<String>,
-    unsaved: Option<String>,
     clock: Option<WrongClock>,
 }
 
@@ -134,7 +133,7 @@ impl App {
             total_bytes: news.progress.total_bytes,
             dormant: self.client.is_dormant(),
             error: news.error,
-            unsaved: news.unsaved,
+            unsaved: self.client.unsaved().map(|it| it.to_string()),
             clock: news.clock,
             splits: self.client.splits().iter().map(describe).collect(),
         }
@@ -147,9 +146,8 @@ impl App {
 
     /// Says what the app can connect to from now on. That holds even if new guards can't be stored.
     pub async fn set_reach(&self, reach: Reach) -> Result<()> {
-        if let Err(unsaved) = self.client.set_reach(reach.checked()?).await {
-            self.news().unsaved = Some(unsaved.to_string());
-        }
+        // The status tells of a failure.
+        let _ = self.client.set_reach(reach.checked()?).await;
         Ok(())
     }
 
@@ -181,15 +179,13 @@ impl App {
 
     /// Stores what is held, however long that takes. It is needed only if the status has `unsaved`.
     pub async fn flush(&self) -> Result<()> {
-        let saved = self.client.flush().await.map_err(Failure::storage);
-        self.news().unsaved = saved.as_ref().err().map(ToString::to_string);
-        saved
+        self.client.flush().await.map_err(Failure::storage)
     }
 
     fn note(&self, outcome: &Result<client::Refresh, RefreshError>) {
-        let (clock, settled, unsaved) = match outcome {
-            Ok(done) => (done.clock, done.clock_settled, done.unsaved.as_ref()),
-            Err(RefreshError::NoList(cause)) => (cause.clock, cause.clock_settled, None),
+        let (clock, settled) = match outcome {
+            Ok(done) => (done.clock, done.clock_settled),
+            Err(RefreshError::NoList(cause)) => (cause.clock, cause.clock_settled),
         };
         let offset_ms = clock.map(|clock| {
             use client::WrongClock::{Ahead, Behind, ProvenBehind};
@@ -201,7 +197,6 @@ impl App {
         *self.news() = News {
             progress: Progress::default(),
             error: outcome.as_ref().err().map(ToString::to_string),
-            unsaved: unsaved.map(ToString::to_string),
             clock: offset_ms.map(|offset_ms| WrongClock { offset_ms, settled }),
         };
     }

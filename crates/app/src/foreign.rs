@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 
+use crate::session::signals::Mask;
 use crate::{
     App, Choice, Details, Failure, Hop, Keys, Options, Path, Reach, Refresh, Relay, Route, Session,
     SharedRandom, Status,
@@ -145,20 +146,27 @@ impl Client {
     {
         let mut task = self.0.start(call);
         poll_fn(move |context| {
-            let waker = Waker::from(Arc::new(Elsewhere(context.waker().clone())));
+            let waker = Waker::from(Arc::new(Elsewhere(
+                context.waker().clone(),
+                Mask::current(),
+            )));
             Pin::new(&mut task).poll(&mut Context::from_waker(&waker))
         })
     }
 }
 
 /// Wakes the caller from a new thread. A coroutine without a dispatcher goes on in the thread that wakes it, and
-/// would keep the client's own from following the list.
-struct Elsewhere(Waker);
+/// would keep the client's own from following the list. That thread is then the caller's, so it gets the caller's signals.
+struct Elsewhere(Waker, Mask);
 
 impl Wake for Elsewhere {
     fn wake(self: Arc<Self>) {
-        let caller = self.0.clone();
-        if std::thread::Builder::new().spawn(|| caller.wake()).is_err() {
+        let (caller, mask) = (self.0.clone(), self.1);
+        let go_on = move || {
+            mask.apply();
+            caller.wake();
+        };
+        if std::thread::Builder::new().spawn(go_on).is_err() {
             self.0.wake_by_ref();
         }
     }

@@ -21,6 +21,9 @@ static lanternway_client *client;
 /* As a limit on processes or memory would. */
 int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*run)(void *), void *with) {
     __typeof__(pthread_create) *real = dlsym(RTLD_NEXT, "pthread_create");
+    /* A new thread starts with its maker's signals, and must not take the host's for an instant. */
+    sigset_t blocked;
+    assert(!pthread_sigmask(SIG_BLOCK, NULL, &blocked) && sigismember(&blocked, SIGTERM));
     return threads_allowed-- > 0 ? real(thread, how, run, with) : EAGAIN;
 }
 
@@ -64,6 +67,13 @@ int main(int count, char **arguments) {
     assert(count == 3);
     const char *scene = arguments[1], *network = arguments[2];
     if (!strcmp(scene, "threads")) threads_allowed = 1;
+    if (!strcmp(scene, "stall")) {
+        /* Without a writer, a pipe blocks whoever opens it. */
+        char *error;
+        assert(!mkdir("state", 0700) && !mkfifo("state/guards", 0600) && !alarm(60));
+        assert(!lanternway_open(network, "state", NULL, &error) && strstr(error, "its disk has taken over 20 s"));
+        return 0;
+    }
     assert((client = lanternway_open(network, "state", NULL, NULL)));
     await_refusals();
     if (!strcmp(scene, "exit")) return atexit(use_and_close);

@@ -25,20 +25,15 @@ impl Worker {
     pub fn start() -> io::Result<Self> {
         let (running, stopped) = oneshot::channel();
         let (started, runtime) = mpsc::channel();
-        let work = move || {
-            // The threads that this one starts inherit it.
-            super::signals::block_all();
-            match Builder::new_current_thread().enable_all().build() {
-                Ok(runtime) => {
-                    let _ = started.send(Ok(runtime.handle().clone()));
-                    let _ = runtime.block_on(stopped);
-                    runtime.shutdown_timeout(CLOSING_TIME);
-                }
-                Err(error) => drop(started.send(Err(error))),
+        let work = move || match Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => {
+                let _ = started.send(Ok(runtime.handle().clone()));
+                let _ = runtime.block_on(stopped);
+                runtime.shutdown_timeout(CLOSING_TIME);
             }
+            Err(error) => drop(started.send(Err(error))),
         };
-        let thread = std::thread::Builder::new().name("lanternway".into());
-        let thread = thread.spawn(work)?;
+        let thread = super::signals::spawn_deaf(work)?;
         Ok(Self {
             runtime: runtime.recv().map_err(io::Error::other)??,
             running: Some(running),

@@ -127,6 +127,11 @@ fn the_librarys_threads_take_none_of_the_hosts_signals() {
     play("signal");
 }
 
+#[test]
+fn opening_a_folder_whose_disk_hangs_ends_with_an_error() {
+    play("stall");
+}
+
 /// Runs a scene of `hosts.c`.
 fn play(scene: &str) {
     let unheard = tokio::net::TcpSocket::new_v4().unwrap();
