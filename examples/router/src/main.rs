@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use clap::Parser;
 use lanternway_client::{Client, Network};
 use lanternway_router::{BrokenHop, Relay};
@@ -72,9 +73,19 @@ async fn connect(network: &Path, state: &Path, destination: SocketAddr) -> anyho
     let client = Client::builder(Network::load(network)?)
         .state_dir(state)
         .build()?;
+    let carried = carry(&client, destination).await;
+    if client.unsaved().is_some()
+        && let Err(cause) = client.flush().await
+    {
+        eprintln!("the guards or the list could not be stored: {cause}");
+    }
+    carried
+}
+
+async fn carry(client: &Client, destination: SocketAddr) -> anyhow::Result<()> {
     client.refresh().await?;
     let report = |it: &BrokenHop| eprintln!("no circuit through {}: {:#}", it.address, it.cause);
-    let (hops, tunnel) = lanternway_router::connect(&client, destination, report).await?;
+    let (hops, tunnel) = lanternway_router::connect(client, destination, report).await?;
     let keys = if hops[0].needs_proof() {
         "proved"
     } else {
@@ -91,7 +102,10 @@ async fn connect(network: &Path, state: &Path, destination: SocketAddr) -> anyho
         io::copy(&mut io::stdin(), &mut to_circuit).await?;
         to_circuit.shutdown().await
     });
-    io::copy(&mut from_circuit, &mut io::stdout()).await?;
+    let mut out = io::stdout();
+    let copied = io::copy(&mut from_circuit, &mut out).await;
+    out.flush().await?;
+    copied.context("the circuit broke before the end of the reply")?;
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use curve25519_dalek::MontgomeryPoint;
@@ -11,6 +12,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::tunnel::{Handshake, PATIENCE, Tunnel, noise, read_frame, write_frame};
+
+/// A relay that has run out of files fails again at once, until some circuit has ended.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
 /// What a router takes from its agent's folder.
 #[derive(Clone, Debug, clap::Args)]
@@ -27,7 +31,14 @@ pub struct Relay {
 /// Carries the circuits that come to `listener`.
 pub async fn serve(listener: TcpListener, relay: Relay) -> io::Result<Infallible> {
     loop {
-        let ((stream, _), relay) = (listener.accept().await?, relay.clone());
+        let (stream, relay) = match listener.accept().await {
+            Ok((stream, _)) => (stream, relay.clone()),
+            Err(error) => {
+                eprintln!("a connection has to wait: {error}");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            }
+        };
         tokio::spawn(async move {
             if let Err(error) = relay.carry(stream).await {
                 eprintln!("a circuit has ended: {error:#}");

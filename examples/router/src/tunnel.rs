@@ -1,11 +1,14 @@
 //! One layer of a circuit: a Noise session inside another stream.
 
 use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use lanternway_client::Stream;
 use snow::{HandshakeState, StatelessTransportState};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 /// In `NX` the responder sends its key, so the client needs none beforehand.
 const PROTOCOL: &str = "Noise_NX_25519_ChaChaPoly_SHA256";
@@ -43,19 +46,51 @@ impl Handshake {
         Ok(payload)
     }
 
-    /// The stream inside the session. A failure closes it.
+    /// The stream inside the session. A failure closes it, and its reader then gets an error.
     pub fn finish(self) -> anyhow::Result<Tunnel> {
         let noise = self.noise.into_stateless_transport_mode()?;
         let (near, far) = tokio::io::duplex(CHUNK_BYTES);
         let (sealed_in, sealed_out) = tokio::io::split(self.stream);
-        let (plain_in, plain_out) = tokio::io::split(far);
+        let (mut plain_in, mut plain_out) = tokio::io::split(far);
+        let (from, to) = tokio::io::split(near);
+        let ending = Arc::new(OnceLock::new());
+        let incoming = Incoming {
+            from,
+            ending: ending.clone(),
+        };
         tokio::spawn(async move {
-            tokio::try_join!(
-                seal(&noise, plain_in, sealed_out),
-                open(&noise, sealed_in, plain_out)
-            )
+            let receive = async {
+                open(&noise, sealed_in, &mut plain_out).await?;
+                let _ = ending.set(Ok(()));
+                anyhow::Ok(plain_out.shutdown().await?)
+            };
+            if let Err(cause) = tokio::try_join!(seal(&noise, &mut plain_in, sealed_out), receive) {
+                let _ = ending.set(Err(cause.root_cause().to_string()));
+            }
         });
-        Ok(Box::new(near))
+        Ok(Box::new(tokio::io::join(incoming, to)))
+    }
+}
+
+/// What comes out of a session. It ends without an error only where the other side has said so.
+struct Incoming<R> {
+    from: R,
+    ending: Arc<OnceLock<Result<(), String>>>,
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for Incoming<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let room = buffer.remaining();
+        ready!(Pin::new(&mut self.from).poll_read(context, buffer))?;
+        Poll::Ready(match self.ending.get() {
+            _ if room == 0 || buffer.remaining() < room => Ok(()),
+            Some(ending) => ending.clone().map_err(io::Error::other),
+            None => Err(io::ErrorKind::ConnectionAborted.into()),
+        })
     }
 }
 
@@ -89,7 +124,7 @@ async fn open(
             length => to.write_all(&chunk[..length]).await?,
         }
     }
-    Ok(to.shutdown().await?)
+    Ok(())
 }
 
 pub async fn write_frame(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
@@ -101,4 +136,42 @@ pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u
     let mut bytes = vec![0; from.read_u16().await?.into()];
     from.read_exact(&mut bytes).await?;
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_that_ends_without_its_marker_is_an_error() {
+        for messages in [&["half"][..], &["half", ""]] {
+            let (near, far) = tokio::io::duplex(CHUNK_BYTES);
+            let responder = noise()
+                .local_private_key(&[7; 32])
+                .unwrap()
+                .build_responder();
+            let [mut client, mut relay] = [(near, noise().build_initiator()), (far, responder)]
+                .map(|(stream, noise)| Handshake {
+                    stream: Box::new(stream),
+                    noise: noise.unwrap(),
+                });
+            client.send(&[]).await.unwrap();
+            relay.receive().await.unwrap();
+            relay.send(&[]).await.unwrap();
+            client.receive().await.unwrap();
+            let (mut session, mut sealed) = (relay.noise.into_transport_mode().unwrap(), [0; 99]);
+            for message in messages {
+                let length = session
+                    .write_message(message.as_bytes(), &mut sealed)
+                    .unwrap();
+                write_frame(&mut relay.stream, &sealed[..length])
+                    .await
+                    .unwrap();
+            }
+            drop(relay.stream);
+            let mut text = String::new();
+            let read = client.finish().unwrap().read_to_string(&mut text).await;
+            assert_eq!((&*text, read.is_ok()), ("half", messages.len() == 2));
+        }
+    }
 }
