@@ -169,9 +169,9 @@ mod tests {
                     .unwrap();
             }
             drop(relay.stream);
-            let mut text = String::new();
-            let read = client.finish().unwrap().read_to_string(&mut text).await;
-            assert_eq!((&*text, read.is_ok()), ("half", messages.len() == 2));
+            let mut text = Vec::new();
+            let read = client.finish().unwrap().read_to_end(&mut text).await;
+            assert_eq!((&*text, read.is_ok()), (&b"half"[..], messages.len() == 2));
         }
     }
 }
