@@ -4,6 +4,7 @@ import { inChromium } from "./browser.js";
 import { withoutCaches } from "./mirrors.js";
 import { inNode } from "./node.js";
 import { endAll, startNetwork, until } from "./rig.js";
+import { withFaultyStorage } from "./storage.js";
 
 const network = await startNetwork("--relays", "400", "--caches", "6");
 const first = await open({ network: network.text, stateDir: null });
@@ -16,4 +17,5 @@ describe("the package", { concurrency: true, timeout: 120_000 }, () => {
   describe("in Node", () => inNode(network));
   describe("without caches", () => withoutCaches(network));
   describe("in Chromium", { concurrency: 2 }, () => inChromium(network));
+  describe("with faulty storage", { concurrency: 1 }, () => withFaultyStorage(network));
 });

@@ -1,13 +1,27 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
+import { writeFileSync } from "node:fs";
 import { it } from "node:test";
+import type { TLSSocket } from "node:tls";
+import { promisify } from "node:util";
 import { open } from "lanternway";
 import { refreshIn } from "./browser.js";
-import { checkText, LANTERNWAY, type Network, newFolder, openTab, start, startBrowser, startSite } from "./rig.js";
+import {
+  checkText,
+  LANTERNWAY,
+  listen,
+  type Network,
+  newFolder,
+  openTab,
+  start,
+  startBrowser,
+  startSite,
+} from "./rig.js";
 
 function newCertificate(): Buffer {
-  const words = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - -subj /CN=127.0.0.1";
+  const words =
+    "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - -subj /CN=127.0.0.1 -addext subjectAltName=IP:127.0.0.1";
   return execFileSync("openssl", words.split(" "), { stdio: "pipe" });
 }
 
@@ -36,6 +50,21 @@ export function withoutCaches({ text: network, file, cache }: Network): void {
     await assert.rejects(client.refresh(), { kind: "no_list", message: /self-signed certificate/ });
     await assert.rejects(open({ network, stateDir: null, tlsRoots: `${pem}` }), { message: /NODE_EXTRA_CA_CERTS/ });
     await client.close();
+  });
+
+  it("resumes no TLS session from Node", async () => {
+    const [roots, resumed] = [`${newFolder()}/roots.pem`, [] as boolean[]];
+    writeFileSync(roots, pem);
+    const mirror = await listen((request, reply) => {
+      resumed.push((request.socket as TLSSocket).isSessionReused());
+      reply.writeHead(404, { connection: "close" }).end();
+    }, pem);
+    const script = `import { open } from "lanternway";
+      const client = await open(${JSON.stringify({ network, stateDir: null, onlyFrom: [`${mirror}/`], dormant: true })});
+      for (const _ of [1, 2, 3]) await client.refresh().catch(() => {});`;
+    const env = { ...process.env, NODE_EXTRA_CA_CERTS: roots };
+    await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script], { env });
+    assert.ok(resumed.length > 1 && !resumed.includes(true), `${resumed}`);
   });
 
   it("imports a list, and refuses a changed one", async () => {

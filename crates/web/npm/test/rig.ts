@@ -76,6 +76,9 @@ export interface Site {
   passed: http.IncomingMessage[];
 }
 
+/** What each site's workers run first, by the site's origin. */
+export const preludes = new Map<string, () => void>();
+
 /** Serves a folder to any origin, and passes `/v1/` on to `cache`. */
 export async function startSite(folder: string, more: { cache?: string; pem?: Buffer } = {}): Promise<Site> {
   const passed: http.IncomingMessage[] = [];
@@ -92,6 +95,8 @@ export async function startSite(folder: string, more: { cache?: string; pem?: Bu
     reply.setHeader("access-control-allow-origin", "*");
     if (file.includes("worker")) reply.setHeader("content-security-policy", POLICY);
     reply.setHeader("content-type", TYPES[extname(file)] ?? "application/octet-stream");
+    const prelude = file.endsWith("/worker.js") && preludes.get(`http://${request.headers.host}`);
+    if (prelude) reply.write(`(${prelude})();`);
     if (existsSync(file)) reply.end(readFileSync(file));
     else reply.writeHead(404).end();
   }, more.pem);

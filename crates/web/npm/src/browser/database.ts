@@ -25,7 +25,13 @@ export class Database implements Files {
   readonly #name: string | null;
   readonly #saveAgain: () => void;
   #turns: Promise<void> = Promise.resolve();
+  #unfinished = 0;
   #isInTurn = false;
+  /** The keys of the contents that the browser has failed to read. It keeps long ones in files, which can be lost. */
+  readonly #unreadable = new Set<string>();
+  /** Why nothing is known of the files, until they have been loaded once. */
+  #unloaded: Error | undefined;
+  #wasLoaded = false;
   #index: Index = new Map();
   #contents = new Map<string, Uint8Array[]>();
   /** The index as it was when this turn began its first long file. */
@@ -39,28 +45,34 @@ export class Database implements Files {
     this.#saveAgain = saveAgain;
   }
 
+  get isBusy(): boolean {
+    return this.#unfinished > 0;
+  }
+
   turn(work: () => void): void {
-    const name = this.#name;
-    if (this.#isInTurn || name === null) {
-      work();
-      return;
-    }
-    this.#turns = this.#turns.then(() => this.#take(name, work));
-    this.stored = Promise.race([this.#idle(), new Promise((resolve) => setTimeout(resolve, PATIENCE_MS))]);
+    if (this.#isInTurn || this.#name === null) work();
+    else this.#queue(() => this.#take(work));
+  }
+
+  #queue(turn: () => Promise<void>): void {
+    this.#unfinished++;
+    this.#turns = this.#turns.then(turn).finally(() => this.#unfinished--);
+    this.stored = Promise.race([this.idle(), new Promise((resolve) => setTimeout(resolve, PATIENCE_MS))]);
   }
 
   /** A turn that fails asks for another. */
-  async #idle(): Promise<void> {
+  async idle(): Promise<void> {
     const turns = this.#turns;
     await turns;
-    if (turns !== this.#turns) await this.#idle();
+    if (turns !== this.#turns) await this.idle();
   }
 
-  async #take(name: string, work: () => void): Promise<void> {
+  async #take(work: () => void): Promise<void> {
     let database: IDBDatabase | undefined;
     let written: string[] | undefined;
+    const [refusedBytes, unreadable] = [this.#refusal?.fromBytes ?? Infinity, this.#unreadable.size];
     try {
-      const opening = indexedDB.open(name, 1);
+      const opening = indexedDB.open(`${this.#name}`, 1);
       opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
       database = await resultOf(opening);
       const transaction = database.transaction(STORE, "readwrite", { durability: "strict" });
@@ -70,19 +82,29 @@ export class Database implements Files {
       this.#run(work);
       this.#putOffLongFiles(before);
       written = addedTo(before, this.#index);
-      for (const key of addedTo(this.#index, before)) store.delete(key);
-      for (const key of written) store.put(this.#contents.get(key), key);
-      if (!isSame(before, this.#index)) store.put(this.#index, INDEX);
+      try {
+        for (const key of addedTo(this.#index, before)) store.delete(key);
+        for (const key of written) store.put(this.#contents.get(key), key);
+        if (!isSame(before, this.#index)) store.put(this.#index, INDEX);
+      } catch (error) {
+        transaction.abort();
+        throw error;
+      }
       await new Promise((resolve, reject) => {
         transaction.oncomplete = resolve;
         transaction.onabort = () => reject(transaction.error);
       });
     } catch (cause) {
+      // A failed read ends its transaction. The next one does without that content.
+      if (this.#unreadable.size > unreadable) return await this.#take(work);
       const error = new Error(`IndexedDB failed: ${cause}`);
       const lengths = (written ?? []).map((key) => lengthOf(this.#contents.get(key) ?? []));
       this.#refusal = { error, fromBytes: Math.max(0, ...lengths) };
+      // A browser that denies a site any storage opens no database.
+      if (!this.#wasLoaded) this.#unloaded = Object.assign(error, { code: database ? "EIO" : "EACCES" });
       if (written === undefined) this.#run(work);
-      else if (written.length > 0) this.#saveAgain();
+      // Each repeated save is allowed less than the one before, so they come to an end.
+      else if (this.#refusal.fromBytes < refusedBytes) this.#saveAgain();
     } finally {
       database?.close();
     }
@@ -92,8 +114,18 @@ export class Database implements Files {
   async #load(store: IDBObjectStore): Promise<Index> {
     const index: Index = (await resultOf(store.get(INDEX))) ?? new Map();
     const contents = new Map<string, Uint8Array[]>();
-    for (const key of index.values()) contents.set(key, this.#contents.get(key) ?? (await resultOf(store.get(key))));
+    for (const [name, key] of index) {
+      if (this.#unreadable.has(key)) continue;
+      try {
+        contents.set(key, this.#contents.get(key) ?? (await resultOf(store.get(key))));
+      } catch (error) {
+        // Guards can't be fetched again, so each turn tries to read them.
+        if (!name.startsWith("guard")) this.#unreadable.add(key);
+        throw error;
+      }
+    }
     [this.#index, this.#contents] = [new Map(index), contents];
+    [this.#wasLoaded, this.#unloaded] = [true, undefined];
     return index;
   }
 
@@ -105,10 +137,12 @@ export class Database implements Files {
     const [first, index, contents] = [this.#beforeLongFile, this.#index, this.#contents];
     if (!first || !addedTo(before, first).some((key) => contents.get(key)?.length)) return;
     this.#index = first;
-    this.turn(() => {
-      if (isSame(this.#index, first)) [this.#index, this.#contents] = [index, contents];
+    const storeTheRest = (): void => {
+      if (isSame(this.#index, first) && !this.#refusal) [this.#index, this.#contents] = [index, contents];
       else this.#saveAgain();
-    });
+    };
+    // After a refusal, the save is repeated anyway, and must be the one to meet it.
+    this.#queue(async () => (this.#refusal ? undefined : this.#take(storeTheRest)));
   }
 
   #run(work: () => void): void {
@@ -118,6 +152,7 @@ export class Database implements Files {
   }
 
   read(path: string): Uint8Array {
+    if (this.#unreadable.has(this.#keyOf(path))) throw new Error("the browser can't read it");
     const chunks = this.#contentOf(path);
     const whole = new Uint8Array(lengthOf(chunks));
     let offset = 0;
@@ -170,6 +205,7 @@ export class Database implements Files {
   }
 
   #keyOf(path: string): string {
+    if (this.#unloaded) throw this.#unloaded;
     const key = this.#index.get(nameOf(path));
     if (key === undefined) throw Object.assign(new Error("there is no such file"), { code: "ENOENT" });
     return key;

@@ -1,15 +1,25 @@
-import { openOn } from "../client.js";
+import { LanternwayError, openOn } from "../client.js";
 import type { Client, Options } from "../types.js";
 
 export * from "../types.js";
 
-const UNLOADED = "its worker didn't load; serve the package from the page's origin, and allow `worker-src 'self'`";
+const UNLOADED =
+  "its worker didn't load; serve the package from the page's origin, allow `worker-src 'self'`, and before Vite 8 " +
+  'set `optimizeDeps: { exclude: ["lanternway"] }`';
+
+function startWorker(): Worker {
+  try {
+    // Bundlers look for just this expression.
+    return new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+  } catch (error) {
+    throw new LanternwayError("library", `the client can't start: ${UNLOADED} (${error})`);
+  }
+}
 
 /** Starts a client. Its guards and its list are kept in IndexedDB, where all tabs share them. */
 export function open(options: Options & { network: string }): Promise<Client> {
   return openOn((hear) => {
-    // Bundlers look for just this expression.
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    const worker = startWorker();
     worker.onmessage = (event) => hear(event.data);
     worker.onerror = (event) => hear({ fatal: event.message ?? UNLOADED });
     return { post: (call) => worker.postMessage(call), stop: () => worker.terminate() };

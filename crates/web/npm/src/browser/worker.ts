@@ -13,6 +13,6 @@ const answer = serve({
     database = new Database(options.stateDir, saveAgain);
     return database;
   },
-  stored: async () => database?.stored,
+  backlog: () => database,
 });
 addEventListener("message", (event) => answer(event.data));

@@ -31,5 +31,13 @@ export const disk: Files = {
     }
   },
   remove: (path) => fs.unlinkSync(path),
-  makeFolder: (path) => void fs.mkdirSync(path, { recursive: true }),
+  // Node's own `recursive` reports a read-only disk as a missing folder.
+  makeFolder(path) {
+    if (dirname(path) !== path && !fs.existsSync(dirname(path))) disk.makeFolder(dirname(path));
+    try {
+      fs.mkdirSync(path);
+    } catch (error) {
+      if (!fs.statSync(path, { throwIfNoEntry: false })?.isDirectory()) throw error;
+    }
+  },
 };
