@@ -427,3 +427,20 @@ fn nobody_is_accused_on_the_word_of_the_account_that_is_shown() {
         nine.status()
     );
 }
+
+#[test]
+#[should_panic(expected = "the liars' alert is shown")]
+fn two_liars_that_tell_each_peer_another_time_invent_no_alert() {
+    let nine = Nine::new();
+    for seat in 0..9 {
+        let clock = |liar| format!("the clock of authority{liar} is {seat} hours behind this one");
+        nine.tell(seat, &[], 0, |status| match seat {
+            0 | 1 => status.alerts.push(alert(false, "invented")),
+            _ => status.alerts = [0, 1].map(|liar| alert(false, &clock(liar))).into(),
+        });
+    }
+    assert!(
+        !nine.status().contains("invented"),
+        "the liars' alert is shown"
+    );
+}

@@ -475,3 +475,15 @@ fn a_list_whose_relays_are_mostly_unusable_needs_attention() {
     });
     assert!(scene.page().contains("use 2 of the 3 relays") && !scene.page().contains(WELL));
 }
+
+#[test]
+#[should_panic(expected = "nothing says so")]
+fn a_parameter_that_it_votes_for_and_that_never_appears_needs_attention() {
+    let mut scene = Scene::new();
+    scene.state.policy.send_modify(|policy| {
+        let params = &mut Arc::make_mut(policy).config.params;
+        params.insert("max-per-ipv4".parse().unwrap(), 4);
+    });
+    (0..3).for_each(|_| scene.play_round(0..9, |_| {}));
+    assert!(scene.page().contains("max-per-ipv4"), "nothing says so");
+}
