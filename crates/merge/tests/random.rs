@@ -305,3 +305,16 @@ fn the_committed_vectors_are_what_the_merge_makes() {
         advance(&mut world, &former);
     }
 }
+
+#[test]
+#[should_panic(expected = "the choice of votes steers it")]
+fn a_leader_cannot_steer_a_value_that_is_not_drawn() {
+    let world = after(0);
+    let votes = votes(&world, &[]);
+    let [one, other] = [6, 7].map(|count| {
+        let mut world = after(0);
+        world.advance(&votes[..count]);
+        advance(&mut world, &[]).random
+    });
+    assert_eq!(one, other, "the choice of votes steers it");
+}

@@ -179,6 +179,20 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "all lanes are held")]
+    async fn many_ranges_that_read_no_replies_keep_nobody_waiting() {
+        let (turns, mut unread) = (Turns::new(), Vec::new());
+        let ask = |range: u16| {
+            let [high, low] = range.to_be_bytes();
+            turns.take([127, high, low, 1].into(), || Response::new("list".into()))
+        };
+        for range in 1..=1000 {
+            unread.push(ask(range).await);
+        }
+        assert!(ask(0).await.is_some(), "all lanes are held");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn unread_replies_to_queries_hold_up_no_short_one_and_only_two_may_be_long() {
         let (queries, downloads, asker) = (Turns::new(), Turns::new(), [127, 0, 0, 1].into());
         let mut unread = Vec::new();

@@ -270,3 +270,16 @@ fn a_start_makes_again_a_list_that_was_deleted_from_an_old_shelf() {
     add_all(&store, []);
     assert_eq!(lost(&store, &chain), 0);
 }
+
+#[test]
+#[should_panic(expected = "it is taken for an ancestor")]
+fn a_passed_over_list_just_before_a_hole_is_not_on_the_chain() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain([1, 3, 4]));
+    let passed_over = scene.sign(2, Some(&chain[0]), Vec::new());
+    add_all(&store, [&chain[0], &passed_over, &chain[2]]);
+    assert!(
+        !store.catalog().is_on_chain(passed_over.id()),
+        "it is taken for an ancestor"
+    );
+}

@@ -14,13 +14,19 @@ pub fn table(heads: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Str
     table.trim_fmt()
 }
 
-/// One line, with nothing in it that a terminal would obey.
+/// Room for an alert that names every seat of a large committee.
+const MAX_LINE_CHARS: usize = 2000;
+
+/// One line of bounded length, with nothing in it that a terminal would obey.
 pub fn printable(text: impl Display) -> String {
     let escaped = |c: char| match c {
         '"' | '\'' | '\\' => c.to_string(),
         _ => c.escape_debug().to_string(),
     };
-    text.to_string().chars().map(escaped).collect()
+    let text = text.to_string();
+    let mut chars = text.chars();
+    let line: String = chars.by_ref().take(MAX_LINE_CHARS).map(escaped).collect();
+    line + chars.next().map_or("", |_| "...")
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {
@@ -30,4 +36,16 @@ pub fn or_dash(value: Option<impl Display>) -> String {
 pub fn joined(items: impl IntoIterator<Item = impl Display>) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
     items.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_servers_long_text_is_cut() {
+        let longest = "x".repeat(MAX_LINE_CHARS);
+        assert_eq!(printable(&longest), longest);
+        assert_eq!(printable(format_args!("{longest}y")), longest + "...");
+    }
 }
