@@ -157,3 +157,34 @@ fn a_list_that_cannot_be_written_is_given_the_room_of_the_drafts_that_kills_left
     start(&list(2, relays(), false), folder.path());
     assert!(!left.exists());
 }
+
+#[tokio::test]
+async fn a_pin_that_is_not_stored_in_time_is_reported() {
+    let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+    let (client, _) = start(&map, folder.path());
+    let pipe = crate::stalls::stall(folder.path());
+    greet(&client, &map).unwrap();
+    let during_the_stall = client.unsaved();
+    fs::write(pipe, "").unwrap();
+    assert_eq!(
+        during_the_stall.unwrap().cause,
+        "its disk has taken over 4 s"
+    );
+    client.flush().await.unwrap();
+    assert!(client.unsaved().is_none());
+    assert_refuses_the_stranger(&usurped(&client), folder.path());
+}
+
+// A known issue: a refusal would show the stranger that this client holds more than the map.
+#[test]
+#[should_panic(expected = "a stranger passed for the guard")]
+fn a_client_of_whole_lists_refuses_a_stranger_at_a_guard_that_it_never_contacted() {
+    let folder = tempfile::tempdir().unwrap();
+    let client = holding(&list(1, relays(), true)).whole_lists();
+    let later = usurped(&client.state_dir(folder.path()).build().unwrap());
+    let client = holding(&later).whole_lists().state_dir(folder.path());
+    assert!(
+        greet(&client.build().unwrap(), &later).is_err(),
+        "a stranger passed for the guard"
+    );
+}

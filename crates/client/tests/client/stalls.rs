@@ -142,7 +142,7 @@ async fn pass_ten_minutes() {
     }
 }
 
-fn stall(state: &Path) -> PathBuf {
+pub fn stall(state: &Path) -> PathBuf {
     stall_at(state.join("guards"))
 }
 

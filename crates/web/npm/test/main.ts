@@ -16,6 +16,8 @@ describe("the package", { concurrency: true, timeout: 120_000 }, () => {
   after(endAll);
   describe("in Node", () => inNode(network));
   describe("without caches", () => withoutCaches(network));
-  describe("in Chromium", { concurrency: 2 }, () => inChromium(network));
-  describe("with faulty storage", { concurrency: 1 }, () => withFaultyStorage(network));
+  describe("in Chromium", { concurrency: 2 }, () => {
+    withFaultyStorage(network);
+    inChromium(network);
+  });
 });
