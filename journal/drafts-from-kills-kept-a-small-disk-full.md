@@ -6,8 +6,11 @@
 
 **Cause.** A list's draft was removed only after a later list had been stored.
 
-**Fix.** After a failed write, the drafts of lists are removed, and the write is tried once more.
+**Fix.** If a draft can't be written, the drafts of lists are removed, and the write is tried once more.
 
 **Cost.** Another client's save that is under way then fails once.
 
-**Test.** `a_list_that_cannot_be_written_is_given_the_room_of_the_drafts_that_kills_left`.
+**Test.** `other_drafts_are_removed_only_for_one_that_cannot_be_written`, which simulates the full disk.
+
+**What failed.** The first fix removed drafts after any failed save, also one that another client had merely overtaken. That cancelled other clients' saves,
+and `clients_that_store_and_tidy_at_once_never_set_the_folder_back` failed.

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use lanternway_files::Draft;
-use lanternway_files::config::{self, FileError};
+use lanternway_files::config::FileError;
 use lanternway_files::fs::{self, File};
 use lanternway_format::{
     Form, LeanDocument, Period, Purpose, Statement, Timestamp, Trust, UnverifiedLean, VerifyError,
@@ -131,23 +131,6 @@ impl Store {
     }
 
     pub fn save(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
-        match self.save_once(document, is_unused) {
-            Err(_) if self.remove_drafts_of_lists() => self.save_once(document, is_unused),
-            saved => saved,
-        }
-    }
-
-    /// Frees the room that kills have left taken, and returns whether there was any.
-    pub(super) fn remove_drafts_of_lists(&self) -> bool {
-        let mut drafts = self.file_names().unwrap_or_default();
-        drafts.retain(|file| {
-            Draft::target_name(file).and_then(Name::parse).is_some()
-                && remove(&self.folder.join(file)).is_ok()
-        });
-        !drafts.is_empty()
-    }
-
-    fn save_once(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
         self.make_folder()?;
         let (period, form) = (document.period(), document.form());
         if is_unused {
@@ -164,7 +147,28 @@ impl Store {
             return Ok(());
         }
         let path = self.path(Name::whole(period, form));
-        config::write_atomically_with(&path, |file| chain::write_whole(document, file))
+        let draft = || Draft::write_with(&path, |file| chain::write_whole(document, file));
+        match self.with_room(draft)?.commit()? {
+            true => Ok(()),
+            false => Err(FileError::new(&path, "another client removed its draft")),
+        }
+    }
+
+    /// Writes a draft. If that fails, it is given the room of the lists' drafts, which kills may have left.
+    ///
+    /// No other failure is a reason for that, since some of them may be other clients' saves.
+    pub(super) fn with_room(
+        &self,
+        draft: impl Fn() -> Result<Draft, FileError>,
+    ) -> Result<Draft, FileError> {
+        draft().or_else(|_| {
+            for file in self.file_names().unwrap_or_default() {
+                if Draft::target_name(&file).and_then(Name::parse).is_some() {
+                    let _ = remove(&self.folder.join(file));
+                }
+            }
+            draft()
+        })
     }
 
     /// Returns `false` if the list must be stored whole.
@@ -176,7 +180,7 @@ impl Store {
             from: Some(from),
             ..Name::whole(document.period(), document.form())
         };
-        let draft = Draft::write(&self.path(name), &file)?;
+        let draft = self.with_room(|| Draft::write(&self.path(name), &file))?;
         Ok(self.has_as(from, document.form()) && draft.commit()?)
     }
 
@@ -352,6 +356,21 @@ mod tests {
         let give_up = |bytes: &[u8]| fs::write(path("base-2.from-1"), bytes).unwrap();
         rig.save_paused(give_up).unwrap_err();
         assert!(rig.load(3).is_none());
+    }
+
+    #[test]
+    fn other_drafts_are_removed_only_for_one_that_cannot_be_written() {
+        let rig = Rig::new();
+        let path = |name| rig.folder.path().join(name);
+        let other = Draft::write(&path("document-9"), b"half a list").unwrap();
+        fs::create_dir(path("document-3.from-2")).unwrap();
+        rig.store.save(&rig.list(3), false).unwrap_err();
+        assert!(!other.is_cancelled());
+        let on_a_small_disk = || match other.is_cancelled() {
+            true => Draft::write(&path("document-4"), b"a list"),
+            false => Err(FileError::new(&path("document-4"), "no room")),
+        };
+        rig.store.with_room(on_a_small_disk).unwrap();
     }
 
     #[test]

@@ -132,8 +132,7 @@ impl Store {
         Draft::write(&path, &content).or_else(|_| {
             // What a kill left may take the room that the draft needs.
             Draft::cancel_others(&path, &[]);
-            self.remove_drafts_of_lists();
-            Draft::write(&path, &content)
+            self.with_room(|| Draft::write(&path, &content))
         })
     }
 }

@@ -148,16 +148,6 @@ async fn importing_a_list_again_succeeds_only_once_it_is_stored() {
     assert!(blocked.iter().any(|it| it.is_file()));
 }
 
-#[test]
-fn a_list_that_cannot_be_written_is_given_the_room_of_the_drafts_that_kills_left() {
-    let folder = tempfile::tempdir().unwrap();
-    let left = folder.path().join(".document-1.0123abcd.draft");
-    fs::write(&left, "half a list").unwrap();
-    fs::create_dir(folder.path().join("document-2")).unwrap();
-    start(&list(2, relays(), false), folder.path());
-    assert!(!left.exists());
-}
-
 #[tokio::test]
 async fn a_pin_that_is_not_stored_in_time_is_reported() {
     let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
