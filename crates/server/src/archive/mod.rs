@@ -14,7 +14,9 @@ mod past;
 mod replies;
 mod shared;
 mod split;
+mod storing;
 mod text;
+mod writer;
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
@@ -34,7 +36,9 @@ pub(crate) use padded::Padded;
 pub(crate) use replies::{Finished, Form, Item};
 pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
+pub(crate) use storing::log_failure;
 pub(crate) use text::Text;
+use writer::Writer;
 
 /// How many documents are kept: a week, at hourly periods.
 pub const HISTORY_DOCUMENTS: usize = 168;
@@ -66,7 +70,8 @@ pub enum ArchiveError {
 impl Archive {
     /// Opens or creates the archive in `folder`. A damaged or unreadable document is logged and left out.
     pub fn open(folder: &Path, network: &Network, clock: Clock) -> Result<Self, ArchiveError> {
-        let (archive, worker) = Self::open_stepped(folder, network, clock)?;
+        let writer = Writer::spawn().map_err(|error| FileError::new(folder, error))?;
+        let (archive, worker) = Self::open_with(folder, network, clock, writer)?;
         std::thread::Builder::new()
             .name("archive".into())
             .spawn(move || worker.work_until_dropped())
@@ -80,15 +85,25 @@ impl Archive {
         network: &Network,
         clock: Clock,
     ) -> Result<(Self, Worker), ArchiveError> {
+        Self::open_with(folder, network, clock, Writer::default())
+    }
+
+    fn open_with(
+        folder: &Path,
+        network: &Network,
+        clock: Clock,
+        writer: Writer,
+    ) -> Result<(Self, Worker), ArchiveError> {
         let (disk, index) = Disk::open(folder, network)?;
         let shared = Arc::new(Shared {
-            disk,
+            disk: Arc::new(disk),
+            writer,
             spent_files: Arc::default(),
             clock,
             trust: Trust::new(network.clone()),
             index: Mutex::new(index),
             past: Mutex::default(),
-            unwritten: Mutex::default(),
+            writing: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
             newest: watch::Sender::new(None),
         });
@@ -116,60 +131,6 @@ impl Archive {
     /// The time that the archive, and whatever serves or fills it, goes by.
     pub fn now(&self) -> Timestamp {
         self.shared.clock.now()
-    }
-
-    /// Adds a document, and returns whether it was new. The first copy of a period stays.
-    ///
-    /// Blocks until the document is durable. It is served before that, even if the write fails,
-    /// in which case inserting it again repeats the write.
-    pub fn insert(&self, document: Document) -> Result<bool, ArchiveError> {
-        let mut unwritten = self
-            .shared
-            .unwritten
-            .lock()
-            .expect("no panic under the lock");
-        let period = document.period();
-        let parent = parent_period(&*document);
-        let write = |document: &Document| {
-            let neighbour = self.shared.index().neighbour(period);
-            let written = self.shared.disk.write(document, neighbour);
-            (self.shared.has_write_failed).store(written.is_err(), Ordering::Relaxed);
-            written
-        };
-        unwritten.retain(|period| self.holds(*period));
-        if unwritten.contains(&period) {
-            let first_copy = self.shared.index().recent.get(&period).cloned();
-            write(&first_copy.unwrap_or(document))?;
-            unwritten.remove(&period);
-            return Ok(false);
-        }
-        let (later, is_held) = {
-            let index = self.shared.index();
-            (
-                index.parents.range(period..).count(),
-                index.parents.contains_key(&period),
-            )
-        };
-        if is_held || later >= HISTORY_DOCUMENTS {
-            return Ok(false);
-        }
-        self.shared.forget_past(period);
-        let written = if later < DOCUMENTS_IN_MEMORY {
-            self.publish(document.clone(), parent);
-            write(&document).inspect(|()| self.shared.disk.check_a_base(document.body().height.0))
-        } else {
-            // An old document is served from the disk, so it must be there first.
-            write(&document)?;
-            let mut index = self.shared.index();
-            index.parents.insert(period, parent);
-            index.last_old = Some((*document).clone());
-            Ok(())
-        };
-        if written.is_err() {
-            unwritten.insert(period);
-        }
-        self.tidy();
-        written.map(|()| true)
     }
 
     /// The document of the latest period held.
@@ -419,15 +380,22 @@ impl Archive {
     }
 
     /// Starts serving a document from memory.
-    fn publish(&self, document: Document, parent: Period) {
-        let target = document.period();
+    fn publish(&self, document: Document, is_written: bool) {
+        let (target, parent) = (document.period(), parent_period(&*document));
         let previous = self.newest_period().filter(|newest| *newest < target);
         let step = previous.map(|base| Item {
             target,
             form: Form::WholeFrom(Some(base)),
         });
         let mut index = self.shared.index();
-        // The thread that builds replies goes on to sync the disk, which may stall.
+        // An authority may have fetched it with its history meanwhile.
+        if index.parents.contains_key(&target) {
+            return;
+        }
+        if !is_written {
+            index.unwritten.insert(target);
+        }
+        // The thread that builds replies goes on to wait for the disk.
         let commonest = previous.filter(|_| index.builds_ahead).map(|base| Item {
             target,
             form: Form::DeltaFrom(base),
@@ -456,11 +424,15 @@ impl Archive {
             .collect();
         drop(index);
         self.shared.forget_missing();
-        self.shared.drop_unwanted_replies();
         for (period, _) in dropped {
             self.shared.disk.expire(period);
             self.shared.forget_past(period);
         }
+        self.renew_replies();
+    }
+
+    fn renew_replies(&self) {
+        self.shared.drop_unwanted_replies();
         self.order_ahead();
     }
 

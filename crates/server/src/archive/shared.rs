@@ -16,6 +16,7 @@ use super::maps::Maps;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
 use super::text::SpentFiles;
+use super::writer::{STALL, Writer};
 use super::{ArchiveError, Hints, Text};
 
 /// The one in use and the next.
@@ -24,15 +25,15 @@ pub(super) const DOCUMENTS_IN_MEMORY: usize = 2;
 pub(super) type Job = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Shared {
-    pub(super) disk: Disk,
+    pub(super) disk: Arc<Disk>,
+    pub(super) writer: Writer,
     pub(super) spent_files: Arc<SpentFiles>,
     pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
     pub(super) past: Mutex<Past>,
-    /// The periods whose write failed. It is held throughout an insertion.
-    pub(super) unwritten: Mutex<BTreeSet<Period>>,
-    /// Apart from those, whose lock is held for as long as a write takes.
+    /// Held while a document is written or expired.
+    pub(super) writing: Mutex<()>,
     pub(super) has_write_failed: AtomicBool,
     pub(super) newest: watch::Sender<Option<Period>>,
 }
@@ -40,6 +41,10 @@ pub(super) struct Shared {
 #[derive(Default)]
 pub(super) struct Index {
     pub(super) doubt: Option<super::doubt::Doubt>,
+    /// The doubt that the disk is known to have.
+    pub(super) written_doubt: Option<super::doubt::Doubt>,
+    /// Those of the recent documents that aren't durable.
+    pub(super) unwritten: BTreeSet<Period>,
     /// Every period held, with its parent or zero.
     pub(super) parents: BTreeMap<Period, Period>,
     /// The latest period whose file may be whole, and couldn't be read.
@@ -89,7 +94,10 @@ impl Shared {
         let mut jobs = Vec::from_iter(first);
         loop {
             jobs.into_iter().for_each(|job| job());
-            self.spent_files.close();
+            if !self.spent_files.is_empty() && self.writer.behind().is_none() {
+                let files = self.spent_files.clone();
+                self.writer.run(STALL, move || files.close());
+            }
             let item = self.index().replies.next_to_build();
             if let Some(item) = item {
                 // Slow downloads ask for replaced snapshots, which are so built at most once a period.
@@ -168,8 +176,12 @@ impl Shared {
             Form::AnnexText => document.annex_text(),
             _ => document.to_text(),
         };
-        let copy = self.disk.unnamed_copy(&text);
         let bytes = Bytes::from(text);
+        let (disk, text) = (self.disk.clone(), bytes.clone());
+        let copy = match self.writer.behind() {
+            None => (self.writer.run(STALL, move || disk.unnamed_copy(&text))).flatten(),
+            Some(_) => None,
+        };
         let text = Text::new(bytes.clone(), copy, self.spent_files.clone());
         Finished::text(item.target, bytes, text)
     }
@@ -272,8 +284,12 @@ impl Index {
         self.maps.add(&document);
         self.last_old = None;
         self.recent.insert(document.period(), document);
-        if self.recent.len() > DOCUMENTS_IN_MEMORY {
-            self.recent.pop_first();
+        if self.recent.len() > DOCUMENTS_IN_MEMORY
+            && let Some((oldest, _)) = self.recent.pop_first()
+            && self.unwritten.remove(&oldest)
+        {
+            // It is now nowhere, and is fetched again.
+            self.parents.remove(&oldest);
         }
     }
 
@@ -290,10 +306,14 @@ impl Index {
             .map(|(period, _)| *period)
     }
 
-    /// The held period that is next to this one. History is fetched backwards, so a later one comes first.
+    /// The stored period that is next to this one. History is fetched backwards, so a later one comes first.
     pub(super) fn neighbour(&self, period: Period) -> Option<Period> {
-        let later = self.parents.range(period.next()..).next();
-        let (found, _) = later.or(self.parents.range(..period).next_back())?;
+        let (earlier, later) = (
+            self.parents.range(..period),
+            self.parents.range(period.next()..),
+        );
+        let (found, _) =
+            (later.chain(earlier.rev())).find(|(it, _)| !self.unwritten.contains(it))?;
         Some(*found)
     }
 

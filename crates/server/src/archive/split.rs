@@ -3,6 +3,7 @@
 use lanternway_files::config;
 use lanternway_format::Document;
 
+use super::writer::STALL;
 use super::{Archive, Form, Item};
 
 /// The text of the last such document. A chain is mended backwards, so that is where the two parted.
@@ -29,16 +30,19 @@ impl Archive {
             "two documents were signed for period {period}; the one that was served here is kept as {}",
             path.display()
         );
-        match config::write_atomically(&path, &twin.to_text()) {
-            Ok(()) => self.shared.disk.remove(period),
+        let disk = self.shared.disk.clone();
+        let replace = move || match config::write_atomically(&path, &twin.to_text()) {
+            Ok(()) => disk.remove(period),
             Err(error) => {
                 tracing::error!("its file is set aside instead: {error}");
-                self.shared.disk.set_aside(period);
+                disk.set_aside(period);
             }
-        }
+        };
+        self.shared.writer.run(STALL, replace);
         let mut index = self.shared.index();
         index.parents.remove(&period);
         index.recent.remove(&period);
+        index.unwritten.remove(&period);
         index.maps.remove(period);
         index.replies.retain(|Item { target, form }| {
             let base = match form {

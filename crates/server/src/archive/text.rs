@@ -27,7 +27,7 @@ enum Store {
     Memory(Bytes),
 }
 
-/// Closing a file with no name may wait for the disk, so only the archive's thread does it.
+/// Closing a file with no name may wait for the disk, so only the archive's writer does it.
 #[derive(Default)]
 pub(crate) struct SpentFiles(Mutex<Vec<File>>);
 
@@ -107,6 +107,10 @@ impl Drop for Text {
 }
 
 impl SpentFiles {
+    pub(super) fn is_empty(&self) -> bool {
+        self.files().is_empty()
+    }
+
     pub(super) fn close(&self) {
         let files = std::mem::take(&mut *self.files());
         drop(files);

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::search::Search;
 use super::{Follower, Patience};
+use crate::archive::log_failure;
 use crate::{Archive, Gate};
 
 /// About what it takes to catch up without the document.
@@ -26,7 +27,12 @@ pub async fn refetch_damaged(network: Arc<Network>, archive: Archive) {
     match timeout(PATIENCE, follower.fetch_again(period)).await {
         Ok(Some(document)) => {
             tracing::info!("the document of period {period} was fetched again");
-            follower.store(document).await;
+            // The authority will count on it, so this waits for the disk however long that takes.
+            let insert = |archive: &Archive| {
+                archive.remove_twin_of_parent(&document);
+                archive.insert(document).inspect_err(log_failure)
+            };
+            let _served_from_memory = follower.archive.work(insert).await;
         }
         _ => tracing::warn!("no server has sent the document of period {period} again"),
     }

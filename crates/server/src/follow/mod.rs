@@ -132,9 +132,7 @@ impl Follower {
         let before_doubt = self.archive.trust_before_doubt();
         let sure = before_doubt.clone().unwrap_or_else(|| self.trust().clone());
         if sure.doubts(&document, self.archive.now()) {
-            let (period, epoch) = (document.period(), sure.committee().epoch());
-            let note = move |archive: &Archive| archive.note_doubt(period, epoch);
-            self.archive.work(note).await;
+            (self.archive).note_doubt(document.period(), sure.committee().epoch());
         }
         self.store(document).await;
         if before_doubt.is_some() {
@@ -359,12 +357,9 @@ impl Follower {
     async fn store(&self, document: Document) -> bool {
         let insert = |archive: &Archive| {
             archive.remove_twin_of_parent(&document);
-            archive.insert(document)
+            archive.insert_copy(document)
         };
-        let stored = self.archive.work(insert).await;
-        stored
-            .inspect_err(|error| tracing::error!("can't store a document: {error}"))
-            .unwrap_or(false)
+        self.archive.work(insert).await
     }
 
     fn learn_newest(&self) -> Option<Document> {

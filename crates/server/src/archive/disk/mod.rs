@@ -18,7 +18,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::{AnyDocument, Digest, Network, Period, UnverifiedDocument, UnverifiedLean};
 use rustix::fs::{Mode, OFlags};
 
-use super::{ArchiveError, Index, doubt::Doubt, parent_period};
+use super::{ArchiveError, Index, parent_period};
 use bases::Base;
 use file::BaseId;
 
@@ -45,10 +45,7 @@ impl Disk {
         let failed = |error| FileError::new(folder, error);
         fs::create_dir_all(folder).map_err(failed)?;
         Draft::remove_all(folder);
-        let mut index = Index {
-            doubt: Doubt::read(folder),
-            ..Index::default()
-        };
+        let mut index = Index::default();
         for path in disk.list().map_err(failed)? {
             if is_draft_of_earlier_release(name_of(&path)) {
                 remove_file(&path);
@@ -73,6 +70,7 @@ impl Disk {
                 }
             }
         }
+        index.read_doubt(folder);
         Ok((disk, index))
     }
 
@@ -124,7 +122,8 @@ impl Disk {
             header.base.is_some() && document.period() < neighbour
                 || self.keep_twice(base.id).is_ok()
         };
-        (is_short && is_safe()).then_some((base.id, delta))
+        (is_short && rebuilds(&base.document, &delta, document) && is_safe())
+            .then_some((base.id, delta))
     }
 
     pub(super) fn read(&self, period: Period) -> Result<UnverifiedDocument, ArchiveError> {
@@ -224,6 +223,16 @@ impl Disk {
     }
 }
 
+/// A fault of the codec would damage every server's copy alike, and show only at a restart.
+fn rebuilds(base: &UnverifiedDocument, delta: &[u8], document: &UnverifiedDocument) -> bool {
+    let is_right = decode_within(Some(base), delta, usize::MAX).is_ok_and(|it| it == *document);
+    if !is_right {
+        let period = document.period();
+        tracing::error!("the delta of period {period} doesn't rebuild it, so a snapshot is stored");
+    }
+    is_right
+}
+
 /// The period of the document whose file this is.
 fn period_of(path: &Path) -> Option<Period> {
     let number = name_of(path).strip_suffix(EXTENSION)?;
@@ -250,5 +259,27 @@ fn remove_file(path: &Path) {
         && error.kind() != io::ErrorKind::NotFound
     {
         tracing::warn!("can't remove {}: {error}", path.display());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lanternway_format::Timestamp;
+    use lanternway_format::testing::{TestNetwork, entry};
+
+    use super::*;
+
+    #[test]
+    fn only_a_delta_that_gives_the_document_back_is_fit_to_store() {
+        let test = TestNetwork::new(Timestamp::from_secs(1_800_000_000), Duration::from_secs(60));
+        let base = test.sign(test.body(Period(1), None, vec![entry(0)]));
+        let [right, other] =
+            [1, 2].map(|it| test.sign(test.body(Period(2), Some(&base), vec![entry(it)])));
+        let delta = encode_from(Some(&*base), &right);
+        assert!(rebuilds(&base, &delta, &right));
+        assert!(!rebuilds(&base, &delta, &other));
+        assert!(!rebuilds(&base, &delta[..delta.len() / 2], &right));
     }
 }

@@ -1,0 +1,72 @@
+//! The thread that waits for the disk's writes, so that the archive's own thread can give up on one.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use super::shared::Job;
+
+/// A disk that takes this long over one write has stalled.
+pub(super) const STALL: Duration = Duration::from_secs(5);
+
+/// Does writes in the order given. The default has no thread, and does each at once.
+#[derive(Default)]
+pub(super) struct Writer {
+    jobs: Option<Sender<Job>>,
+    unfinished: Arc<Unfinished>,
+}
+
+/// When each was given.
+#[derive(Default)]
+struct Unfinished(Mutex<VecDeque<Instant>>);
+
+impl Writer {
+    pub(super) fn spawn() -> io::Result<Self> {
+        let (jobs, queue) = mpsc::channel::<Job>();
+        std::thread::Builder::new()
+            .name("archive-writer".into())
+            .spawn(move || queue.into_iter().for_each(|job| job()))?;
+        Ok(Self {
+            jobs: Some(jobs),
+            ..Self::default()
+        })
+    }
+
+    /// `None` once the disk is further behind than `patience`. The write is then still to come.
+    pub(super) fn run<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        write: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let Some(jobs) = &self.jobs else {
+            return Some(write());
+        };
+        let (unfinished, (sender, result)) = (self.unfinished.clone(), mpsc::channel());
+        unfinished.times().push_back(Instant::now());
+        let job = move || {
+            let outcome = write();
+            unfinished.times().pop_front();
+            let _given_up_meanwhile = sender.send(outcome);
+        };
+        jobs.send(Box::new(job)).expect("the writer doesn't panic");
+        let left = patience.saturating_sub(self.behind().unwrap_or_default());
+        result.recv_timeout(left).ok()
+    }
+
+    /// The age of the oldest write that hasn't ended.
+    pub(super) fn behind(&self) -> Option<Duration> {
+        self.unfinished.times().front().map(Instant::elapsed)
+    }
+
+    pub(super) fn has_stalled(&self) -> bool {
+        self.behind() >= Some(STALL)
+    }
+}
+
+impl Unfinished {
+    fn times(&self) -> MutexGuard<'_, VecDeque<Instant>> {
+        self.0.lock().expect("no panic under the lock")
+    }
+}
