@@ -115,12 +115,14 @@ impl Follower {
             let held = self.learn_newest();
             let (sources, transfers) = (self.sources(), self.transfers());
             let kinds = sources.waits(held.is_some(), &mut rand::rng());
+            let waits_on_authority = kinds.contains(&Kind::Authority);
             let waits = kinds
                 .into_iter()
                 .map(|kind| Box::pin(self.wait_on(&transfers, kind, &sources, held.as_ref())));
             let document = tokio::select! {
                 (document, ..) = select_all(waits) => document,
                 Some(document) = self.glance(&transfers, &sources, held.as_ref()) => document,
+                document = self.wait_when_overdue(&transfers, &sources, held.as_ref()), if !waits_on_authority => document,
                 document = self.search_when_overdue(&transfers, &sources, held.as_ref()) => document,
             };
             tracing::info!(period = document.period().0, digest = %document.digest(), "serving a new document");
@@ -167,6 +169,27 @@ impl Follower {
         }
     }
 
+    /// Searches are half a period apart, and the caches that it waits on may all be silent.
+    async fn wait_when_overdue(
+        &self,
+        transfers: &Transfers,
+        sources: &Sources<Endpoint>,
+        held: Option<&Document>,
+    ) -> Document {
+        self.sleep_until_due(held).await;
+        self.wait_on(transfers, Kind::Authority, sources, held)
+            .await
+    }
+
+    /// Until it has caught up, the next document is due at once.
+    async fn sleep_until_due(&self, held: Option<&Document>) {
+        let due = self.archive.schedule().deadline(period_of(held).next());
+        // In parts, since a clock that is behind may be set right meanwhile.
+        while self.is_caught_up() && self.archive.now() < due {
+            sleep(due.since(self.archive.now()).min(self.longest_retry())).await;
+        }
+    }
+
     /// Asks other caches between the next document's cut and its deadline.
     async fn glance(
         &self,
@@ -199,11 +222,7 @@ impl Follower {
     ) -> Document {
         let schedule = self.archive.schedule();
         let step = self.step() * if held.is_some() { 1 } else { SNAPSHOT_STEPS };
-        let due = schedule.deadline(period_of(held).next());
-        // In parts, since a clock that is behind may be set right meanwhile.
-        while self.is_caught_up() && self.archive.now() < due {
-            sleep(due.since(self.archive.now()).min(self.longest_retry())).await;
-        }
+        self.sleep_until_due(held).await;
         let began_current = self.holds_current();
         // The long polls have a step to bring what is due. If nothing is, only a search hears that.
         if !began_current {

@@ -4,7 +4,7 @@
 //! grows, so an authority has about the same number of followers at any size. All are drawn afresh
 //! each period, so no cache stays among bad neighbours. Of thousands of caches, a few draw only silent
 //! ones, so from the cut on each also glances at others. If the document is overdue all the same,
-//! a search asks one source after another, and every fourth is an authority.
+//! a search asks one source after another, and every fourth is an authority. Each cache then waits on an authority too.
 
 use std::time::Duration;
 

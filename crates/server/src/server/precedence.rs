@@ -3,6 +3,8 @@
 //! A client that is kept waiting has other caches. Whatever makes the list, spreads it or checks on it has a
 //! deadline, and so goes ahead of all that is for clients, even of their refusals.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
 use http::request::Parts;
 use lanternway_net::wire;
 
@@ -32,8 +34,15 @@ pub(super) fn of_body(
     party: Party,
 ) -> (Party, Class) {
     // A busy cache that failed this test would lose its weight, and its clients would swamp the next.
-    let is_test =
-        matches!(party, Party::Fallback(..)) && request.headers.contains_key(wire::PROBER);
+    let claims_test = request.headers.contains_key(wire::PROBER);
+    let party = match party {
+        // A proxy hides who asks, so all who claim this through one share what one server may have.
+        Party::Client(address) if claims_test && is_own_host(address) => {
+            Party::Fallback(address, 1)
+        }
+        party => party,
+    };
+    let is_test = claims_test && matches!(party, Party::Fallback(..));
     let class = match item.form {
         Form::WholeFrom(Some(base)) if is_server(party) && base < item.target => Class::Follow,
         Form::DeltaFrom(_) if is_test => Class::Follow,
@@ -56,4 +65,8 @@ pub(super) fn of_body(
 
 fn is_server(party: Party) -> bool {
     matches!(party, Party::Cache(_) | Party::Fallback(..))
+}
+
+fn is_own_host(address: IpAddr) -> bool {
+    address.to_canonical() == Ipv4Addr::LOCALHOST || address == Ipv6Addr::LOCALHOST
 }

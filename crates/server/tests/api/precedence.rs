@@ -1,6 +1,6 @@
 //! What goes ahead of a herd that fills a thin link, in virtual time.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -23,6 +23,7 @@ const AUTHORITY: [u8; 4] = [127, 0, 0, 1];
 const SHARED_HOST: [u8; 4] = [127, 1, 0, 1];
 const CACHE: [u8; 4] = [127, 2, 0, 1];
 const STRANGER: [u8; 4] = [127, 3, 0, 1];
+const PROXY: Ipv6Addr = Ipv6Addr::LOCALHOST;
 const SECOND: Duration = Duration::from_secs(1);
 /// A record of a snapshot may just have left, and takes a third of a second of what handshakes leave of the link.
 const ONE_TURN: Duration = Duration::from_millis(500);
@@ -107,7 +108,7 @@ impl Port {
         });
     }
 
-    async fn ask(&self, from: [u8; 4], request: Request<Bytes>) -> Option<StatusCode> {
+    async fn ask(&self, from: impl Into<IpAddr>, request: Request<Bytes>) -> Option<StatusCode> {
         let ((near, far), peer) = (tokio::io::duplex(1 << 16), SocketAddr::from((from, 1)));
         self.0.send((Box::new(far), peer)).unwrap();
         let reply = send_on(Box::new(near), &peer.into(), request).await.ok()?;
@@ -115,7 +116,12 @@ impl Port {
         body.collect(usize::MAX).await.ok().map(|_| head.status)
     }
 
-    async fn serves_within(&self, time: Duration, from: [u8; 4], request: Request<Bytes>) -> bool {
+    async fn serves_within(
+        &self,
+        time: Duration,
+        from: impl Into<IpAddr>,
+        request: Request<Bytes>,
+    ) -> bool {
         let status = timeout(time, self.ask(from, request)).await;
         status.ok().flatten().is_some_and(|it| it.is_success())
     }
@@ -200,4 +206,36 @@ async fn eight_servers_at_one_address_have_up_to_eight_shares() {
         (5 * counts[0]..=8 * counts[0]).contains(&counts[1]),
         "{counts:?}"
     );
+}
+
+async fn passes_tests_behind_a_proxy_beside(request: fn() -> Request<Bytes>) {
+    let port = Port::idle();
+    for _ in 0..200 {
+        let port = port.clone();
+        tokio::spawn(async move {
+            loop {
+                port.ask(PROXY, request()).await;
+                sleep(SECOND / 2).await;
+            }
+        });
+    }
+    sleep(10 * SECOND).await;
+    for _ in 0..10 {
+        assert!(
+            port.serves_within(2 * SECOND, PROXY, test_download()).await,
+            "a test download failed"
+        );
+        sleep(SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_cache_behind_a_proxy_passes_its_test_downloads() {
+    passes_tests_behind_a_proxy_beside(|| get(&wire::update_path(NOW - 1))).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a test download failed")]
+async fn a_cache_behind_a_proxy_passes_its_test_downloads_though_strangers_claim_them() {
+    passes_tests_behind_a_proxy_beside(test_download).await;
 }

@@ -144,3 +144,48 @@ async fn one_range_has_half_of_the_watches_at_most() {
     assert_eq!(confirmed, 32_768);
     assert_eq!(Crowd::new(&wire, [client(2, 2)]).begin().await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_ranges_idle_watches_hold_up_no_other_ranges_calls() {
+    let wire = Wire::with_server();
+    let mut crowd = Crowd::new(&wire, (2..42).map(|range| client(range, 2)));
+    assert_eq!(crowd.begin().await, 40);
+    for first in (1..30_000).step_by(250) {
+        let ports = first..first + 250;
+        Crowd::new(&wire, ports.map(|port| client(222, port)))
+            .begin()
+            .await;
+    }
+    wire.publish.lock().unwrap().as_mut().unwrap()();
+    let mut called = Vec::new();
+    while called.len() < 1000 {
+        let heard = wire.exchange(Vec::new()).await;
+        called.extend(heard.iter().map(|(to, _)| crowd.clients.contains_key(to)));
+    }
+    assert_eq!(called[..41].iter().filter(|it| **it).count(), 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_finds_no_room_is_sent_later() {
+    let (wire, gate) = Wire::with_closed_server(Limits {
+        capacity_kb_s: 100,
+        ..Limits::default()
+    });
+    gate.open();
+    let mut crowd = Crowd::new(&wire, (2..22).map(|range| client(range, 2)));
+    crowd.begin().await;
+    crowd.listen(100).await;
+    assert_eq!(crowd.watch().await.len(), 20);
+    wire.publish.lock().unwrap().as_mut().unwrap()();
+    let (padded, mut called) = (Exchange::new(question()).request(0).to_vec(), 0);
+    for moment in 0..200 {
+        let flood = (0..if moment < 20 { 2000 } else { 0 })
+            .map(|port| (client(222, 2000 + port), padded.clone()));
+        let heard = wire.exchange(Vec::from_iter(flood)).await;
+        called += heard
+            .iter()
+            .filter(|(to, _)| crowd.clients.contains_key(to))
+            .count();
+    }
+    assert_eq!(called, 20);
+}

@@ -3,7 +3,7 @@
 //! Each watches at several servers, and goes to the first that calls. A server calls about as fast as it can
 //! serve, and in an order of its own, so the crowd divides itself among the servers by their room.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
@@ -88,23 +88,18 @@ impl<'a> Questions<'a> {
 
     async fn call_in_turn(&self) {
         let (archive, uplink) = (&self.downloads.archive, &self.downloads.uplink);
-        // A client polls each guard within a fifth of a period, and then leaves its old watch without a word.
-        let (now, fresh) = (Instant::now(), archive.schedule().length / 5);
-        let turn = |(rank, it): (&Rank, &Watcher<'_>)| (now - it.renewed > fresh, *rank);
-        let ranks = BTreeSet::from_iter(self.watchers.all().iter().map(turn));
         let mut due = Instant::now();
-        for (_, rank) in ranks {
-            let wish = |it: &Watcher<'_>| Some((it.peer, sealed::item(self.downloads, &it.ask)?));
-            let Some((peer, item)) = self.watchers.all().get(&rank).and_then(wish) else {
+        for rank in self.watchers.in_turn(archive.schedule().length) {
+            let wish = |it: &Watcher<'_>| sealed::item(self.downloads, &it.ask);
+            let Some(item) = self.watchers.all().get(&rank).and_then(wish) else {
                 continue;
             };
             let Some(body) = archive.finished(item).await else {
                 continue;
             };
-            let Some(watcher) = self.watchers.all().remove(&rank) else {
+            if !self.call_when_there_is_room(rank).await {
                 continue;
-            };
-            self.call(peer, watcher.id);
+            }
             let time = uplink.time_for(datagram_cost(
                 body.bytes.len().min(datagram::MAX_REPLY_BYTES),
             ));
@@ -115,23 +110,39 @@ impl<'a> Questions<'a> {
         }
     }
 
+    /// Refusals may have used up the share that calls come from. Returns `false` if the client leaves meanwhile.
+    async fn call_when_there_is_room(&self, rank: Rank) -> bool {
+        loop {
+            let Some((peer, id)) = self.watchers.all().get(&rank).map(|it| (it.peer, it.id)) else {
+                return false;
+            };
+            if self.call(peer, id) {
+                self.watchers.forget(peer);
+                return true;
+            }
+            sleep(BURST).await;
+        }
+    }
+
     /// One whose list has come meanwhile is called out of turn.
     fn confirm_or_call(&self, mut watcher: Watcher<'a>) {
         let Watcher { peer, id, .. } = watcher;
-        if sealed::item(self.downloads, &watcher.ask).is_some() {
-            return self.call(peer, id);
+        if sealed::item(self.downloads, &watcher.ask).is_some() && self.call(peer, id) {
+            return;
         }
         watcher.renewed = Instant::now();
         self.watchers.all().insert(rank(peer), watcher);
         self.advise(peer, Unqueued::Knock, &datagram::placed(id, Duration::ZERO));
     }
 
-    fn call(&self, peer: Peer, id: Id) {
-        self.advise(
-            peer,
-            Unqueued::Refusal,
-            &datagram::call(id, self.pulls.token(peer)),
-        );
+    /// Returns whether there was room for the call.
+    fn call(&self, peer: Peer, id: Id) -> bool {
+        let call = datagram::call(id, self.pulls.token(peer));
+        let has_room = (self.downloads.uplink).charge(Unqueued::Refusal, datagram_cost(call.len()));
+        if has_room {
+            self.port.send(peer, &call);
+        }
+        has_room
     }
 }
 
@@ -143,6 +154,23 @@ impl<'a> Watchers<'a> {
 
     pub(super) fn forget(&self, peer: Peer) {
         self.all().remove(&rank(peer));
+    }
+
+    /// The order of calls. Wide ranges take turns, or one with many idle watches would hold up all the others.
+    fn in_turn(&self, period: Duration) -> Vec<Rank> {
+        // A client polls each guard within a fifth of a period, and then leaves its old watch without a word.
+        let (now, fresh) = (Instant::now(), period / 5);
+        let (mut turns, mut order) = (HashMap::new(), BTreeSet::new());
+        for (rank, watcher) in self.all().iter() {
+            let (is_stale, range) = (
+                now - watcher.renewed > fresh,
+                watcher.peer.party().ranges().last(),
+            );
+            let turn: &mut usize = turns.entry((is_stale, range)).or_default();
+            *turn += 1;
+            order.insert((is_stale, *turn, *rank));
+        }
+        order.into_iter().map(|(.., rank)| rank).collect()
     }
 
     fn all(&self) -> MutexGuard<'_, BTreeMap<Rank, Watcher<'a>>> {
