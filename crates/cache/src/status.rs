@@ -215,7 +215,10 @@ impl Status {
             ("Reach", reach),
             ("Load", vec![self.checkup.served()]),
         ];
-        if self.archive.has_write_failed() {
+        if self.archive.has_stalled() {
+            let text = "the disk of its `data_dir` has stalled, so it serves its newest two documents from memory";
+            topics.push(("Disk", vec![Finding::bad(text)]));
+        } else if self.archive.has_write_failed() {
             let text = "it can't store documents, so clients that are behind get whole snapshots; its log has the cause";
             topics.push(("Disk", vec![Finding::bad(text)]));
         }

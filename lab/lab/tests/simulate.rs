@@ -468,3 +468,22 @@ fn one_lost_fragment_costs_a_distant_client_one_round_trip() {
         "{p95}"
     );
 }
+
+/// The caches have about five sixths of the processor time that these clients need.
+#[test]
+#[should_panic(expected = "service collapsed")]
+fn caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd() {
+    let scenario = "../../scenarios/herd/lasting-overload.toml";
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"));
+    command.args([
+        "simulate",
+        "--json",
+        "--seed",
+        "1",
+        "--set",
+        "caches.cpu=0.06",
+    ]);
+    let report = serde_json::from_slice(&command.arg(scenario).output().unwrap().stdout);
+    let gave_up = warm(&report.unwrap(), 0, "unfinished");
+    assert!(gave_up < 22_500.0, "service collapsed: {gave_up} gave up");
+}

@@ -3,7 +3,6 @@
 //! An authority may have the only copy, so it stores and then serves. A follower's copy can be fetched
 //! again, so it serves at once, and goes on without a disk that stalls.
 
-use std::path::Path;
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -54,9 +53,9 @@ impl Archive {
         written.map(|()| true)
     }
 
-    /// Its folder, while a write there has lasted over five seconds.
-    pub fn stalled_folder(&self) -> Option<&Path> {
-        (self.shared.writer.has_stalled()).then_some(&self.shared.disk.folder)
+    /// Whether a follower's write has been under way for over five seconds.
+    pub fn has_stalled(&self) -> bool {
+        self.shared.writer.behind() >= Some(STALL)
     }
 
     /// Adds a document that another server has, and returns whether it is new and served. Blocks, but not for long.
@@ -68,13 +67,14 @@ impl Archive {
                 self.publish(document, false);
                 writer.run(PATIENCE, move || archive.write_what_is_unwritten());
                 self.renew_replies();
-                if let Some(folder) = self.stalled_folder().map(Path::display) {
+                if self.has_stalled() {
+                    let folder = self.shared.disk.folder.display();
                     tracing::error!("can't store a document: the disk of {folder} has stalled");
                 }
                 true
             }
             // Each would wait in memory for as long as a stall lasts.
-            Some(Place::Disk) if !writer.has_stalled() => {
+            Some(Place::Disk) if !self.has_stalled() => {
                 let insert = move || archive.insert(document).inspect_err(log_failure);
                 matches!(writer.run(STALL, insert), Some(Ok(true)))
             }

@@ -59,10 +59,6 @@ impl Writer {
     pub(super) fn behind(&self) -> Option<Duration> {
         self.unfinished.times().front().map(Instant::elapsed)
     }
-
-    pub(super) fn has_stalled(&self) -> bool {
-        self.behind() >= Some(STALL)
-    }
 }
 
 impl Unfinished {

@@ -440,7 +440,9 @@ where
         metrics.reply_bytes.set(archive.reply_bytes() as i64);
         metrics.documents.set(archive.periods().len() as i64);
         metrics.newest_period.set(newest.0 as i64);
-        metrics.write_failed.set(archive.has_write_failed().into());
+        metrics
+            .write_failed
+            .set((archive.has_write_failed() || archive.has_stalled()).into());
         // Not by the newest, which may be of the future.
         let in_use = archive.in_use(current).unwrap_or_default();
         let due = archive.signed_ahead().map_or(current, |it| it.previous());

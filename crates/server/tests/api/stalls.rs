@@ -54,12 +54,12 @@ async fn a_cache_follows_and_serves_through_a_stall_and_then_stores_what_it_miss
     assert_rebuilds(&delta, Some(&documents[3]), &documents[4]);
     let text = fetch(cache.address, "/v1/document").await;
     assert_eq!(text.status(), StatusCode::OK);
-    let is_named = async || cache.archive.stalled_folder() == Some(cache.folder.path());
+    let is_named = async || cache.archive.has_stalled();
     eventually("the disk is named", is_named).await;
 
     drop(stall);
     eventually("all is stored", async || {
-        cache.archive.stalled_folder().is_none() && (1..=5).all(|it| file_of(&cache, it).exists())
+        !cache.archive.has_stalled() && (1..=5).all(|it| file_of(&cache, it).exists())
     })
     .await;
 }
