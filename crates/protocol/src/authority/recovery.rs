@@ -33,6 +33,18 @@ impl Authority {
                 .is_some_and(|at| cx.now.monotonic <= at + patience)
     }
 
+    /// When this run began, by the clock as it is now.
+    fn started_at(&self) -> Timestamp {
+        self.cx.now.wall - (self.cx.now.monotonic - self.started)
+    }
+
+    /// Whether a fallback may have a document that it hasn't shown. Before the second round, no document can list
+    /// anything that the first wouldn't.
+    pub(super) fn awaits_fallbacks(&self) -> bool {
+        let first_round = self.cx.network().schedule().round_at(self.started_at());
+        !self.fallbacks_checked && first_round > Period(1)
+    }
+
     pub(super) fn recover(&mut self) {
         // A new member catches up only once it is seated. Until then the old committee goes on
         // stamping uploads, and it would miss those.
@@ -53,10 +65,11 @@ impl Authority {
         self.hear_witnesses();
         (self.memory).redate_loss(&self.cx, &mut self.effects, || self.clocks.latest(&self.cx));
         let is_joining = self.seating.learned().committee().epoch() < seated;
+        let awaits_fallbacks = self.awaits_fallbacks();
         let (cx, effects) = (&self.cx, &mut self.effects);
         // No document is newer than the open round's.
         let has_newest = cx.newest_period() >= cx.network().schedule().round_at(cx.now.wall);
-        let may_lack_document = !has_newest && !self.fallbacks_checked;
+        let may_lack_document = !has_newest && awaits_fallbacks;
         let has_caught_up = |catch_up: &mut CatchUp| {
             let knowledge = (&self.held, &self.witness);
             catch_up.tick(
@@ -166,7 +179,7 @@ impl Authority {
         require(tenure.is_good(cx), Offence::Tenure(cx.identity))?;
         // A host that started later is the operator's choice. If we took the seat back, the two would
         // take turns for ever.
-        if self.phase.ready().is_ok() && tenure.number.since() > self.started {
+        if self.phase.ready().is_ok() && tenure.number.since() > self.started_at() {
             self.give_way(tenure);
         } else if (self.memory.number()).is_some_and(|own| own.has_origin_of(tenure.number)) {
             self.take_seat(Some(tenure.number), Loss::OtherBoot);

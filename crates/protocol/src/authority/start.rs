@@ -93,7 +93,7 @@ impl Authority {
             tenure: None,
             registrars: BTreeMap::new(),
             witness: Witness::restore(&stored)?,
-            started: now.wall,
+            started: now.monotonic,
             heard: None,
             fallbacks_checked: false,
             doubted: None,

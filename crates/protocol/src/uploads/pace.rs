@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::Period;
 
 use super::share::until_cut;
 use crate::context::Context;
@@ -43,8 +43,9 @@ pub(crate) struct Pacer {
     window_bytes: usize,
     /// What new batches have taken since that was reported.
     spent_bytes: usize,
-    /// A round, and until when it has the links to itself unless it ends sooner.
-    yielded: (Period, Timestamp),
+    /// A round, and until when it has the links to itself unless it ends sooner. The time is monotonic, since the
+    /// time of day may be corrected.
+    yielded: (Period, Duration),
 }
 
 impl Default for Pacer {
@@ -60,16 +61,18 @@ impl Default for Pacer {
 impl Pacer {
     pub fn handle_room(&mut self, cx: &Context, room_bytes: usize) {
         let (schedule, now) = (cx.network().schedule(), cx.now.wall);
+        if self.yielded.1 <= cx.now.monotonic {
+            self.yielded = Default::default();
+        }
         if !cx.link_wait.is_zero() {
             // The links will empty before the cut and between the round's steps, which is no reason to fill them.
             let round = schedule.round_at(now + (2 * cx.batch_delay()).min(schedule.length / 6));
             let until = now.max(schedule.cut(round)) + cx.timing.view;
-            self.yielded = self
-                .yielded
-                .max((round, until.min(schedule.deadline(round))));
+            let left = until.min(schedule.deadline(round)).since(now);
+            self.yielded = self.yielded.max((round, cx.after(left)));
         }
         let (round, until) = self.yielded;
-        let yields = cx.newest_period() < round && now < until;
+        let yields = cx.newest_period() < round && cx.now.monotonic < until;
         (self.window_bytes, self.spent_bytes) = (if yields { 0 } else { room_bytes }, 0);
     }
 

@@ -6,15 +6,15 @@ use lanternway_protocol::{Action, Input, Lane, Message, Pace, UploadError, messa
 
 use crate::{rig::*, senders::unanswered};
 
-const CALM: Duration = Duration::ZERO;
-const FULL: Duration = Duration::from_secs(1);
+pub const CALM: Duration = Duration::ZERO;
+pub const FULL: Duration = Duration::from_secs(1);
 
-fn report(rig: &mut Rig, room_bytes: usize, wait: Duration) {
+pub fn report(rig: &mut Rig, room_bytes: usize, wait: Duration) {
     rig.give(Input::Pace(Pace { room_bytes, wait })).unwrap();
 }
 
 /// Reports the same again and again, as a driver does.
-fn keep_reporting(rig: &mut Rig, room_bytes: usize, wait: Duration, time: Duration) {
+pub fn keep_reporting(rig: &mut Rig, room_bytes: usize, wait: Duration, time: Duration) {
     let end = rig.time() + time;
     while rig.time() < end {
         report(rig, room_bytes, wait);
@@ -22,11 +22,11 @@ fn keep_reporting(rig: &mut Rig, room_bytes: usize, wait: Duration, time: Durati
     }
 }
 
-fn post(rig: &mut Rig, relays: Range<u32>) -> Vec<u64> {
+pub fn post(rig: &mut Rig, relays: Range<u32>) -> Vec<u64> {
     rig.post(&Vec::from_iter(relays.map(|it| rig.revision(it, 2))))
 }
 
-fn passed_on(rig: &Rig) -> usize {
+pub fn passed_on(rig: &Rig) -> usize {
     let all = rig.batches().into_iter().flat_map(|it| it.descriptors);
     std::collections::BTreeSet::from_iter(all).len()
 }

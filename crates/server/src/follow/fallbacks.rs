@@ -1,5 +1,6 @@
 //! An authority asks the fallback caches at its start, in case every peer has lost its disk too.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use futures_util::FutureExt as _;
 use lanternway_format::{Document, Network, Period};
 use lanternway_net::Endpoint;
+use tokio::time::Instant;
 
 use super::search::Search;
 use super::{Follower, Patience, period_of};
@@ -17,7 +19,7 @@ use crate::{Archive, Gate};
 pub enum FallbackNews {
     /// It is newer than the archive's.
     Document(Document),
-    /// There is none newer than the archive's: every fallback has said so, or the network is new or is publishing.
+    /// There is none newer than the archive's: every fallback has said so, or the network is publishing.
     Nothing,
 }
 
@@ -26,21 +28,29 @@ pub enum FallbackNews {
 /// Silence and "busy" don't mean "I have nothing". So it goes on until it has a document and every
 /// fallback has answered, or the archive has a document that was made after the start.
 pub async fn ask_fallbacks(network: Arc<Network>, archive: Archive, tell: impl Fn(FallbackNews)) {
-    let first_round = network.schedule().round_at(archive.now());
+    let (schedule, started) = (*network.schedule(), Instant::now());
+    // The clock may be corrected, so it is read anew each time. A document that is ahead of it shows only that it is slow.
+    let against_start = |period: Period| {
+        let now = archive.now();
+        let first_round = schedule.round_at(now - started.elapsed());
+        (period <= schedule.round_at(now).next()).then(|| period.cmp(&first_round))
+    };
     let follower = Follower::new(network, archive.clone(), Gate::default(), None);
     let mut unheard = BTreeSet::from_iter(follower.fallbacks());
-    // Before the second round, no document can list anything that the first wouldn't.
-    if first_round <= Period(1) || unheard.is_empty() {
+    if unheard.is_empty() {
         tell(FallbackNews::Nothing);
     }
     let (mut newest, mut found) = (archive.subscribe(), None::<Document>);
-    while *newest.borrow_and_update() <= Some(first_round) {
+    while newest.borrow_and_update().and_then(against_start) != Some(Ordering::Greater) {
         let stored = follower.learn_newest();
         let newer = (found.clone()).filter(|it| it.period() > period_of(stored.as_ref()));
         // Any document lets an authority vote. So one that has none isn't given an old one while
         // a fallback that may have a newer is silent.
-        let may_be_used =
-            |it: &&Document| stored.is_some() || unheard.is_empty() || it.period() >= first_round;
+        let may_be_used = |it: &&Document| {
+            stored.is_some()
+                || unheard.is_empty()
+                || against_start(it.period()) >= Some(Ordering::Equal)
+        };
         if let Some(document) = newer.as_ref().filter(may_be_used) {
             tell(FallbackNews::Document(document.clone()));
         }

@@ -149,11 +149,16 @@ async fn a_fallback_that_cannot_read_its_newest_list_does_not_say_that_it_has_no
 }
 
 #[tokio::test]
-async fn a_new_network_waits_for_no_fallback() {
+async fn a_clock_before_genesis_speaks_for_no_silent_fallback() {
     let test = TestNetwork::with(Clock::system().now() + HOUR / 2, HOUR, |file| {
         file.fallbacks = vec![format!("http://{}", free_address())];
     });
-    assert_eq!(Told::start(&test).next().await, None);
+    let mut told = Told::start(&test);
+    told.assert_nothing_for(PERIOD / 4).await;
+    // Nor does an old list pass for one that was made after the start.
+    let old = chain(&test, [17], relays(10)).remove(0);
+    told.1.archive.insert(old).unwrap();
+    told.assert_nothing_for(PERIOD / 4).await;
 }
 
 #[tokio::test]
