@@ -13,7 +13,7 @@ use lanternway_announce::{
     AddressError, Addresses, Agent, Description, Event, describe, probe::Responder,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
-use lanternway_files::keyring::{Keyring, create_private_dir};
+use lanternway_files::{create_private_dir, keyring::Keyring};
 use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint, wire};

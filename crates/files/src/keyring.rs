@@ -5,7 +5,6 @@
 
 use std::{
     fs,
-    os::unix::fs::DirBuilderExt as _,
     path::{Path, PathBuf},
 };
 
@@ -80,14 +79,14 @@ impl Keyring {
 
     /// The X25519 secret that clients' requests are sealed to. It is made if there is none.
     pub fn sealing_secret(&self) -> Result<[u8; 32], FileError> {
-        create_private_dir(&self.dir)?;
+        crate::create_private_dir(&self.dir)?;
         Ok(config::read_or_create_key(&self.dir.join(SEALING_KEY_FILE))?.expose_seed())
     }
 
     /// The key that signs the log's checkpoints. It outlasts signing keys, as witnesses are given it by hand. It is made
     /// if there is none.
     pub fn checkpoint_key(&self) -> Result<SecretKey, FileError> {
-        create_private_dir(&self.dir)?;
+        crate::create_private_dir(&self.dir)?;
         config::read_or_create_key(&self.dir.join("checkpoint.key"))
     }
 
@@ -128,7 +127,7 @@ impl Keyring {
             secret: hex::encode(signer.key.expose_seed()),
             certificate: signer.certificate,
         };
-        create_private_dir(&self.dir)?;
+        crate::create_private_dir(&self.dir)?;
         let path = self
             .dir
             .join(format!("signing-{}.key", signer.certificate.serial));
@@ -241,15 +240,6 @@ fn number(path: &Path, prefix: &str, suffix: &str) -> Option<u32> {
         .strip_suffix(suffix)?
         .parse()
         .ok()
-}
-
-/// Makes a folder, and any above it that are missing, that only its owner can enter.
-pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
-    let created = fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(dir);
-    created.map_err(|error| FileError::new(dir, error))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,8 @@
 pub mod checked;
 pub mod config;
 mod draft;
+#[cfg(unix)]
+mod folder;
 #[cfg(feature = "operator")]
 pub mod founding;
 pub mod fs;
@@ -25,5 +27,7 @@ mod takeover;
 
 pub use config::read_network;
 pub use draft::Draft;
+#[cfg(unix)]
+pub use folder::{create_dir, create_private_dir};
 pub use lock::Lock;
 pub use takeover::take_over;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use curve25519_dalek::MontgomeryPoint;
 use lanternway_announce::Acknowledgement;
 use lanternway_files::config::{self, FileError};
-use lanternway_files::keyring::create_private_dir;
+use lanternway_files::create_private_dir;
 use lanternway_files::{Draft, checked, take_over};
 use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
 
@@ -65,7 +65,7 @@ impl Folder {
     /// aside, since the authorities know the revision too.
     pub fn last(&self, network: &Network, key: PublicKey) -> Result<Option<Descriptor>, FileError> {
         let path = self.dir.join(evidence::DESCRIPTOR);
-        if !path.exists() {
+        if !(path.try_exists()).map_err(|error| FileError::new(&path, error))? {
             return Ok(None);
         }
         let bytes = config::read_bytes(&path, 16 * MAX_DESCRIPTOR_BYTES as u64)?;

@@ -115,7 +115,7 @@ impl Prover {
         for (period, proof) in proofs.iter().rev() {
             let path = self.dir.join(period.to_string());
             if !config::read_bytes(&path, MAX_PROOF_BYTES).is_ok_and(|it| *it == **proof) {
-                fs::create_dir_all(&self.dir).map_err(in_folder)?;
+                lanternway_files::create_dir(&self.dir).map_err(in_folder)?;
                 config::write_atomically(&path, proof)?;
             }
         }

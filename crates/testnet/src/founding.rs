@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lanternway_files::config::{self, FileError};
+use lanternway_files::create_private_dir;
 use lanternway_files::founding::usual_thresholds;
-use lanternway_files::keyring::{CACHE_IDENTITY_FILE, Keyring, check_format, create_private_dir};
+use lanternway_files::keyring::{CACHE_IDENTITY_FILE, Keyring, check_format};
 use lanternway_format::{
     KEY_PROOFS_RELEASE, KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
     admission::params::KEY_PROOFS,

@@ -38,7 +38,7 @@ pub fn check(folder: &Path, network: &Network) -> Result<(), FileError> {
 /// Makes the folder if need be. It is the caller's to write until the file is dropped.
 pub fn claim(folder: &Path, network: &Network) -> Result<File, FileError> {
     let failed = |error| FileError::new(folder, error);
-    fs::create_dir_all(folder.join(SHELVES)).map_err(failed)?;
+    lanternway_files::create_dir(&folder.join(SHELVES)).map_err(failed)?;
     let lock = File::create(folder.join(LOCK)).map_err(failed)?;
     let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
     take_over(|| lock.try_lock(), is_taken).map_err(|error| match error {

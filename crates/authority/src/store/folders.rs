@@ -2,9 +2,9 @@
 
 use std::{
     ffi::OsStr,
-    fs::{self, DirBuilder, File, TryLockError},
+    fs::{self, File, TryLockError},
     io,
-    os::unix::fs::{DirBuilderExt as _, MetadataExt as _},
+    os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
 };
 
@@ -31,11 +31,7 @@ fn runtime_parent(list: &OsStr) -> PathBuf {
 /// Creates the folder if need be, and locks it for as long as the returned file is open.
 pub fn claim(folder: &Path) -> Result<File, FileError> {
     let named = |error: io::Error| FileError::new(folder, error);
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(folder)
-        .map_err(named)?;
+    lanternway_files::create_private_dir(folder)?;
     let lock = File::open(folder).map_err(named)?;
     match take_over(
         || lock.try_lock(),

@@ -3,7 +3,7 @@
 //! Releases up to 0.4 look for no version, and set aside a database that they can't read. So the files keep the
 //! layout that those know, and two things stop them. Each has a name that their error prints.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use lanternway_files::{config::FileError, pledges::FENCE};
 use lanternway_format::binary;
@@ -21,7 +21,7 @@ pub const VERSION_KEY: &str = "entered-by-release-0.5-or-later";
 /// Stops an older release before it has changed a record.
 pub fn raise_fence(keys: &Path) -> Result<(), FileError> {
     let path = keys.join(FENCE);
-    fs::create_dir_all(&path).map_err(|error| FileError::new(&path, error))?;
+    lanternway_files::create_dir(&path).map_err(|error| FileError::new(&path, error))?;
     folders::sync(keys)
 }
 

@@ -479,7 +479,8 @@ impl<'a> Source<'a> {
         let Some(folder) = self.save else {
             return Ok(());
         };
-        fs::create_dir_all(folder).map_err(|error| config::FileError::new(folder, error))?;
+        lanternway_files::create_dir(folder)
+            .map_err(|error| config::FileError::new(folder, error))?;
         config::write_atomically(&file_in(folder, period, kind), bytes)
     }
 }

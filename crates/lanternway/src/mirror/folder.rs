@@ -202,7 +202,7 @@ fn create_folder(path: &Path) -> io::Result<()> {
         return Ok(());
     };
     create_folder(parent)?;
-    fs::create_dir_all(&path)?;
+    lanternway_files::create_dir(&path)?;
     give_to_parents_owner(&path);
     File::open(parent)?.sync_all()
 }

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use lanternway_files::keyring::{
-    CACHE_IDENTITY_FILE, CertificateFile, Keyring, create_private_dir,
-};
+use lanternway_files::create_private_dir;
+use lanternway_files::keyring::{CACHE_IDENTITY_FILE, CertificateFile, Keyring};
 use lanternway_files::{config, founding};
 use lanternway_format::{
     Committee, KeyCertificate, Member, PublicKey, SecretKey, Signer, Timestamp, Word,

@@ -46,7 +46,7 @@ impl Folder {
                 (temporary.path().to_owned(), Some(temporary))
             }
         };
-        let lock = fs::create_dir_all(&path).and_then(|()| File::open(&path));
+        let lock = lanternway_files::create_dir(&path).and_then(|()| File::open(&path));
         let lock = lock.map_err(|error| FileError::new(&path, error))?;
         lock.try_lock()
             .map_err(|_| FileError::new(&path, "another `lanternway up` is running in it"))?;

@@ -442,3 +442,22 @@ fn a_misspelt_name_among_the_sealing_keys_is_named() {
         assert_eq!(unmatched, &serde_json::json!([]));
     }
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn each_new_key_folder_is_synced_in_its_parent() {
+    let dir = tempdir().unwrap();
+    let traced = std::process::Command::new("strace")
+        .args(["-fy", "--trace=fsync", env!("CARGO_BIN_EXE_lanternway")])
+        .args(init("a").split_whitespace())
+        .current_dir(&dir)
+        .output();
+    let calls = String::from_utf8(traced.unwrap().stderr).unwrap();
+    let top = dir.path().canonicalize().unwrap();
+    for parent in [top.join("a"), top] {
+        assert!(
+            calls.contains(&format!("<{}>", parent.display())),
+            "{calls}"
+        );
+    }
+}

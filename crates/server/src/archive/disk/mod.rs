@@ -43,7 +43,7 @@ impl Disk {
             last_base: Mutex::default(),
         };
         let failed = |error| FileError::new(folder, error);
-        fs::create_dir_all(folder).map_err(failed)?;
+        lanternway_files::create_dir(folder).map_err(failed)?;
         Draft::remove_all(folder);
         let mut index = Index::default();
         for path in disk.list().map_err(failed)? {

@@ -1,0 +1,38 @@
+//! Making folders. A synced file is still lost in a power cut if its folder's own name wasn't synced.
+
+use std::{
+    fs::{DirBuilder, File},
+    io,
+    os::unix::fs::DirBuilderExt as _,
+    path::Path,
+};
+
+use crate::config::FileError;
+
+/// Durably makes a folder, and any above it that are missing.
+pub fn create_dir(dir: &Path) -> io::Result<()> {
+    create(dir, 0o777)
+}
+
+/// As [`create_dir`], for folders that only their owner can enter.
+pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
+    create(dir, 0o700).map_err(|error| FileError::new(dir, error))
+}
+
+fn create(dir: &Path, mode: u32) -> io::Result<()> {
+    let is_missing = |it: &&Path| !it.as_os_str().is_empty() && !it.is_dir();
+    for each in Vec::from_iter(dir.ancestors().take_while(is_missing))
+        .iter()
+        .rev()
+    {
+        // Another process may make it first, which only a recursive builder lets pass.
+        DirBuilder::new().recursive(true).mode(mode).create(each)?;
+        match File::open(each.join("..")) {
+            // A folder that may be written and not read can't be opened. Syncing the new one commits its making too.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => File::open(each)?,
+            parent => parent?,
+        }
+        .sync_all()?;
+    }
+    Ok(())
+}
