@@ -286,7 +286,7 @@ pub fn cache_key(cache: &Node) -> Result<SecretKey, FileError> {
 fn seed_keys(dir: &Path, run: &Run, seed: u64) -> Result<(), FileError> {
     for index in 0..run.caches {
         let keys = dir.join(Role::Cache(index).name()).join("keys");
-        lanternway_files::keyring::create_private_dir(&keys)?;
+        lanternway_files::create_private_dir(&keys)?;
         for name in ["identity.key", "sealing.key"] {
             let key = SecretKey::from_seed(Digest::of_value(&(seed, index, name)).0);
             config::create_key(&keys.join(name), &key)?;
