@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
@@ -211,11 +212,15 @@ impl Table {
             is_draining: AtomicBool::new(false),
             pool: AtomicU8::new(0),
         });
-        let mut connection = Box::pin(serve(waiting.clone()));
-        let context = &mut Context::from_waker(Waker::noop());
-        if connection.as_mut().poll(context).is_ready() {
+        // It has no task yet, which would keep its panic from ending the listener.
+        let first_try = catch_unwind(AssertUnwindSafe(|| {
+            let mut connection = Box::pin(serve(waiting.clone()));
+            let context = &mut Context::from_waker(Waker::noop());
+            (connection.as_mut().poll(context).is_pending()).then_some(connection)
+        }));
+        let Ok(Some(connection)) = first_try else {
             return;
-        }
+        };
         waiting.is_first_try.store(false, Relaxed);
         self.accepted += 1;
         let age = self.accepted;

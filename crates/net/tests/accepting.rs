@@ -130,3 +130,9 @@ async fn without_ipv6_the_wildcard_means_every_ipv4_address() {
     let error = accept::listen_address("[::1]:9030").await.unwrap_err();
     assert_eq!(error.to_string(), "this machine has no IPv6");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_handler_that_panics_at_once_ends_only_its_connection() {
+    let mark = |number, _: &PeerWait| assert_ne!(number, 1);
+    assert_eq!(survivors(&["127.0.0.1"; 3], mark, SECOND).await, [0, 2]);
+}
