@@ -14,7 +14,7 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
     create(dir, 0o777)
 }
 
-/// As [`create_dir`], for folders that only their owner can enter.
+/// As [`create_dir`], for a folder that only its owner can enter. Those above it may hold other users' folders too.
 pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
     create(dir, 0o700).map_err(|error| FileError::new(dir, error))
 }
@@ -25,6 +25,7 @@ fn create(dir: &Path, mode: u32) -> io::Result<()> {
         .iter()
         .rev()
     {
+        let mode = if *each == dir { mode } else { 0o777 };
         // Another process may make it first, which only a recursive builder lets pass.
         DirBuilder::new().recursive(true).mode(mode).create(each)?;
         match File::open(each.join("..")) {

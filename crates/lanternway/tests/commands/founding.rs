@@ -461,3 +461,23 @@ fn each_new_key_folder_is_synced_in_its_parent() {
         );
     }
 }
+
+#[test]
+fn only_the_key_folder_itself_is_closed_to_other_users() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), "keys fallback --keys services/keys");
+    fs::create_dir(dir.path().join("usual")).unwrap();
+    let mode = |name| {
+        dir.path()
+            .join(name)
+            .metadata()
+            .unwrap()
+            .permissions()
+            .mode()
+            & 0o777
+    };
+    assert_eq!(
+        ["services", "services/keys"].map(mode),
+        [mode("usual"), 0o700]
+    );
+}
