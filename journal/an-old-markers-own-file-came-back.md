@@ -19,6 +19,7 @@ I first thought of going by the change time, which a new link moves. But so does
 ## Test
 
 `a_hard_link_brings_back_no_old_value`, and the end of `no_old_value_stays_in_a_marker_of_another_owner_that_cannot_be_removed`.
+Five tests then failed, since their rigs played a snapshot or a power cut with hard links. The rigs now undo the spoiling too, and assert what they did.
 
 ## Cost
 

@@ -31,6 +31,8 @@ class Snapshot:
         for path, content in self._contents.items():
             if path.read_bytes() != content:
                 path.write_bytes(content)
+            if "user.lanternway.spent" in os.listxattr(path):
+                os.removexattr(path, "user.lanternway.spent")
         shutil.rmtree(f"{self._folder}/run")
 
 

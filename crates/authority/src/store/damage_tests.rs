@@ -126,7 +126,7 @@ fn flip_and_open(name: &str, damaged: StoragePlace, is_killed: bool) {
         }
         files
             .iter()
-            .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+            .for_each(|(path, bytes)| marker::unspend(path, bytes));
         flip(path, bit);
         let what = format!("bit {bit} of {name}");
         let (mut store, found) = folders

@@ -272,7 +272,9 @@ impl Folders {
         let marker = self.config.keys.join(MARKER_KEY);
         let before = marker.with_extension("before");
         fs::hard_link(&marker, &before).unwrap();
+        let content = fs::read(&marker).unwrap();
         store.apply(&[]).unwrap();
+        marker::unspend(&before, &content);
         fs::rename(before, marker).unwrap();
     }
 

@@ -65,7 +65,8 @@ fn a_start_that_only_a_slow_clock_put_before_genesis_waits_for_the_fallbacks() {
 fn a_new_network_waits_for_no_fallback() {
     let mut rig = Rig::stopped(1, |_| {});
     rig.newest = None;
-    rig.set_all_clocks(-(PERIOD.as_millis() as i64));
+    // By these clocks, the next cut is genesis.
+    rig.set_all_clocks(-(rig.next_cut().since(GENESIS).as_millis() as i64));
     rig.restart();
     rig.wait_for_cut();
     assert_eq!(rig.own_vote().unwrap().parent, None);
