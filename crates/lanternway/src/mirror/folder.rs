@@ -204,7 +204,7 @@ fn create_folder(path: &Path) -> io::Result<()> {
     create_folder(parent)?;
     lanternway_files::create_dir(&path)?;
     give_to_parents_owner(&path);
-    File::open(parent)?.sync_all()
+    Ok(())
 }
 
 /// The service must be able to remove what root has made in its folder. Anyone else keeps what they made.
