@@ -181,7 +181,13 @@ impl World<'_> {
             .max()
             .unwrap_or_default();
         let needed = self.facts.trust.committee().quorum() - 1;
-        Pace::of(peers.iter().map(of_link).collect(), needed, proven_wait)
+        let liars = self.facts.trust.committee().liars();
+        Pace::of(
+            peers.iter().map(of_link).collect(),
+            needed,
+            liars,
+            proven_wait,
+        )
     }
 
     pub fn take_acknowledgement(&mut self, channel @ (from, to, _): Channel) {

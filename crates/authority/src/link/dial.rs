@@ -45,6 +45,9 @@ use crate::inbox::Source;
 /// How long data may go unacknowledged before other connections are tried.
 const PATIENCE: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 
+/// How much longer on a thin link. That drops packets whenever it is full, and this lets TCP repeat one three times.
+const THIN_PATIENCE: Duration = Duration::from_secs(7);
+
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Most attempts to connect are given up early, to bound the open sockets. A few wait for a
@@ -164,6 +167,9 @@ impl Dialler<'_> {
                         patience
                     };
                 sleep_until(due).await;
+                if self.shared.stays_thin(self.channel.peer) {
+                    sleep_until(due + THIN_PATIENCE).await;
+                }
                 // On full links a silence is most likely a queue, which handshakes would make longer.
                 while Instant::now() < due + self.shared.proven_wait() {
                     sleep(DIAL_INTERVAL).await;

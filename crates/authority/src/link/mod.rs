@@ -166,7 +166,8 @@ impl Links {
         };
         let links = self.peers_where(|_| true).into_iter().filter_map(of_link);
         let needed = self.roster.borrow().trust.committee().quorum() - 1;
-        Pace::of(links.collect(), needed, self.shared.proven_wait())
+        let liars = self.roster.borrow().trust.committee().liars();
+        Pace::of(links.collect(), needed, liars, self.shared.proven_wait())
     }
 
     /// What has been sent to the present peers on one lane.

@@ -98,6 +98,12 @@ impl Shared {
         channels.any(|it| it.outbox().is_thin(self.now()))
     }
 
+    /// Whether any has found it so more than once.
+    pub fn stays_thin(&self, peer: PublicKey) -> bool {
+        let mut channels = LANES.into_iter().filter_map(|it| self.channel(peer, it));
+        channels.any(|it| it.outbox().stays_thin(self.now()))
+    }
+
     /// What this peer has yet to read of the round's messages.
     pub fn urgent_bytes(&self, peer: PublicKey) -> usize {
         (self.channel(peer, Lane::Round)).map_or(0, |it| it.outbox().backlog_bytes())

@@ -41,6 +41,10 @@ pub struct Gauge {
     window_bytes: usize,
     /// Until when it counts as thin. While it keeps to its window, it shows its limit only now and then.
     thin_until: Duration,
+    /// Since when it has counted as thin.
+    thin_since: Duration,
+    /// Whether data that was sent since then has queued too. An outage or a pause delays only what was on its way.
+    has_queued_again: bool,
 }
 
 struct Sample {
@@ -75,12 +79,24 @@ impl Gauge {
         if self.window_bytes >= THIN_WINDOW_BYTES {
             self.thin_until = Duration::ZERO;
         } else if took > allowed {
+            if !self.is_thin(at) {
+                (self.thin_since, self.has_queued_again) = (at, false);
+            }
+            self.has_queued_again |= at >= self.thin_since + took;
             self.thin_until = at + ROUND_TRIP_SPAN;
         }
     }
 
     pub fn is_thin(&self, now: Duration) -> bool {
         now < self.thin_until
+    }
+
+    pub fn stays_thin(&self, now: Duration) -> bool {
+        self.is_thin(now) && self.has_queued_again
+    }
+
+    pub fn is_alive(&self, now: Duration) -> bool {
+        (self.samples.front()).is_some_and(|it| now.saturating_sub(it.at) <= WAIT_MEMORY)
     }
 
     pub fn window_bytes(&self) -> usize {

@@ -7,7 +7,7 @@ mod outbox;
 
 use std::time::Duration;
 
-use crate::Pace;
+use crate::{Pace, Slowest};
 pub use outbox::Outbox;
 
 /// A message's length comes before it.
@@ -25,8 +25,10 @@ pub const ACKNOWLEDGEMENT_BYTES: u64 = 256 << 10;
 impl Pace {
     /// What the `needed` best of these links can take. The others must not hold a quorum up.
     ///
+    /// Any peer can make its link look slow, so the slowest are overlooked, one for each of the `liars`.
+    ///
     /// On no lane has data queued for longer than `proven_wait` and then arrived.
-    pub fn of(mut links: Vec<Self>, needed: usize, proven_wait: Duration) -> Self {
+    pub fn of(mut links: Vec<Self>, needed: usize, liars: usize, proven_wait: Duration) -> Self {
         links.sort_unstable_by_key(|it| it.wait);
         let wait = links.iter().take(needed).map(|it| it.wait).max();
         links.sort_unstable_by_key(|it| it.room_bytes);
@@ -36,8 +38,14 @@ impl Pace {
             .take(needed)
             .map(|it| it.room_bytes)
             .min();
+        links.sort_unstable_by_key(|it| it.slowest.room_bytes);
+        let slowest = Slowest {
+            room_bytes: (links.get(liars)).map_or(usize::MAX, |it| it.slowest.room_bytes),
+            is_thin: links.iter().filter(|it| it.slowest.is_thin).count() > liars,
+        };
         Self {
             room_bytes: room_bytes.unwrap_or(usize::MAX),
+            slowest,
             // Links on which nothing arrives are dead, and not full.
             wait: wait.unwrap_or_default().min(proven_wait),
         }
@@ -45,9 +53,22 @@ impl Pace {
 
     /// What the link to one peer can take.
     pub fn of_link(round: &Outbox, uploads: &Outbox, now: Duration) -> Self {
+        let room_bytes = uploads.room_bytes(round.backlog_bytes());
+        let is_thin = round.stays_thin(now) || uploads.stays_thin(now);
+        let wait = uploads.wait(now).max(round.wait(now));
+        let slowest = Slowest {
+            room_bytes: match round.is_alive(now) || uploads.is_alive(now) {
+                false => usize::MAX,
+                // Its connections' least windows are together more than it carries, so its queue must empty first.
+                true if is_thin && !wait.is_zero() => 0,
+                true => room_bytes,
+            },
+            is_thin,
+        };
         Self {
-            room_bytes: uploads.room_bytes(round.backlog_bytes()),
-            wait: uploads.wait(now).max(round.wait(now)),
+            room_bytes,
+            slowest,
+            wait,
         }
     }
 }
@@ -60,12 +81,13 @@ mod tests {
     fn the_pace_is_the_fifth_best_links_and_a_wait_counts_only_once_something_has_arrived() {
         let pace = |room_bytes, seconds| Pace {
             room_bytes,
+            slowest: Slowest::UNHINDERED,
             wait: Duration::from_secs(seconds),
         };
         let links = Vec::from_iter([3, 8, 1, 6, 2, 7, 4, 5].map(|it| pace(it as usize, it)));
         for (proven, expected) in [(9, 5), (2, 2), (0, 0)] {
             assert_eq!(
-                Pace::of(links.clone(), 5, Duration::from_secs(proven)),
+                Pace::of(links.clone(), 5, 2, Duration::from_secs(proven)),
                 pace(4, expected)
             );
         }

@@ -78,6 +78,16 @@ impl Outbox {
         self.gauge.is_thin(now)
     }
 
+    /// Whether it has been so more than once, which no single outage explains.
+    pub fn stays_thin(&self, now: Duration) -> bool {
+        self.gauge.stays_thin(now)
+    }
+
+    /// Whether anything has lately arrived.
+    pub fn is_alive(&self, now: Duration) -> bool {
+        self.gauge.is_alive(now)
+    }
+
     /// Queues a message, unless the same bytes are still on their way, or have just crossed a full link. The
     /// protocol's repeats would otherwise crowd out its news. Returns whether it was queued.
     pub fn push(&mut self, bytes: Bytes, now: Duration) -> bool {
@@ -165,6 +175,10 @@ impl Outbox {
     pub fn restart(&mut self, now: Duration, version: PeerVersion) {
         let old = std::mem::take(self);
         (self.is_paced, self.version) = (old.is_paced, version);
+        // A new gauge would take the queue on a thin path for its round trip, and add to it.
+        if old.stays_thin(now) {
+            self.gauge = old.gauge;
+        }
         let in_flight = old.in_flight.into_iter().map(|it| it.message);
         for queued in in_flight.chain(old.waiting) {
             if !queued.is_stale(now) {

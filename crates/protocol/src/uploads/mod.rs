@@ -37,6 +37,7 @@ mod senders;
 mod share;
 mod spreader;
 mod stamper;
+mod thin_links;
 mod tickets;
 mod undone;
 mod waiting;
@@ -60,6 +61,7 @@ pub(crate) use reserve::{Reserve, may_recover};
 pub(crate) use share::{Backlog, Rate};
 pub(crate) use spreader::Spreader;
 pub(crate) use stamper::Stamper;
+pub use thin_links::Slowest;
 pub use tickets::MAX_PROBES_OF_AN_ORIGIN;
 pub(crate) use undone::Undone;
 

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use lanternway_format::Period;
 
-use super::share::until_cut;
+use super::{
+    share::until_cut,
+    thin_links::{Slowest, ThinLinks},
+};
 use crate::context::Context;
 
 /// A batch, its acceptances, its certificate and its stamps each cross the links.
@@ -18,6 +21,8 @@ const CROSSINGS: u32 = 4;
 pub struct Pace {
     /// How much more each may be given on the uploads' lane.
     pub room_bytes: usize,
+    /// What the others have shown.
+    pub slowest: Slowest,
     /// How long messages queue on them, or zero if they aren't full.
     pub wait: Duration,
 }
@@ -43,6 +48,7 @@ pub(crate) struct Pacer {
     window_bytes: usize,
     /// What new batches have taken since that was reported.
     spent_bytes: usize,
+    thin: ThinLinks,
     /// A round, and until when it has the links to itself unless it ends sooner. The time is monotonic, since the
     /// time of day may be corrected.
     yielded: (Period, Duration),
@@ -53,13 +59,16 @@ impl Default for Pacer {
         Self {
             window_bytes: usize::MAX,
             spent_bytes: 0,
+            thin: ThinLinks::default(),
             yielded: Default::default(),
         }
     }
 }
 
 impl Pacer {
-    pub fn handle_room(&mut self, cx: &Context, room_bytes: usize) {
+    pub fn handle_room(&mut self, cx: &Context, pace: Pace) {
+        let thin_room_bytes = (self.thin).room_bytes(cx, pace.slowest, self.spent_bytes);
+        let room_bytes = pace.room_bytes.min(thin_room_bytes);
         let (schedule, now) = (cx.network().schedule(), cx.now.wall);
         if self.yielded.1 <= cx.now.monotonic {
             self.yielded = Default::default();

@@ -2,7 +2,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use lanternway_protocol::{Action, Input, Lane, Message, Pace, UploadError, message::Report};
+use lanternway_protocol::{
+    Action, Input, Lane, Message, Pace, Slowest, UploadError, message::Report,
+};
 
 use crate::{rig::*, senders::unanswered};
 
@@ -10,7 +12,12 @@ pub const CALM: Duration = Duration::ZERO;
 pub const FULL: Duration = Duration::from_secs(1);
 
 pub fn report(rig: &mut Rig, room_bytes: usize, wait: Duration) {
-    rig.give(Input::Pace(Pace { room_bytes, wait })).unwrap();
+    let pace = Pace {
+        room_bytes,
+        slowest: Slowest::UNHINDERED,
+        wait,
+    };
+    rig.give(Input::Pace(pace)).unwrap();
 }
 
 /// Reports the same again and again, as a driver does.

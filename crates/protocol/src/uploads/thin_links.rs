@@ -1,0 +1,69 @@
+//! Keeps peers on thin links level with the uploads, so that a round can count on them.
+//!
+//! A queue shows only a second or two after the batches that caused it, which near a cut is too late. So links that
+//! were thin are left to the next round whether or not they look full by then.
+
+use std::time::Duration;
+
+use crate::context::Context;
+
+/// What an origin may pass on even while the thin links have no room. Three peers that are all but cut off must not
+/// stop the other six's receipts. Six origins at this rate carry the usual uploads of 8,000 relays.
+const LEAST_BYTES_A_SECOND: usize = 500;
+
+/// How long it saves that up. Each batch costs a certificate, however short it is.
+const TURN: Duration = Duration::from_secs(3);
+
+/// The slowest live link that can't be a liar's alone. A quorum may do without that peer now, but a round needs it
+/// as soon as another fails, and it must then hold every upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slowest {
+    /// How much more it may be given.
+    pub room_bytes: usize,
+    /// Whether it has been full more than once, at far less than the bound on a round assumes.
+    pub is_thin: bool,
+}
+
+impl Slowest {
+    /// One that holds nothing back.
+    pub const UNHINDERED: Self = Self {
+        room_bytes: usize::MAX,
+        is_thin: false,
+    };
+}
+
+#[derive(Default)]
+pub(super) struct ThinLinks {
+    remembered_until: Duration,
+    /// When the last batches have had their time at the least rate.
+    next_turn: Duration,
+}
+
+impl ThinLinks {
+    /// Takes a report of their room, and what batches have taken since the last. Returns what they may be given.
+    pub fn room_bytes(&mut self, cx: &Context, slowest: Slowest, spent_bytes: usize) -> usize {
+        if spent_bytes > 0 {
+            let seconds = spent_bytes as f64 / LEAST_BYTES_A_SECOND as f64;
+            self.next_turn = cx.after(Duration::from_secs_f64(seconds).min(TURN));
+        }
+        if slowest.is_thin {
+            // Links that only rounds fill show it once a period.
+            self.remembered_until = cx.after(cx.network().schedule().length);
+        }
+        match slowest.room_bytes {
+            _ if cx.now.monotonic < self.remembered_until && is_near_a_round(cx) => 0,
+            0 if self.next_turn + cx.batch_delay() <= cx.now.monotonic => {
+                LEAST_BYTES_A_SECOND * TURN.as_secs() as usize
+            }
+            room_bytes => room_bytes,
+        }
+    }
+}
+
+/// From a sixth of a period before a cut until its document. One that is late still comes first, but one that can't
+/// be made at all leaves uploads a third of each period.
+fn is_near_a_round(cx: &Context) -> bool {
+    let (schedule, now) = (cx.network().schedule(), cx.now.wall);
+    let round = schedule.round_at(now + (schedule.length / 6).min(cx.timing.upload));
+    cx.newest_period() < round && now < schedule.cut(round) + schedule.length / 2
+}
