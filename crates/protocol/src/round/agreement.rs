@@ -142,12 +142,15 @@ impl Round {
         if !proposal.votes.is_empty() {
             // We prepare a fresh document only if an honest merge of the votes gives it. So a leader
             // can put nothing in the list that the votes don't.
-            match self.merge(cx, effects, &proposal.votes.clone()) {
+            let votes = proposal.votes.clone();
+            match self.merge(cx, effects, &votes) {
                 None if self.is_vouched_for(cx, digest) => {}
                 // Something is still being fetched, or we can't run the merge version that is due.
                 // Then we count as down. Asking for the next view at once would be worse: three
                 // such requests would pull along the six who could finish.
                 None | Some(Err(crate::EvidenceError::MergeVersion(_))) => return,
+                // An honest leader of an earlier release may propose this, so it is no offence.
+                Some(Ok(_)) if self.found_on_old_rules(cx, &votes) => return,
                 Some(Ok(merged)) if merged == digest => has_merged = true,
                 Some(merged) => {
                     let cause = merged.map_or_else(Offence::from, |merged| {

@@ -39,9 +39,17 @@ impl Round {
         // One vote with an order that too few can follow must not stop every view.
         let mut votes = Vec::from_iter(self.usable.values().copied());
         votes.retain(|vote| order(vote).is_none_or(can_run));
+        // A first document has the version that six of its votes offer, so among six a liar's would decide it.
+        votes.retain(|vote| !self.votes.would_found_on_old_rules(vote));
         let has_rules = can_run(plan_after(cx.newest_body()).next)
             || votes.iter().any(|vote| order(vote).is_some());
         (has_rules && votes.len() >= cx.committee.quorum()).then_some(votes)
+    }
+
+    /// Whether these complete votes start a network on an old merge version. Two liars could keep it there.
+    pub(super) fn found_on_old_rules(&self, cx: &Context, votes: &[Signed]) -> bool {
+        let others = (votes.iter()).filter(|it| !self.votes.would_found_on_old_rules(it));
+        others.count() < cx.committee.quorum()
     }
 
     /// Tells the leader of the view that we are in, or have asked for, which votes we hold. Returns

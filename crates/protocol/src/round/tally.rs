@@ -232,6 +232,14 @@ impl Votes {
         Some(open.vote.settings.merge.order.as_ref()?.version)
     }
 
+    /// Whether a complete vote is for a first document, and doesn't offer the newest merge version.
+    pub fn would_found_on_old_rules(&self, signed: &Signed) -> bool {
+        self.complete(signed).is_some_and(|(vote, open)| {
+            let offered = &open.vote.settings.merge.versions;
+            vote.parent.is_none() && !offered.contains(&lanternway_merge::MERGE_VERSION)
+        })
+    }
+
     fn complete(&self, signed: &Signed) -> Option<(&SignedVote, &Open)> {
         self.open(signed)
             .filter(|(_, open)| open.missing.len() == 0)

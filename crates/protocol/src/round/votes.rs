@@ -150,7 +150,8 @@ impl Round {
                     .filter(Settings::fit)
                     .unwrap_or_default()
             }
-            .allowed_on(body),
+            .allowed_on(body)
+            .for_its_order(),
         };
         let (content, parent) = (
             vote.encode(entries),

@@ -269,3 +269,62 @@ fn a_leader_proposes_no_such_body_and_an_order_to_go_back_ends_the_fault() {
         );
     }
 }
+
+#[test]
+fn a_vote_that_orders_a_move_back_has_nothing_that_release_0_4_can_not_read() {
+    for is_ordered in [false, true] {
+        let mut rig = Rig::with(|body| body.merge_version = MERGE_VERSION);
+        rig.operator.desk().settings.checkpoint_key = Some(rig.identity(0));
+        rig.operator.desk().settings.int_params = [(name(0), Some(-1))].into();
+        let order = is_ordered.then(|| order(&rig, 4, (6, ROUND), 6));
+        rig.give(Input::MergeOrder(order)).unwrap();
+        rig.wait_for_cut();
+        let said = rig.opened_vote().settings;
+        assert_eq!(said.merge.order.is_some(), is_ordered);
+        assert_eq!(said.checkpoint_key.is_none(), is_ordered);
+        assert_eq!(said.int_params.is_empty(), is_ordered);
+    }
+}
+
+/// It has voted in a round without a parent, and so have seats 1 to 5. The last offers only these versions.
+fn founding(offered: &[u32]) -> (Rig, Vec<SignedVote>) {
+    let mut rig = Rig::stopped(START, |_| {});
+    rig.newest = None;
+    rig.stored.clear();
+    rig.restart();
+    rig.give(Input::FallbacksChecked).unwrap();
+    rig.wait_for_cut();
+    let mut votes = vec![rig.own_vote().unwrap()];
+    votes.extend(rig.hear_votes(1..=4));
+    votes.push(rig.vote(5, |vote| vote.settings.merge.versions = offered.into()));
+    rig.hear_vote(&votes[5]);
+    (rig, votes)
+}
+
+#[test]
+fn no_first_document_of_an_old_merge_version_is_prepared() {
+    for (offered, has_seventh, version) in
+        [(3, false, 3), (4, false, 4), (5, false, 5), (3, true, 5)]
+    {
+        let (mut rig, mut votes) = founding(&[offered]);
+        if has_seventh {
+            votes.extend(rig.hear_votes(6..=6));
+        }
+        let document = rig.merge(&votes);
+        assert_eq!(document.unverified_body().merge_version, version);
+        (rig.hear_proposal(&rig.proposal(0, document.digest(), &votes))).unwrap();
+        let prepared = rig.said(Topic::Prepare(View::FIRST));
+        assert_eq!(prepared.is_some(), version == MERGE_VERSION);
+    }
+}
+
+#[test]
+fn a_founder_is_ready_only_with_six_votes_that_offer_the_newest_version() {
+    let (mut rig, _) = founding(&[3]);
+    let ready = |rig: &Rig| find!(rig.sent(rig.leader(0)), Message::Ready(it) => it.votes.len());
+    rig.wait(RESEND);
+    assert_eq!(ready(&rig), None);
+    rig.hear_votes(6..=6);
+    rig.wait(GRACE);
+    assert_eq!(ready(&rig), Some(6));
+}

@@ -76,6 +76,9 @@ impl Rig {
         let entries = parent.map_or(&[][..], |parent| &parent.body().entries);
         let mut vote = Vote::new(self.net.signers[usize::from(seat)].certificate);
         vote.listed = vec![Opinion::default(); entries.len()];
+        if parent.is_none() {
+            vote.settings.merge.versions = lanternway_merge::Merges::default().versions();
+        }
         edit(&mut vote);
         self.envelope(parent, seat, vote.encode(entries))
     }
