@@ -231,3 +231,82 @@ fn a_report_for_peers_status_gives_way_to_the_round() {
         8
     );
 }
+
+/// The quorum's links are calm.
+fn report_slowest(rig: &mut Rig, room_bytes: usize, is_thin: bool) {
+    let slowest = Slowest {
+        room_bytes,
+        is_thin,
+    };
+    let pace = Pace {
+        room_bytes: 100_000,
+        slowest,
+        wait: CALM,
+    };
+    rig.give(Input::Pace(pace)).unwrap();
+}
+
+#[test]
+fn peers_outside_the_quorum_slow_uploads_down_but_can_not_stop_them() {
+    let mut rig = Rig::with(|body| list(body, 0..100));
+    report(&mut rig, 0, CALM);
+    post(&mut rig, 0..100);
+    let turn = 1500 / rig.revision(0, 2).bytes().len();
+    for _ in 0..80 {
+        report_slowest(&mut rig, 0, false);
+        rig.wait(Pace::INTERVAL);
+    }
+    assert!((2 * turn..=2 * turn + 2).contains(&passed_on(&rig)));
+}
+
+#[test]
+fn links_that_were_thin_are_left_to_the_next_round_though_they_look_calm() {
+    for (was_thin, expected) in [(false, 1), (true, 0)] {
+        let mut rig = unanswered(1);
+        report_slowest(&mut rig, 10_000, was_thin);
+        rig.wait_until(rig.next_cut() - PING);
+        report_slowest(&mut rig, 10_000, false);
+        post(&mut rig, 0..1);
+        assert_eq!(passed_on(&rig), expected);
+    }
+}
+
+#[test]
+fn a_late_round_has_thin_links_for_half_a_period() {
+    for (after_cut, expected) in [(PERIOD / 2 - RESEND, 0), (PERIOD / 2, 1)] {
+        let mut rig = unanswered(1);
+        rig.wait_until(rig.next_cut() + after_cut);
+        report_slowest(&mut rig, 10_000, true);
+        post(&mut rig, 0..1);
+        assert_eq!(passed_on(&rig), expected);
+    }
+}
+
+/// What it may pass on while so many of its peers' links are thin and full.
+fn room_beside_thin_links(count: usize) -> usize {
+    let link = |is_thin: bool| {
+        let room_bytes = if is_thin { 0 } else { 100_000 };
+        Pace {
+            room_bytes,
+            slowest: Slowest {
+                room_bytes,
+                is_thin,
+            },
+            wait: CALM,
+        }
+    };
+    let links = (0..8).map(|it| link(it < count)).collect();
+    Pace::of(links, 5, 2, CALM).slowest.room_bytes
+}
+
+#[test]
+fn three_thin_links_are_kept_level() {
+    assert_eq!([0, 3].map(room_beside_thin_links), [100_000, 0]);
+}
+
+/// A known issue: they may be liars, yet a round needs one of them once two others have failed.
+#[test]
+#[should_panic(expected = "they fall behind")]
+fn two_thin_links_are_kept_level() {
+    assert_eq!(room_beside_thin_links(2), 0, "they fall behind");
+}

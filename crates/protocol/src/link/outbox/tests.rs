@@ -173,3 +173,21 @@ fn only_on_a_thin_link_do_answers_give_way_to_the_round_and_certificates_go_stal
         );
     }
 }
+
+#[test]
+fn a_link_stays_thin_only_if_it_queues_again_and_then_on_the_next_connection_too() {
+    for (last_ms, stays_thin) in [(100, false), (1000, true)] {
+        let (mut outbox, mut now) = (Outbox::new(Lane::Uploads), START);
+        for (number, took_ms) in [(0, 100), (1, 5000), (2, last_ms)] {
+            outbox.push(vec![number; 1000].into(), now);
+            outbox.start_next(now, 0).unwrap();
+            now += Duration::from_millis(took_ms);
+            outbox.acknowledge(outbox.started_bytes, now, MAX_AGE);
+        }
+        let slowest = |at| crate::Pace::of_link(&Outbox::default(), &outbox, at).slowest;
+        assert_eq!(slowest(now).room_bytes == 0, stays_thin);
+        assert_eq!(slowest(now + MAX_AGE).room_bytes, usize::MAX);
+        outbox.restart(now, PeerVersion::default());
+        assert_eq!(outbox.stays_thin(now), stays_thin);
+    }
+}
