@@ -249,3 +249,26 @@ fn a_leaver_whose_recovery_from_a_lost_disk_is_voided_later_needs_six_members() 
     nine.split(&[&[0, 1, 2, 3, 4, 5, 8, 9]]);
     next_document(&mut nine, 3);
 }
+
+/// A known issue: one member's word is enough, with no proof that anybody confirmed the hand-over.
+#[test]
+#[should_panic(expected = "the leaver is lost")]
+fn a_liar_can_not_call_a_handover_undone_that_was_approved_after_the_voiding() {
+    let mut nine = after_a_document();
+    nine.void(Period(5000), Period(5000));
+    next_document(&mut nine, 3);
+    let (newcomer, handover) = approve_handover(&mut nine, 1000);
+    [newcomer, 6, 7]
+        .into_iter()
+        .for_each(|host| nine.stop(host));
+    let lie = Message::Voided(Voided {
+        undone: vec![handover],
+        ..Voided::default()
+    });
+    let (from, bytes) = (nine.hosts[3].signer.identity, lie.encode());
+    nine.stop(3);
+    nine.give(8, Input::Message { from, bytes });
+    nine.wait(PING);
+    assert!(nine.hosts[8].awaited.is_none(), "the leaver is lost");
+    next_document(&mut nine, 3);
+}
