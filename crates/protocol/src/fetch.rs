@@ -9,7 +9,14 @@
 //! When our link is full every answer is slow, and copies would only make it slower. So an upload that
 //! another peer owes is asked for again only after twice the time that this peer's own answers take.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+mod overheard;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use lanternway_format::{Digest, PublicKey};
 
@@ -32,6 +39,9 @@ const MAX_DELAY_VIEWS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
+    pub overheard: overheard::Overheard,
+    /// For each of those that we have sent ourselves, the peer whose answer it stands in for.
+    spared: VecDeque<PublicKey>,
     wants: BTreeMap<Item, Want>,
     requests: BTreeMap<PublicKey, Vec<Item>>,
     /// When each peer may next be asked for a document.
@@ -232,6 +242,7 @@ impl Fetcher {
                     }
                 }
             }
+            self.answer_from_overheard(cx, effects, peer, &mut items);
             for items in items.chunks(MAX_FETCH_ITEMS) {
                 effects.send(
                     peer,
@@ -244,6 +255,42 @@ impl Fetcher {
         }
         self.notice_pause(cx);
         self.next_tick = effects.wakeup();
+    }
+
+    /// Only a first request is answered so. If the copy is of no use, the repeat goes to the peer.
+    fn answer_from_overheard(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        peer: PublicKey,
+        items: &mut Vec<Item>,
+    ) {
+        let mut answers = Vec::new();
+        items.retain(|item| {
+            let source = self.wants.get(item).and_then(|it| it.sources.get(&peer));
+            if let Item::Descriptor(upload) = item
+                && source.is_some_and(|it| it.times_asked == 1)
+                && let Some(copy) = self.overheard.take(*upload)
+            {
+                if !answers.iter().any(|it| Arc::ptr_eq(it, &copy)) {
+                    answers.push(copy);
+                }
+                return false;
+            }
+            true
+        });
+        for answer in answers {
+            self.spared.push_back(peer);
+            effects.send(
+                cx.identity,
+                Message::Certificate(Arc::unwrap_or_clone(answer)),
+            );
+        }
+    }
+
+    /// The peer that the next certificate from ourselves was asked of.
+    pub fn next_spared(&mut self) -> Option<PublicKey> {
+        self.spared.pop_front()
     }
 
     fn notice_pause(&mut self, cx: &Context) {
