@@ -67,9 +67,8 @@ fn bursts_that_fill_thin_links_delay_no_period() {
     assert!(counts.get(Counter::ReportsOfFullLinks) > 0);
 }
 
-/// A known issue: nine origins fill links of 100 kbit/s before any acknowledgement shows that they are full.
+/// Nine origins could fill links of 100 kbit/s before any acknowledgement shows that they are full.
 #[test]
-#[should_panic(expected = "don't serve period 2")]
 fn a_burst_that_meets_idle_thin_links_at_the_cut_delays_no_period() {
     run(Family::ThinLinks, [9302]);
 }

@@ -273,7 +273,14 @@ fn a_leader_proposes_no_such_body_and_an_order_to_go_back_ends_the_fault() {
 #[test]
 fn a_vote_that_orders_a_move_back_has_nothing_that_release_0_4_can_not_read() {
     for is_ordered in [false, true] {
-        let mut rig = Rig::with(|body| body.merge_version = MERGE_VERSION);
+        let mut rig = Rig::with(|body| {
+            body.merge_version = MERGE_VERSION;
+            let plan = lanternway_merge::plan_after(None);
+            body.merge_plan = Some(MergePlan {
+                before: Some(4),
+                ..plan
+            });
+        });
         rig.operator.desk().settings.checkpoint_key = Some(rig.identity(0));
         rig.operator.desk().settings.int_params = [(name(0), Some(-1))].into();
         let order = is_ordered.then(|| order(&rig, 4, (6, ROUND), 6));
