@@ -11,7 +11,12 @@ impl Roots {
     }
 
     #[cfg(not(target_family = "wasm"))]
-    pub(crate) async fn secure<S>(&self, _stream: S, _host: &str) -> std::io::Result<S> {
+    pub(crate) async fn secure<S>(
+        &self,
+        _stream: S,
+        _host: &str,
+        _now: lanternway_format::Timestamp,
+    ) -> std::io::Result<S> {
         Err(unsupported())
     }
 }
