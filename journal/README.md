@@ -720,3 +720,115 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Three more mutants outlive the simulator, and one model has outgrown the machine](three-more-mutants-outlive-the-simulator.md).
 - [The checker fails two scenarios for the wait after a lost disk](the-checker-misjudges-a-late-vote-after-a-loss.md).
 - [Two false alarms on a healed round](two-false-alarms-on-a-healed-round.md).
+
+## Bugs of release 0.5
+
+The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
+
+- [A bad exit was rejected for its address's next tenant](a-bad-exit-was-rejected-for-a-tenant.md).
+- [A broken circuit passed for the end of the data](a-broken-circuit-passed-for-the-end.md).
+- [A browser confirmed writes that then failed](a-browser-confirmed-writes-that-then-failed.md).
+- [A bucket's edge told a mirror the period held](a-buckets-edge.md).
+- [A busy cache behind a proxy lost its weight](a-busy-cache-behind-a-proxy-lost-its-weight.md).
+- [A cache forgot its doubt](a-cache-forgot-its-doubt.md).
+- [After its fast clock was corrected, an authority refused every upload](a-corrected-clock-stopped-all-receipts.md).
+- [A client that was up to date fetched its list again from a mirror](a-current-client-fetched-its-list-again.md).
+- [A damaged index was believed, or kept](a-damaged-index-was-believed-or-kept.md).
+- [A failed read passed for a folder without guards](a-failed-read-passed-for-no-guards.md).
+- [A forked child crashed in its parent's table of threads](a-forked-child-crashed-in-its-parents-table.md).
+- [A full quota made a browser save for ever](a-full-quota-made-a-browser-save-for-ever.md).
+- [A hang-up ended servers](a-hang-up-ended-servers.md).
+- [A key folder's parents were closed to the services](a-key-folders-parents-were-closed.md).
+- [A kill between two files drew new guards](a-kill-between-two-files-drew-new-guards.md).
+- [A killed cache's page vanished](a-killed-caches-page-vanished.md).
+- [A late archive kept a snapshot of each list](a-late-archive-kept-a-snapshot-of-each-list.md).
+- [A list and its map named different responsible relays](a-list-and-its-map-named-different-relays.md).
+- [A list was served before it was stored](a-list-was-served-before-it-was-stored.md).
+- [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
+- [A mirror went on serving void lists](a-mirror-served-void-lists.md).
+- [A mirror started new clients from a void list](a-mirror-started-from-a-void-list.md).
+- [A client gave up at a mirror's first odd reply](a-mirrors-first-reply.md).
+- [A mounted file was only "busy"](a-mounted-file-was-only-busy.md).
+- [A new host brought back an old policy](a-new-host-brought-back-an-old-policy.md).
+- [A passed-over list blocked a mirror's last list](a-passed-over-list-at-a-mirror.md).
+- [A pin was used before it was stored](a-pin-was-used-before-it-was-stored.md).
+- [A bad exit shed its sanction by returning as a cache](a-sanction-was-shed-as-a-cache.md).
+- [A save's thread took the host's signal](a-saves-thread-took-the-hosts-signal.md).
+- [A second client dropped guards that had no addresses yet](a-second-client-dropped-guards-without-addresses.md).
+- [A second import confirmed an unsaved list](a-second-import-confirmed-an-unsaved-list.md).
+- [A second mirror's newer list was ignored](a-second-mirrors-newer-list.md).
+- [A second `--save` spoilt the first](a-second-save-spoilt-the-first.md).
+- [A server could flood an operator's terminal](a-server-could-flood-a-terminal.md).
+- [A silent server held up each list of an audit](a-silent-server-held-up-each-list-of-an-audit.md).
+- [A slow clock followed old lists at a mirror](a-slow-clock-at-a-mirror.md).
+- [A slow clock kept an expired list in use](a-slow-clock-kept-an-expired-list-in-use.md).
+- [A relay's slow clock made every key proof late](a-slow-clock-made-proofs-late.md).
+- [An authority on a slow link never caught up](a-slow-link-never-caught-up.md).
+- [A slow lookup was held against the server](a-slow-lookup-was-held-against-the-server.md).
+- [A stalled disk hung a cache](a-stalled-disk-hung-a-cache.md).
+- [A stored delta was never tried](a-stored-delta-was-never-tried.md).
+- [A try that began before the deadline left no time for the witnesses](a-try-across-the-deadline.md).
+- [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
+- [A withdrawn hand-over hid the only copy of the log](a-withdrawn-hand-over-hid-the-log.md).
+- [A request for the annex told a mirror the period held](an-annex-told-the-period.md).
+- [An archive asked too late for votes](an-archive-asked-too-late-for-votes.md).
+- [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).
+- [A host that had booted on a fast clock kept the seat from its standby](an-earlier-host-took-the-seat-back.md).
+- [An emptied archive called its answers complete](an-emptied-archive-called-its-answers-complete.md).
+- [An old marker's own file came back, and a restore passed for a reboot](an-old-markers-own-file-came-back.md).
+- [An order back to merge version 4 was never carried out](an-order-back-was-never-carried-out.md).
+- [An origin repeated an old receipt](an-origin-repeated-an-old-receipt.md).
+- [Audits named operators without proof](audits-named-operators-without-proof.md).
+- [Audits passed what they had not checked](audits-passed-what-they-had-not-checked.md).
+- [Browser tests demanded a guard that had stopped](browser-tests-demanded-a-guard-that-had-stopped.md).
+- [Clients that were turned away paused as if offline](busy-was-taken-for-offline.md).
+- [Capabilities kept a relay out of the first list](capabilities-kept-a-founder-out.md).
+- [Checkpoints shrank and forked](checkpoints-shrank-and-forked.md).
+- [Drafts from kills kept a small disk full](drafts-from-kills-kept-a-small-disk-full.md).
+- [Early requests froze a mirror behind a proxy](early-requests-froze-a-mirror.md).
+- [`explain` gave another relay, and another reason](explain-gave-another-relay-and-another-reason.md).
+- [Four fuzz targets were wrong](four-fuzz-targets-were-wrong.md).
+- [Half a lookup dropped an address](half-a-lookup-dropped-an-address.md).
+- [Health checks passed wrong clocks](health-passed-wrong-clocks.md).
+- [`--leave` said that a relay which had returned was leaving](leave-said-that-a-returned-relay-had-left.md).
+- [Liars founded a network on merge version 3](liars-founded-a-network-on-an-old-merge.md).
+- [Liars who work together](liars-who-work-together.md).
+- [Lost disks forgot acceptances](lost-disks-forgot-acceptances.md).
+- [Nothing said that most relays were unusable](most-relays-unusable-went-unsaid.md).
+- [New folders weren't synced](new-folders-were-not-synced.md).
+- [A censored client got no annex](no-annex-behind-a-censor.md).
+- [Node bypassed the program's proxy](node-bypassed-the-programs-proxy.md).
+- [Node resumed TLS sessions](node-resumed-tls-sessions.md).
+- [One address held up all calls](one-address-held-up-all-calls.md).
+- [One handler's panic would have ended the listener](one-handlers-panic-ended-the-listener.md).
+- [One liar makes a sound leaver lost](one-liar-makes-a-sound-leaver-lost.md).
+- [One lost file cost a browser its guards](one-lost-file-cost-a-browser-its-guards.md).
+- [One member kept the network on an old merge quietly](one-member-kept-an-old-merge-quietly.md).
+- [One reply of votes exhausted memory](one-reply-of-votes-exhausted-memory.md).
+- [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
+- [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
+- [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
+- [Rewriting the guards emptied the pins](rewriting-the-guards-emptied-the-pins.md).
+- [A file of roots with a byte-order mark was refused](roots-with-a-byte-order-mark.md).
+- [Signers threw away a late list's votes](signers-threw-away-a-late-lists-votes.md).
+- [Silence passed for a spare authority](silence-passed-for-a-spare.md).
+- [Silent caches held back a late list](silent-caches-held-back-a-late-list.md).
+- [Slow clocks at boot skipped the fallbacks, and began an empty list](slow-boot-clocks-skipped-the-fallbacks.md).
+- [Small faults on ordinary hosts](small-faults-on-ordinary-hosts.md).
+- [`status` believed an unchecked proof](status-believed-an-unchecked-proof.md).
+- [`status` blamed one authority when none had voted](status-blamed-its-own-authority.md).
+- [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
+- [Swamped fallbacks kept clients from their guards](swamped-fallbacks-kept-clients-from-their-guards.md).
+- [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
+- [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
+- [The only line on offer was never joined](the-only-line-was-never-joined.md).
+- [The view from inside blamed an open port](the-view-from-inside-blamed-an-open-port.md).
+- [Three false alarms of the checker](three-false-alarms-of-the-checker.md).
+- [Three ways in which the npm package did not open](three-ways-in-which-the-package-did-not-open.md).
+- [TLS ignored the corrected clock](tls-ignored-the-corrected-clock.md).
+- [Two damaged files of an archive were lost for good](two-damaged-files-were-lost.md).
+- [Two kinds of line in a bandwidth file were misread](two-lines-of-the-bandwidth-file.md).
+- [Two proxies gave a false time](two-proxies-gave-a-false-time.md).
+- [Two tests that drew lots](two-tests-that-drew-lots.md).
+- [Uploads on thin links cost the list](uploads-on-thin-links-cost-the-list.md).
+- [Why three mutants survived](why-three-mutants-survived.md).
