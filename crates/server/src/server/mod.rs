@@ -4,6 +4,7 @@ mod body;
 mod carrier;
 mod conditions;
 mod datagrams;
+mod door;
 mod downloads;
 mod old_texts;
 mod origins;
@@ -52,6 +53,7 @@ use crate::{Archive, Metrics, only_when_woken, raise_open_files_limit};
 use body::Paced;
 pub use carrier::Carrier;
 use carrier::{Bound, Listener};
+use door::Door;
 use downloads::Downloads;
 use progress::Progress;
 use routes::Download;
@@ -306,7 +308,8 @@ where
             metrics.evicted.inc_by(report.evicted as u64);
             self.update_gauges(report.open);
         };
-        accept::run(room, || listener.accept(), serve, report).await
+        let door = Door::new(listener, &self.downloads.uplink);
+        accept::run(room, || door.accept(), serve, report).await
     }
 
     async fn converse(

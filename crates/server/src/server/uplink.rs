@@ -42,6 +42,16 @@ impl Uplink {
         self.scheduler().backlog_bytes()
     }
 
+    /// How long the short replies that wait will take.
+    pub(super) fn short_backlog(&self) -> Duration {
+        self.scheduler().short_backlog()
+    }
+
+    /// Whether replies wait for the processor, and not for the link.
+    pub(super) fn is_behind_link(&self) -> bool {
+        self.scheduler().is_behind_link(self.started.elapsed())
+    }
+
     /// How long the link takes over these bytes.
     pub(super) fn time_for(&self, bytes: usize) -> Duration {
         self.scheduler().time_for(bytes)

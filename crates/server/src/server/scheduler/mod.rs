@@ -113,6 +113,17 @@ impl<T> Scheduler<T> {
         self.common.bytes() + self.aside.values().map(Line::bytes).sum::<usize>()
     }
 
+    /// How long the short replies that wait will take. A flood's are in a side line, and don't count.
+    pub(super) fn short_backlog(&self) -> Duration {
+        let backlog_s = |class| self.common.backlog_s(class, self.bytes_per_s);
+        Duration::from_secs_f64(backlog_s(Class::Datagram) + backlog_s(Class::Small))
+    }
+
+    /// Whether replies wait while the link goes unused, so that more of the processor would send them sooner.
+    pub(super) fn is_behind_link(&mut self, now: Duration) -> bool {
+        self.has_turn(now) && self.credit_bytes > self.bytes_per_s * SLACK_S / 2.0
+    }
+
     /// How long the link takes over these bytes.
     pub(super) fn time_for(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)
