@@ -3,7 +3,7 @@
 #![no_main]
 
 use futures_util::FutureExt as _;
-use lanternway_codec::mirror::{Folder, Head, Index, Publisher, Update, Want, update};
+use lanternway_codec::mirror::{Base, Folder, Head, Index, Publisher, Update, Want, update};
 use lanternway_format::{Form, Period, binary};
 use lanternway_fuzz::{DOCUMENTS, OPEN};
 
@@ -21,7 +21,12 @@ impl Folder for Replies {
         self.requests += 1;
         self.body = self.coming.next().ok_or(())?;
         let status = if self.body.is_some() { 200 } else { 404 };
-        Ok(Head { status, time: None })
+        Ok(Head {
+            status,
+            time: None,
+            is_copy: false,
+            is_page: false,
+        })
     }
 
     async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, ()> {
@@ -41,16 +46,21 @@ fn run(input: &[u8]) {
         };
         let want = Want {
             trust: &OPEN.trust(),
-            base,
+            base: base.map(|list| Base {
+                list,
+                floor: Period(0),
+            }),
             form: Form::Map,
             wanted: Period(3),
-            takes_stale: true,
+            present: Period(3),
+            given: None,
             nonce: 0,
         };
         let result = update(&mut folder, want)
             .now_or_never()
             .expect("nothing waits");
-        assert!(folder.requests <= 6);
+        // The index, one recipe after a misfit, and five recipes with six tries each for their snapshots.
+        assert!(folder.requests <= 2 + 5 * 7);
         if let Ok(Update::List { document, .. }) = result
             && document.map().is_none()
         {

@@ -97,7 +97,9 @@ impl Client {
             }
         }
         let prefix = settings.store.as_ref().and_then(Store::load_prefix);
+        let bucket = settings.store.as_ref().and_then(Store::load_bucket);
         let mut saved = Saved {
+            bucket,
             memory: memory.clone(),
             periods: Vec::new(),
             prefix: extent_of(prefix.as_ref()),
@@ -116,7 +118,7 @@ impl Client {
         let splits = settings.store.as_ref().map(|it| it.load_splits(&trust));
         let spares_of = settings.only.is_none().then_some(&*settings.network);
         let held = Mutex::new(Held {
-            mirrors: Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of),
+            mirrors: Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of, bucket),
             splits: splits.unwrap_or_default(),
             has_split_to_tell: false,
             trust,

@@ -72,13 +72,26 @@ impl Client {
             return Err(AnnexError::of(fault));
         }
         let mut faults = Vec::new();
-        let whole = match self.annex_from_mirrors(document, base, &mut faults).await {
+        let [first, last] = self.held().mirrors.for_annex();
+        let whole = match self
+            .annex_from_mirrors(&first, document, base, &mut faults)
+            .await
+        {
             Some(whole) => whole,
             None => {
                 let caches = Arc::new(self.caches(Some(document)));
                 let servers = self.annex_servers(&caches, document.period()).await;
-                self.ask_in_turn(servers, &caches, document, base, faults)
-                    .await?
+                match self
+                    .ask_in_turn(servers, &caches, document, base, faults)
+                    .await
+                {
+                    Ok(whole) => whole,
+                    Err(mut error) => {
+                        let whole =
+                            self.annex_from_mirrors(&last, document, base, &mut error.faults);
+                        whole.await.ok_or(error)?
+                    }
+                }
             }
         };
         directory.document().map_err(AnnexError::of_age)?;

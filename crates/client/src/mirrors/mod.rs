@@ -1,15 +1,18 @@
 //! Mirrors: which ones a client knows, and in what order it asks them.
 
+mod bucket;
 mod race;
 mod visit;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use lanternway_format::{DocumentId, FieldError, Network};
+use lanternway_format::{DocumentId, FieldError, Network, Period};
 use lanternway_net::{Endpoint, EndpointError};
 use rand::seq::SliceRandom as _;
 
+pub(crate) use self::bucket::Bucket;
 pub(crate) use self::race::Lease;
 use crate::{Client, Mirror};
 
@@ -41,17 +44,21 @@ pub(crate) struct Mirrors {
     spare: Vec<Mirror>,
     /// Whether no server has answered since a mirror last had to stand in.
     are_servers_blocked: bool,
-    /// The mirrors whose deltas didn't fit the base, which is given with each.
-    misfits: Vec<(Mirror, DocumentId)>,
+    pub bucket: Option<Bucket>,
+    /// The last list that came from a mirror to a request that named no base.
+    first_list: Option<DocumentId>,
+    /// The last list that each has given from a snapshot.
+    given: BTreeMap<Mirror, Period>,
 }
 
 impl Mirrors {
-    pub fn new(named: Vec<Mirror>, spares_of: Option<&Network>) -> Self {
+    pub fn new(named: Vec<Mirror>, spares_of: Option<&Network>, bucket: Option<Bucket>) -> Self {
         let mut spare = spares_of.map_or(Vec::new(), |network| network.mirrors().into());
         spare.shuffle(&mut crate::random::rng());
         Self {
             named: distinct(named),
             spare,
+            bucket,
             ..Self::default()
         }
     }
@@ -65,13 +72,12 @@ impl Mirrors {
         )
     }
 
-    /// Those to ask for an annex. One that wasn't needed for the list must not see the client for this.
-    pub fn in_use(&self) -> Vec<Mirror> {
-        let spare = self
-            .spare()
-            .into_iter()
-            .filter(|_| self.are_servers_blocked);
-        self.named.iter().cloned().chain(spare).collect()
+    /// Those to ask for an annex before the servers, and those to ask only if no server gives it.
+    pub fn for_annex(&self) -> [Vec<Mirror>; 2] {
+        match self.are_servers_blocked {
+            true => [[self.named.clone(), self.spare()].concat(), Vec::new()],
+            false => [self.named.clone(), self.spare()],
+        }
     }
 
     /// The client keeps to a mirror that works, so that few see it.

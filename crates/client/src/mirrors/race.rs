@@ -216,7 +216,8 @@ impl Client {
         let most_stale = report
             .failed_witnesses
             .min(self.network().founders().liars());
-        let got_through = report.outcome == Outcome::Current
+        // A client that held the list already is current, though nobody may have answered.
+        let got_through = report.outcome == Outcome::Current && report.way.is_some()
             || report.other_base.is_some()
             || report.stale_answers() > most_stale;
         if got_through {

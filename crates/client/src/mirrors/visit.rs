@@ -1,13 +1,13 @@
 //! Asking one mirror, and what the client makes of its answer.
 
 use bytes::Bytes;
-use lanternway_codec::mirror::{self, Folder, Head, Update, Want};
+use lanternway_codec::mirror::{self, Base, Folder, Head, Update, Want};
 use lanternway_download::{MirrorVisit, Offence, Prefix};
 use lanternway_format::{Digest, Document, DocumentId, Form, LeanDocument, Period, Trust};
 use lanternway_net::time::Instant;
 
-use super::Lease;
 use super::race::Haul;
+use super::{Bucket, Lease};
 use crate::annex::{SILENT_PATIENCES, SLOW};
 use crate::assembler::Assembler;
 use crate::{Client, Mirror, Progress, Via};
@@ -44,6 +44,7 @@ impl Client {
     /// Adds to `faults` what each mirror did that gave none.
     pub(crate) async fn annex_from_mirrors(
         &self,
+        mirrors: &[Mirror],
         list: &LeanDocument,
         base: Option<&Document>,
         faults: &mut Vec<String>,
@@ -52,8 +53,16 @@ impl Client {
             Trust::new(self.0.settings.network.clone()),
             Lease::default(),
         );
-        let mirrors = self.held().mirrors.in_use();
-        for url in &mirrors {
+        // The request names the period, which beyond a lag of one is more than the bucket.
+        let is_hidden = list.period().next() < self.schedule().period_at(self.now())
+            && self.held().mirrors.first_list != Some(list.id());
+        for url in mirrors {
+            if is_hidden {
+                faults.push(format!(
+                    "{url}: it wasn't asked, as it would learn how old the list is"
+                ));
+                continue;
+            }
             let reader = &mut Reader::new(self, url, &lease);
             match mirror::annex(reader, &trust, list, base, crate::random::random()).await {
                 Ok(whole) => return Some(whole),
@@ -88,31 +97,40 @@ impl<'a> Reader<'a> {
         let asking = Assembler::new(client, wanted, self.lease);
         let (base, held) = (asking.base.as_ref(), asking.newest);
         self.base = base.map(|it| it.id());
-        let is_barred = |id| {
-            client
-                .held()
-                .mirrors
-                .misfits
-                .contains(&(self.mirror.clone(), id))
+        // As from a cache, a client that is up to date takes the next list.
+        let target = held.map_or(wanted, |it| it.next().max(wanted));
+        let base = match base {
+            Some(list) => {
+                (client.floor_of(list.id(), target).await).map(|floor| Base { list, floor })
+            }
+            None => None,
         };
-        let base = base.filter(|it| !is_barred(it.id()));
         let first_form = if asking.may_ask_for_map {
             Form::Map
         } else {
             Form::List
         };
-        let has_usable = held.is_some_and(|it| client.now() <= client.schedule().usable_until(it));
+        let given = client.held().mirrors.given.get(self.mirror).copied();
         let want = Want {
             trust: &asking.trust,
             base,
-            form: base.map_or(first_form, |it| it.form()),
-            // As from a cache, a client that is up to date takes the next list.
-            wanted: held.map_or(wanted, |it| it.next().max(wanted)),
-            // Otherwise each poll in an outage would bring the same snapshot.
-            takes_stale: base.is_some() || !has_usable,
+            form: base.map_or(first_form, |it| it.list.form()),
+            wanted: target,
+            present: (client.schedule()).period_at(client.0.settings.clock.machine_time()),
+            given: given.filter(|it| Some(*it) <= held),
             nonce: crate::random::random(),
         };
         let update = mirror::update(self, want).await;
+        if let (None, Ok(Update::List { document, .. })) = (&asking.base, &update) {
+            client.held().mirrors.first_list = Some(document.id());
+        }
+        if let Ok(Update::List {
+            document,
+            is_from_snapshot: true,
+        }) = &update
+        {
+            (client.held().mirrors.given).insert(self.mirror.clone(), document.period());
+        }
         // Another source may have brought a list meanwhile.
         let mut assembler = Assembler {
             began: self.began,
@@ -142,6 +160,15 @@ impl<'a> Reader<'a> {
             self.visit.blame(Offence::Stale { newest });
         }
         assembler
+    }
+
+    /// A client of whole lists may be sent the map first, and must still have the start of its list after that.
+    fn would_displace_list(&self, start: &[u8]) -> bool {
+        let form = |bytes: &[u8]| lanternway_codec::peek(bytes).map(|it| it.form);
+        let is_list = |it: &Prefix| form(&it.bytes) == Ok(Form::List);
+        self.client.0.settings.holding.is_whole
+            && form(start) == Ok(Form::Map)
+            && self.client.held().prefix.as_ref().is_some_and(is_list)
     }
 
     /// What one mirror has sent is never resumed at another, or the two could recognise the client.
@@ -178,7 +205,7 @@ impl Folder for Reader<'_> {
                 .held()
                 .prefix
                 .take_if(|it| it.outline == outline);
-        } else {
+        } else if !self.would_displace_list(start) {
             // At once, since the program may be killed at any moment.
             let bytes = Bytes::copy_from_slice(start);
             self.client.held().prefix = Some(Prefix { outline, bytes });
@@ -199,8 +226,6 @@ impl Folder for Reader<'_> {
     }
 
     fn note_misfit(&mut self) {
-        let misfits = &mut self.client.held().mirrors.misfits;
-        misfits.retain(|(_, base)| Some(*base) == self.base);
-        misfits.extend(self.base.map(|base| (self.mirror.clone(), base)));
+        self.client.held().mirrors.bucket = self.base.map(|base| Bucket { base, floor: None });
     }
 }

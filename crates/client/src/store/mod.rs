@@ -8,6 +8,7 @@
 //! | `partial` | The start of a download that was cut short |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
+mod bucket;
 mod chain;
 mod changes;
 mod documents;

@@ -94,16 +94,13 @@ fn by_streams(conducts: &[Conduct]) -> Run {
 }
 
 #[test]
-fn a_refusal_that_tells_of_a_long_line_allows_one_stream_in_six_seconds() {
+fn a_refusal_that_tells_of_a_long_line_allows_two_streams_in_twelve_seconds_and_costs_no_more() {
     for liars in 2..=4 {
         let mut conducts = [Honest; 5];
         conducts[..liars].fill(Stalling);
         conducts[0] = Crowded;
-        let took_s = by_streams(&conducts).took.as_secs() as usize;
-        assert!(
-            (6 * (liars - 1)..=6 * liars).contains(&took_s),
-            "{liars}: {took_s}"
-        );
+        let took_s = by_streams(&conducts).took.as_secs();
+        assert!((11..14).contains(&took_s), "{liars}: {took_s}");
     }
 }
 

@@ -32,11 +32,15 @@ enum Conduct {
     Calling,
     /// Goes silent a second before the list comes.
     Dying,
+    /// Gives a place in a line of this many seconds, whose turn never comes.
+    Swamped(u64),
+    Silent,
 }
 
-/// Guards 0 to 3, and honest fallbacks.
+/// Guards 0 to 3, and fallbacks.
 struct Servers {
     guards: [Conduct; 4],
+    fallbacks: Conduct,
     delta: Vec<u8>,
     published: Instant,
     published_s: u64,
@@ -51,12 +55,14 @@ impl Servers {
     fn new(
         stage: &Stage,
         guards: [Conduct; 4],
+        fallbacks: Conduct,
         old: &Document,
         new: &Document,
         published: Timestamp,
     ) -> Arc<Self> {
         Arc::new(Self {
             guards,
+            fallbacks,
             delta: lanternway_codec::encode_lean(Some(&old.lean()), &new.lean()).to_vec(),
             published: Instant::now() + published.since(stage.now()),
             published_s: published.as_secs(),
@@ -80,7 +86,12 @@ struct Socket {
 impl Socket {
     fn handle(&self, request: &[u8]) {
         let servers = &self.servers;
-        let conduct = *(servers.guards.get(usize::from(self.number))).unwrap_or(&Honest);
+        let conduct = *(servers.guards.get(usize::from(self.number))).unwrap_or(&servers.fallbacks);
+        match conduct {
+            Silent => return,
+            Swamped(seconds) => return self.line_up(request, Duration::from_secs(seconds)),
+            _ => {}
+        }
         let now = Instant::now();
         let has_list = now >= servers.published && !matches!(conduct, Lulling | Calling);
         // Its address may have changed since, unless a call has just come.
@@ -124,6 +135,18 @@ impl Socket {
             }
             _ => {}
         }
+    }
+
+    fn line_up(&self, request: &[u8], wait: Duration) {
+        let reply = match Incoming::parse(request) {
+            Some(Incoming::Knock(id)) => datagram::offer(id, wait, [1; 8]),
+            Some(Incoming::Question { question, .. }) => {
+                datagram::offer(question_id(question), wait, [1; 8])
+            }
+            Some(Incoming::Join { question, .. }) => datagram::placed(question_id(question), wait),
+            _ => return,
+        };
+        self.reply(Instant::now(), reply);
     }
 
     fn answer(&self, question: &[u8; QUESTION_BYTES], has_list: bool) {
@@ -207,14 +230,18 @@ struct Worst {
 
 /// The list comes 20 to 30 s after the top. Each run draws another order of the guards.
 async fn wait_at(guards: [Conduct; 4]) -> Worst {
+    wait_beside(guards, Honest, 4).await
+}
+
+async fn wait_beside(guards: [Conduct; 4], fallbacks: Conduct, count: u16) -> Worst {
     let mut worst = Worst::default();
-    let stage = Stage::new(PERIOD, FALLBACK..FALLBACK + 4);
+    let stage = Stage::new(PERIOD, FALLBACK..FALLBACK + count);
     let caches = [0, 1, 2, 3].map(|number| cache(number, true));
     let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
     for late_ms in (20_000..30_000).step_by(250) {
         let stage = stage.anew();
         let published = stage.top_of(101) + Duration::from_millis(late_ms);
-        let servers = Servers::new(&stage, guards, &old, &new, published);
+        let servers = Servers::new(&stage, guards, fallbacks, &old, &new, published);
         let client = stage.client().transport(Wires(servers.clone()));
         let client = client.holding(old.clone()).build().unwrap();
         tokio::select! {
@@ -280,7 +307,7 @@ async fn a_client_that_has_slept_repeats_nothing_that_it_sent_before() {
     let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
     for sleep in [90 * SECOND, HOUR] {
         let (stage, slept) = (stage.anew(), Arc::new(Mutex::new(Duration::ZERO)));
-        let servers = Servers::new(&stage, [Lulling; 4], &old, &new, stage.top_of(110));
+        let servers = Servers::new(&stage, [Lulling; 4], Honest, &old, &new, stage.top_of(110));
         let (timers, gap) = (stage.clone(), slept.clone());
         let client = stage.client().transport(Wires(servers.clone()));
         let client = client.clock(move || timers.now() + *gap.lock().unwrap());
@@ -294,4 +321,13 @@ async fn a_client_that_has_slept_repeats_nothing_that_it_sent_before() {
         assert!(before.len() >= 3 && before.is_disjoint(&after), "{sleep:?}");
         assert!(after.len() >= 3, "it watches anew after {sleep:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn swamped_fallbacks_keep_no_client_from_its_guards() {
+    let mut delays = Vec::new();
+    for fallbacks in [Silent, Swamped(3), Swamped(20)] {
+        delays.push(wait_beside([Honest; 4], fallbacks, 40).await.delay);
+    }
+    assert!(delays.iter().all(|it| *it < POLL + SECOND), "{delays:?}");
 }

@@ -10,7 +10,7 @@ mod transfer;
 pub use files::{INDEX_PATH, Index, LISTS_FOLDER, SNAPSHOTS_FOLDER, snapshot_period};
 use lanternway_format::{Digest, VerifyError};
 pub use publisher::{File, Publisher, SNAPSHOT_PERIODS};
-pub use reader::{Update, Want, annex, update};
+pub use reader::{Base, Update, Want, annex, floor, update};
 pub use transfer::{Folder, Head};
 
 use crate::DecodeError;
@@ -57,6 +57,17 @@ pub enum Flaw {
     Decode(#[from] DecodeError),
     #[error("has a list that is refused: {0}")]
     Verify(#[from] VerifyError),
+}
+
+impl<E> Error<E> {
+    /// Whether a host, a proxy or a copy may have caused it, so that another request may do better.
+    fn is_in_transit(&self) -> bool {
+        use Flaw::{Damaged, Missing, Status, WebPage};
+        matches!(
+            self,
+            Self::File(_, Missing(_) | Status(_) | WebPage | Damaged)
+        )
+    }
 }
 
 impl Flaw {

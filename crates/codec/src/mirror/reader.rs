@@ -2,13 +2,16 @@
 //!
 //! Every request follows from the period wanted, the bucket of the client's lag, and what the mirror has said. So a
 //! mirror that claims one newest list after another learns no more than that bucket.
+//!
+//! A visit fails only when no usable list can be had. Whatever a host, a proxy or a copy does to one file, the
+//! client asks past the proxies, and then for the lists before.
 
 use lanternway_format::{
     AnyDocument as _, Document, Form, LeanDocument, Period, STALE_PERIODS, Trust,
 };
 
 use super::files::{INDEX_PATH, Index, REACHES, Recipe, annex_path, recipe_path};
-use super::transfer::Visit;
+use super::transfer::{Route, Visit};
 use super::{Error, Flaw, Folder, MAX_TEXT_BYTES};
 
 /// What a client asks of a mirror.
@@ -16,16 +19,33 @@ use super::{Error, Flaw, Folder, MAX_TEXT_BYTES};
 pub struct Want<'a> {
     /// What the list is verified by.
     pub trust: &'a Trust,
-    /// The list that deltas may start from.
-    pub base: Option<&'a LeanDocument>,
+    /// Where deltas may start from.
+    pub base: Option<Base<'a>>,
     /// One who asks for the map gets the whole list, unless relays prove their keys.
     pub form: Form,
     /// The period to reach.
     pub wanted: Period,
-    /// Whether an earlier list is of use, if it hasn't expired by the wanted period.
-    pub takes_stale: bool,
-    /// A random number, which gets a request past a proxy if the mirror doesn't tell the time.
+    /// The period by the machine's own clock.
+    pub present: Period,
+    /// The latest list that this mirror has given from a snapshot. Only a later one is of use, or each poll in an
+    /// outage would bring that snapshot again.
+    pub given: Option<Period>,
+    /// A random number, which gets a request past a proxy.
     pub nonce: u32,
+}
+
+/// A list that a client holds, and how much of that a mirror may learn.
+#[derive(Clone, Copy)]
+pub struct Base<'a> {
+    /// The list.
+    pub list: &'a LeanDocument,
+    /// The [`floor`] of its first request. A new one for each period would show when it crosses a bucket's edge.
+    pub floor: Period,
+}
+
+/// The oldest period of the bucket that `held` is in, unless it is too old for any.
+pub fn floor(held: Period, wanted: Period) -> Option<Period> {
+    reach(held, wanted).map(|reach| Period(wanted.0.saturating_sub(reach)))
 }
 
 /// What a mirror had.
@@ -46,64 +66,25 @@ pub enum Update {
 }
 
 /// Gets the wanted list, or else the nearest that the mirror has.
-pub async fn update<F: Folder>(folder: &mut F, want: Want<'_>) -> Result<Update, Error<F::Error>> {
-    let mut visit = Visit::new(folder, want.nonce);
-    let bucket = want.base.and_then(|base| reach(base.period(), want.wanted));
-    let floor = bucket.map(|reach| Period(want.wanted.0.saturating_sub(reach)));
-    let path_to = |target| recipe_path(target, want.form, floor.and_then(|it| reach(it, target)));
-
-    let (target, bytes) = match visit.look_for(&path_to(want.wanted)).await? {
-        Some(bytes) => (want.wanted, bytes),
-        None => {
-            let index = Index::read(&visit.get(INDEX_PATH).await?, want.trust.network().id());
-            let periods = index.map_err(|flaw| flaw.at(INDEX_PATH))?.periods;
-            let present = visit
-                .time
-                .map(|it| want.trust.network().schedule().period_at(it));
-            let Some(target) = want.choose(&periods, floor, present) else {
-                let newest = periods.into_iter().max();
-                return Ok(Update::Nothing { newest });
-            };
-            (target, visit.get(&path_to(target)).await?)
+pub async fn update<F: Folder>(
+    folder: &mut F,
+    mut want: Want<'_>,
+) -> Result<Update, Error<F::Error>> {
+    let visit = &mut Visit::new(folder, want.nonce);
+    let mut guess = (visit.get(&want.path_to(want.wanted), Route::AnyCopy)).await;
+    // Old files are served for long, so a slow clock would always find the list that it names.
+    if want.present_at(visit) <= Some(want.present)
+        && let Ok(recipe) = &guess
+    {
+        match want.follow(visit, recipe, want.wanted).await {
+            Ok(update) => return Ok(update),
+            Err(error) => guess = Err(error),
         }
-    };
-    let path = path_to(target);
-    let recipe = want.read(&bytes, &path)?;
-    let Some(base) = want.base.filter(|_| recipe.snapshot.is_none()) else {
-        return want.start(&mut visit, recipe, target, &path).await;
-    };
-    visit.folder.hang_up();
-    if base.period() >= target {
-        return Ok(Update::Nothing {
-            newest: Some(target),
-        });
     }
-    let is_held = |step: &&[u8]| crate::peek(step).is_ok_and(|it| it.period <= base.period());
-    let steps = &recipe.steps[recipe.steps.partition_point(is_held)..];
-    let first = steps.first().ok_or(Flaw::OtherList);
-    let child = first.and_then(|step| want.advance(Some(base), step, target));
-    let fits = child.is_ok();
-    let flaw = match child.and_then(|child| want.rebuild(Some(child), &steps[1..], target)) {
-        Ok(document) => {
-            return Ok(Update::List {
-                document,
-                is_from_snapshot: false,
-            });
-        }
-        // A stale list leaves the base as it is, so a mirror that saw a failure could try each delta in turn.
-        Err(flaw) if target < want.wanted => return Err(flaw.at(&path)),
-        Err(flaw) => flaw,
-    };
-    visit.folder.note_misfit();
-    // Only a liar's deltas go wrong later, and the time until another request would tell it how many were applied.
-    if fits {
-        return Err(flaw.at(&path));
+    match guess {
+        Err(error) if !error.is_in_transit() => Err(error),
+        guess => want.search(visit, guess.ok()).await,
     }
-    // The client may hold another list of that period than the mirror does.
-    let path = recipe_path(target, want.form, None);
-    let bytes = visit.get(&path).await?;
-    want.start(&mut visit, want.read(&bytes, &path)?, target, &path)
-        .await
 }
 
 /// Joins a list with its annex. `base` is of use only if it is the list's parent. `nonce` is as in [`Want`].
@@ -119,20 +100,16 @@ pub async fn annex<F: Folder>(
         Visit::new(folder, nonce),
         annex_path(list.period(), base.is_some()),
     );
-    let bytes = match visit.look_for(&path).await? {
-        Some(bytes) => bytes,
-        None => visit.get(&path).await?,
-    };
-    let join = || {
+    let join = |bytes: Vec<u8>| {
         let base = base.map(|base| &**base.body());
-        Ok(trust.verify(crate::decode_annex_within(
-            list,
-            base,
-            &bytes,
-            MAX_TEXT_BYTES,
-        )?)?)
+        let whole = crate::decode_annex_within(list, base, &bytes, MAX_TEXT_BYTES);
+        let whole = whole.map_err(|error| Flaw::from(error).at(&path))?;
+        (trust.verify(whole)).map_err(|error| Flaw::from(error).at(&path))
     };
-    join().map_err(|flaw: Flaw| flaw.at(&path))
+    match visit.get(&path, Route::AnyCopy).await.and_then(join) {
+        Err(Error::File(..)) => visit.get(&path, Route::PastProxies).await.and_then(join),
+        joined => joined,
+    }
 }
 
 /// The shortest reach that gets from `target` back to `held`.
@@ -142,20 +119,128 @@ fn reach(held: Period, target: Period) -> Option<u64> {
 }
 
 impl Want<'_> {
-    /// The list in use by the later of the two clocks, or else the next.
-    fn choose(
-        &self,
-        periods: &[Period],
-        floor: Option<Period>,
-        present: Option<Period>,
-    ) -> Option<Period> {
-        let slack = u64::from(STALE_PERIODS) * u64::from(self.takes_stale);
-        let is_of_use = |it: &Period| Some(*it) > floor && it.0 + slack >= self.wanted.0;
-        let periods = periods.iter().copied().filter(is_of_use);
-        let begun = periods
-            .clone()
-            .filter(|it| Some(*it) <= present.max(Some(self.wanted)));
-        begun.max().or(periods.min())
+    /// Reads the index, and takes the best list that can be had. `guess` is the wanted list's recipe, if that came.
+    async fn search<F: Folder>(
+        &mut self,
+        visit: &mut Visit<'_, F>,
+        guess: Option<Vec<u8>>,
+    ) -> Result<Update, Error<F::Error>> {
+        let read = |bytes: Vec<u8>| {
+            Index::read(&bytes, self.trust.network().id()).map_err(|flaw| flaw.at(INDEX_PATH))
+        };
+        let index = visit.get(INDEX_PATH, Route::PastProxies).await;
+        let named = match (index.and_then(read), &guess) {
+            (Ok(index), _) => index.periods,
+            (Err(_), Some(guess)) => return self.follow(visit, guess, self.wanted).await,
+            (Err(error), None) => return Err(error),
+        };
+        let mut targets = self.targets(&named, visit);
+        targets.extend(guess.is_some().then_some(self.wanted));
+        targets.sort_unstable();
+        targets.dedup();
+        let mut failure = None;
+        for target in targets.into_iter().rev() {
+            let at_hand = guess.clone().filter(|_| target == self.wanted);
+            for recipe in at_hand.map(Some).into_iter().chain([None]) {
+                match self.fetch(visit, recipe, target).await {
+                    Err(error) if error.is_in_transit() => {
+                        failure = failure.or(named.contains(&target).then_some(error));
+                    }
+                    result => return result,
+                }
+            }
+        }
+        let newest = named.into_iter().max();
+        failure.map_or(Ok(Update::Nothing { newest }), Err)
+    }
+
+    /// The list in use by the later of the two clocks, or else the next, and those that could stand in for it.
+    fn targets<F>(&self, named: &[Period], visit: &Visit<'_, F>) -> Vec<Period> {
+        let is_of_use = |it: &Period| {
+            Some(*it) > self.floor().max(self.given)
+                && it.0 + u64::from(STALE_PERIODS) >= self.wanted.0
+                && !self.trust.network().is_void(*it)
+        };
+        let present = self.present_at(visit).unwrap_or_default().max(self.wanted);
+        let named = named.iter().copied().filter(is_of_use);
+        let in_use = named.clone().filter(|it| *it <= present).max();
+        // The index is an old one if it comes from a proxy that ignores queries.
+        let unnamed = visit.head.filter(|it| it.is_copy).map(|_| self.wanted);
+        let latest = in_use.or(named.min()).into_iter().chain(unnamed);
+        let usable = latest.flat_map(|it| it.0.saturating_sub(STALE_PERIODS.into())..=it.0);
+        usable.map(Period).filter(is_of_use).collect()
+    }
+
+    /// The period by the mirror's clock, as its last reply had it.
+    fn present_at<F>(&self, visit: &Visit<'_, F>) -> Option<Period> {
+        Some(self.trust.network().schedule().period_at(visit.head?.time?))
+    }
+
+    fn floor(&self) -> Option<Period> {
+        self.base.map(|it| it.floor)
+    }
+
+    fn path_to(&self, target: Period) -> String {
+        let reach = self.floor().and_then(|floor| reach(floor, target));
+        recipe_path(target, self.form, reach)
+    }
+
+    async fn fetch<F: Folder>(
+        &mut self,
+        visit: &mut Visit<'_, F>,
+        recipe: Option<Vec<u8>>,
+        target: Period,
+    ) -> Result<Update, Error<F::Error>> {
+        let recipe = match recipe {
+            Some(recipe) => recipe,
+            None => visit.get(&self.path_to(target), Route::PastProxies).await?,
+        };
+        self.follow(visit, &recipe, target).await
+    }
+
+    /// Makes the list of `target` by its recipe.
+    async fn follow<F: Folder>(
+        &mut self,
+        visit: &mut Visit<'_, F>,
+        recipe: &[u8],
+        target: Period,
+    ) -> Result<Update, Error<F::Error>> {
+        let path = self.path_to(target);
+        let recipe = self.read(recipe, &path)?;
+        let Some(Base { list: base, .. }) = self.base.filter(|_| recipe.snapshot.is_none()) else {
+            return self.start(visit, recipe, target, &path).await;
+        };
+        visit.folder.hang_up();
+        if base.period() >= target {
+            return Ok(Update::Nothing {
+                newest: Some(target),
+            });
+        }
+        let is_held = |step: &&[u8]| crate::peek(step).is_ok_and(|it| it.period <= base.period());
+        let steps = &recipe.steps[recipe.steps.partition_point(is_held)..];
+        let first = steps.first().ok_or(Flaw::OtherList);
+        let child = first.and_then(|step| self.advance(Some(base), step, target));
+        let fits = child.is_ok();
+        let flaw = match child.and_then(|child| self.rebuild(Some(child), &steps[1..], target)) {
+            Ok(document) => {
+                return Ok(Update::List {
+                    document,
+                    is_from_snapshot: false,
+                });
+            }
+            Err(flaw) => flaw,
+        };
+        visit.folder.note_misfit();
+        self.base = None;
+        // Only a liar's deltas go wrong later, and the time until another request would tell it how many were applied.
+        if fits {
+            return Err(flaw.at(&path));
+        }
+        // The client may hold another list of that period than the mirror does.
+        let path = recipe_path(target, self.form, None);
+        let bytes = visit.get(&path, Route::PastProxies).await?;
+        self.start(visit, self.read(&bytes, &path)?, target, &path)
+            .await
     }
 
     fn read<'a, E>(&self, bytes: &'a [u8], path: &str) -> Result<Recipe<'a>, Error<E>> {

@@ -9,6 +9,8 @@ use super::{Error, Flaw, MAX_FILE_BYTES};
 const KEPT_PARTS: usize = 8;
 /// A reply that breaks off is asked for again if it brought this much. That bounds the requests for a file.
 const LEAST_PROGRESS_BYTES: usize = 4 << 10;
+/// How often a missing snapshot is asked for. Of several hosts under one name, only the recipe's may have it.
+const SNAPSHOT_TRIES: usize = 6;
 
 /// The way to one mirror's files: `GET`, with a range. It sets its own time limits.
 #[allow(async_fn_in_trait, reason = "a browser's futures can't be sent")]
@@ -36,8 +38,8 @@ pub trait Folder {
     /// Told as a snapshot's bytes come.
     fn progress(&mut self, _received_bytes: usize, _total_bytes: usize) {}
 
-    /// Told that the mirror's deltas didn't lead from the base to a list. Don't ask it from that base again: by
-    /// spoiling one delta after another, it could find the period held.
+    /// Told that the mirror's deltas didn't lead from the base to a list. Ask no mirror from that base again: by
+    /// spoiling one delta after another, they could find the period held.
     fn note_misfit(&mut self) {}
 }
 
@@ -48,38 +50,43 @@ pub struct Head {
     pub status: u16,
     /// Its `Date` plus its `Age`, if they can be read.
     pub time: Option<Timestamp>,
+    /// Whether its `Age` shows that a proxy has kept it.
+    pub is_copy: bool,
+    /// Whether it is that of a web page, or of the way to one.
+    pub is_page: bool,
 }
 
 /// The requests of one download.
 pub(super) struct Visit<'a, F> {
     pub folder: &'a mut F,
-    /// By the mirror's clock.
-    pub time: Option<Timestamp>,
+    /// That of the last reply.
+    pub head: Option<Head>,
     nonce: u32,
-    /// It is empty until a file is missing. A proxy may remember that for minutes, and a query gets past it.
-    query: String,
+    /// The snapshots that were damaged even past the proxies. None is fetched a third time.
+    damaged: Vec<Digest>,
+}
+
+/// Whose reply will do.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Route {
+    AnyCopy,
+    /// A proxy may keep a missing or damaged file for days, and a new query gets past it. That is random,
+    /// since whoever could foresee it could have the proxy keep an old reply under it.
+    PastProxies,
 }
 
 impl<'a, F: Folder> Visit<'a, F> {
     pub fn new(folder: &'a mut F, nonce: u32) -> Self {
         Self {
             folder,
-            time: None,
+            head: None,
             nonce,
-            query: String::new(),
+            damaged: Vec::new(),
         }
     }
 
-    /// The file, or `None` if it is missing.
-    pub async fn look_for(&mut self, path: &str) -> Result<Option<Vec<u8>>, Error<F::Error>> {
-        match self.get(path).await {
-            Err(Error::File(_, Flaw::Missing(_))) => Ok(None),
-            bytes => bytes.map(Some),
-        }
-    }
-
-    pub async fn get(&mut self, path: &str) -> Result<Vec<u8>, Error<F::Error>> {
-        self.open(path, &self.query.clone(), 0).await?;
+    pub async fn get(&mut self, path: &str, route: Route) -> Result<Vec<u8>, Error<F::Error>> {
+        self.open(path, route, 0).await?;
         let mut bytes = Vec::new();
         while self.folder.read(&mut bytes).await.map_err(Error::Folder)? {
             if bytes.len() > MAX_FILE_BYTES {
@@ -90,21 +97,41 @@ impl<'a, F: Folder> Visit<'a, F> {
     }
 
     pub async fn snapshot(&mut self, snapshot: Snapshot) -> Result<Vec<u8>, Error<F::Error>> {
-        let path = snapshot.path();
         if snapshot.length > MAX_FILE_BYTES {
-            return Err(Flaw::TooLarge.at(&path));
+            return Err(Flaw::TooLarge.at(&snapshot.path()));
         }
+        if self.damaged.contains(&snapshot.digest) {
+            return Err(Flaw::Damaged.at(&snapshot.path()));
+        }
+        // A query has the proxy fetch the largest file anew, so it is the last resort.
+        let (mut route, mut tries) = (Route::AnyCopy, 1);
+        loop {
+            match self.resume(snapshot, route).await {
+                Ok(bytes) if Digest::of(&bytes) == snapshot.digest => return Ok(bytes),
+                Ok(bytes) if route == Route::PastProxies => {
+                    let flaw = Flaw::of_damaged(&bytes);
+                    (self.damaged).extend(matches!(flaw, Flaw::Damaged).then_some(snapshot.digest));
+                    return Err(flaw.at(&snapshot.path()));
+                }
+                Err(error) if !error.is_in_transit() || tries == SNAPSHOT_TRIES => {
+                    return Err(error);
+                }
+                _ => (route, tries) = (Route::PastProxies, tries + 1),
+            }
+        }
+    }
+
+    /// Reads on from what was kept, which is then forgotten.
+    async fn resume(
+        &mut self,
+        snapshot: Snapshot,
+        route: Route,
+    ) -> Result<Vec<u8>, Error<F::Error>> {
         let mut bytes = self.folder.kept(snapshot.digest);
         bytes.reserve_exact(snapshot.length.saturating_sub(bytes.len()));
         let mut is_first = true;
         while bytes.len() < snapshot.length {
-            // A query would have the proxy fetch the largest file anew, so it is the last resort.
-            let is_range = match self.open(&path, "", bytes.len()).await {
-                Err(Error::File(_, Flaw::Missing(_))) => {
-                    self.open(&path, &self.query.clone(), bytes.len()).await?
-                }
-                opened => opened?,
-            };
+            let is_range = self.open(&snapshot.path(), route, bytes.len()).await?;
             if !is_range {
                 bytes.clear();
             }
@@ -118,10 +145,7 @@ impl<'a, F: Folder> Visit<'a, F> {
             }
         }
         self.folder.keep(snapshot.digest, &[]);
-        match Digest::of(&bytes) == snapshot.digest {
-            true => Ok(bytes),
-            false => Err(Flaw::of_damaged(&bytes).at(&path)),
-        }
+        Ok(bytes)
     }
 
     async fn read_rest(&mut self, snapshot: Snapshot, bytes: &mut Vec<u8>) -> Result<(), F::Error> {
@@ -142,24 +166,24 @@ impl<'a, F: Folder> Visit<'a, F> {
     async fn open(
         &mut self,
         path: &str,
-        query: &str,
+        route: Route,
         from_byte: usize,
     ) -> Result<bool, Error<F::Error>> {
-        let head = self.folder.open(&[path, query].concat(), from_byte).await;
-        let Head { status, time } = head.map_err(Error::Folder)?;
-        self.time = time.or(self.time);
-        match status {
+        self.nonce = self.nonce.wrapping_add(1);
+        let url = match route {
+            Route::AnyCopy => path.into(),
+            Route::PastProxies => format!("{path}?t={}", self.nonce),
+        };
+        let head = self.folder.open(&url, from_byte).await;
+        let head = self.head.insert(head.map_err(Error::Folder)?);
+        match head.status {
+            _ if head.is_page => Err(Flaw::WebPage.at(path)),
             200 => Ok(false),
             // After a 416 the digest fails, and what was kept is dropped.
             206 | 416 if from_byte > 0 => Ok(true),
             // A bucket that may not be listed answers 403 for a file that it lacks.
-            403 | 404 | 410 => {
-                // The mirror's own time tells nothing of the client, and all who ask in a second share one reply.
-                let stamp = time.map_or(self.nonce.into(), Timestamp::as_secs);
-                self.query = format!("?t={stamp}");
-                Err(Flaw::Missing(status).at(path))
-            }
-            _ => Err(Flaw::Status(status).at(path)),
+            status @ (403 | 404 | 410) => Err(Flaw::Missing(status).at(path)),
+            status => Err(Flaw::Status(status).at(path)),
         }
     }
 }

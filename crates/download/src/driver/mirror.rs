@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use http::header::AGE;
 use lanternway_codec::mirror::{Error, Flaw, Head};
 use lanternway_format::{MirrorUrl, Timestamp};
 use lanternway_net::http::MirrorLink;
 use lanternway_net::time::{Instant, reading, timeout_at};
-use lanternway_net::{Roots, Transport};
+use lanternway_net::{Roots, Transport, wire};
 
 use super::{plain, portal};
 use crate::policy::LIVE_BYTES_PER_S;
@@ -20,6 +21,8 @@ pub struct MirrorVisit<'a> {
     link: MirrorLink<'a>,
     policy: &'a Policy,
     began: Instant,
+    /// That of the reply whose time is reported.
+    least_age_s: u64,
 }
 
 impl<'a> MirrorVisit<'a> {
@@ -36,6 +39,7 @@ impl<'a> MirrorVisit<'a> {
             link: MirrorLink::new(mirror, transport, roots),
             policy,
             began: Instant::now(),
+            least_age_s: u64::MAX,
         }
     }
 
@@ -44,14 +48,18 @@ impl<'a> MirrorVisit<'a> {
         self.report.requests += 1;
         let head = timeout_at(self.deadline(), self.link.get(path, from_byte)).await;
         let head = head.map_err(|_| Offence::Slow(self.began.elapsed()))??;
-        portal::check_head(head.status, &head.headers)?;
         let time = plain::server_time(&head.headers);
-        self.report.times = Vec::from_iter(time.map(|time| ServerTime {
-            server: self.mirror.into(),
-            time,
-            heard: reading(),
-            is_sealed: false,
-        }));
+        // A second proxy may have renewed the `Date`, and the time is then too late by the `Age`.
+        let age_s = wire::number(&head.headers, &AGE).unwrap_or(0);
+        if let Some(time) = time.filter(|_| age_s <= self.least_age_s) {
+            self.least_age_s = age_s;
+            self.report.times = vec![ServerTime {
+                server: self.mirror.into(),
+                time,
+                heard: reading(),
+                is_sealed: false,
+            }];
+        }
         self.report.way = Some(if self.mirror.is_https() {
             Way::Https
         } else {
@@ -60,6 +68,8 @@ impl<'a> MirrorVisit<'a> {
         Ok(Head {
             status: head.status.as_u16(),
             time: time.map(Timestamp::from),
+            is_copy: age_s > 0,
+            is_page: portal::check_head(head.status, &head.headers).is_err(),
         })
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::http::HttpError;
+use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::seal::Hint;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
@@ -75,6 +76,7 @@ pub(super) struct Holder {
     /// Until then a pull that has had its turn stays at the front of the cache's line.
     pub turn_ends: Duration,
     pub was_asked: bool,
+    pub sent_bytes: u64,
     /// Whether it hasn't answered since it was surveyed, or found to be down.
     pub is_silent: bool,
     /// How many of its requests have been late.
@@ -154,6 +156,13 @@ impl Offer {
 
     pub fn vouchers(&self) -> impl Iterator<Item = SourceId> {
         (self.holders.iter().filter(|it| it.vouches)).map(|it| it.source)
+    }
+
+    /// Those that may show whether the client's own link is slow. One that refuses or stalls can't.
+    pub fn useful_vouchers(&self) -> impl Iterator<Item = SourceId> {
+        let is_useful =
+            |it: &&Holder| it.vouches && (!it.has_failed() || it.sent_bytes > FIRST_BYTES.into());
+        self.holders.iter().filter(is_useful).map(|it| it.source)
     }
 
     pub fn is_voucher(&self, source: SourceId) -> bool {

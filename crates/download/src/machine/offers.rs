@@ -90,6 +90,9 @@ impl Offers {
         if event.wire_bytes() > 0 {
             offer.flow.get_or_insert((session.now, 0)).1 += event.wire_bytes();
         }
+        if let Some(holder) = offer.holder(source) {
+            holder.sent_bytes += event.wire_bytes();
+        }
         // A stock web server sends the whole snapshot in place of a range. That is an offer of its own.
         if let Some(head) = offer.handle_event((id, source), event, session) {
             let told = Description {

@@ -58,18 +58,21 @@ pub(super) fn ask(
         // The guards' queues are compared all at once, and other sources are asked one at a time.
         let is_turn = questions.asked_in_time() == 0 || is_guard && !outlook.is_late();
         // If its guards agree and its own link is full, no witness could help a running client.
-        let guards = leader.vouchers().filter(|it| session.roster[*it].is_guard);
+        let guards = leader
+            .useful_vouchers()
+            .filter(|it| session.roster[*it].is_guard);
         let is_served = is_link_full && guards.count() > 1;
         let is_enough = is_believed
             && !is_guard
-            && (is_served || session.roster.has_heard_enough(leader.vouchers()));
+            && (is_served || session.roster.has_heard_enough(leader.useful_vouchers()));
         if is_beaten && questions.join_within(left.saturating_sub(elsewhere) / 2, session) {
             continue;
         }
         if !is_beaten
             || !is_turn
             || is_enough
-            || questions.rests_on_stream(session)
+            // The line that a refusal tells of is that for short replies.
+            || !is_long && questions.rests_on_stream(session)
             || !session.affords(1)
         {
             return;

@@ -250,8 +250,10 @@ impl Offer {
     fn try_a_voucher(&mut self, session: &mut Session) {
         let outlook = self.outlook(session);
         let is_trying = (self.fetches.iter()).any(|it| !it.was_late && self.is_voucher(it.source));
-        let is_untried = |it: &Holder| it.vouches && !it.was_asked && !it.has_failed();
-        let Some(holder) = self.holders.iter().position(is_untried) else {
+        // A try tells nothing if little of its block was missing, so it goes on until it fails or tells a rate.
+        let is_untried = |it: &Holder| it.vouches && !it.is_proved() && !it.has_failed();
+        let untried = (0..self.holders.len()).filter(|it| is_untried(&self.holders[*it]));
+        let Some(holder) = untried.min_by_key(|it| self.holders[*it].was_asked) else {
             return;
         };
         if is_trying

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{MetadataExt as _, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
@@ -24,7 +26,7 @@ const KEPT_LISTS: usize = 2 + STALE_PERIODS as usize;
 
 pub struct Folder {
     root: PathBuf,
-    network: Digest,
+    network: Network,
     publisher: Publisher,
     _lock: File,
 }
@@ -47,7 +49,8 @@ impl Folder {
             root.display()
         );
         let own = root.join(OWN_FOLDER);
-        let lock = fs::create_dir_all(&own).and_then(|()| File::create(own.join("lock")));
+        let lock = create_folder(&own).and_then(|()| File::create(own.join("lock")));
+        give_to_parents_owner(&own.join("lock"));
         let lock =
             lock.with_context(|| format!("{} can't be used as a mirror's folder", root.display()))?;
         take_over(
@@ -60,12 +63,27 @@ impl Folder {
                 root.display()
             )
         })?;
-        Ok(Self {
+        let folder = Self {
             root: root.into(),
-            network: network.id(),
+            network: network.clone(),
             publisher: Publisher::default(),
             _lock: lock,
-        })
+        };
+        create_folder(&folder.history()).with_context(|| folder.history().display().to_string())?;
+        folder.withdraw_void()?;
+        Ok(folder)
+    }
+
+    /// It waits for no server, since after a voiding all may be down for long.
+    fn withdraw_void(&self) -> anyhow::Result<()> {
+        let is_true = |period| !self.network.is_void(period);
+        self.retain(is_true, is_true)
+            .context("a void list can't be withdrawn")?;
+        if read_index(&self.root).is_some_and(|it| !it.periods.into_iter().all(is_true)) {
+            let newest = self.entries(LISTS_FOLDER, list_period).map(|it| it.0).max();
+            self.write_index(Vec::from_iter(newest))?;
+        }
+        Ok(())
     }
 
     pub fn history(&self) -> PathBuf {
@@ -83,7 +101,9 @@ impl Folder {
         let load = |period| archive.load(period).ok().flatten();
         // First, since a full disk may need the room.
         let named = read_index(&self.root).map_or(Vec::new(), |it| it.periods);
-        self.prune(&[kept, &named].concat())?;
+        if let Err(error) = self.prune(&[kept, &named].concat()) {
+            tracing::warn!("can't remove an old file of the mirror: {error:#}");
+        }
         let (mut published, mut periods) = (None, Vec::new());
         for target in kept
             .iter()
@@ -108,13 +128,14 @@ impl Folder {
             });
         }
         if published.is_some() {
-            let index = Index {
-                network: self.network,
-                periods,
-            };
-            self.write(INDEX_PATH, index.to_text().as_bytes())?;
+            self.write_index(periods)?;
         }
         Ok(published)
+    }
+
+    fn write_index(&self, periods: Vec<Period>) -> anyhow::Result<()> {
+        let network = self.network.id();
+        self.write(INDEX_PATH, Index { network, periods }.to_text().as_bytes())
     }
 
     /// A file that is right is left alone, so that proxies and tools that sync see no change.
@@ -124,24 +145,33 @@ impl Folder {
             return Ok(());
         }
         let folder = path.parent().unwrap_or(&self.root);
-        fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
+        create_folder(folder).with_context(|| folder.display().to_string())?;
         Draft::remove_all(folder);
         Ok(config::write_atomically(&path, bytes)?)
     }
 
     fn prune(&self, kept: &[Period]) -> anyhow::Result<()> {
-        let lists = self.entries(LISTS_FOLDER, |name| name.parse().ok().map(Period));
-        for (_, path) in lists.filter(|(period, _)| !kept.contains(period)) {
-            fs::remove_dir_all(&path).with_context(|| path.display().to_string())?;
-        }
         let is_needed = |start| kept.iter().any(|it| may_start(start, *it));
-        for (_, path) in self
-            .entries(SNAPSHOTS_FOLDER, snapshot_period)
-            .filter(|it| !is_needed(it.0))
-        {
-            fs::remove_file(&path).with_context(|| path.display().to_string())?;
+        self.retain(|period| kept.contains(&period), is_needed)
+    }
+
+    /// Removes the other lists and snapshots. One that can't be removed spares none of the rest.
+    fn retain(
+        &self,
+        keeps_list: impl Fn(Period) -> bool,
+        keeps_snapshot: impl Fn(Period) -> bool,
+    ) -> anyhow::Result<()> {
+        let lists = (self.entries(LISTS_FOLDER, list_period)).filter(|it| !keeps_list(it.0));
+        let snapshots = self.entries(SNAPSHOTS_FOLDER, snapshot_period);
+        let mut result = Ok(());
+        for (_, path) in lists.chain(snapshots.filter(|it| !keeps_snapshot(it.0))) {
+            let removed = match path.is_dir() {
+                true => fs::remove_dir_all(&path),
+                false => fs::remove_file(&path),
+            };
+            result = result.and(removed.with_context(|| path.display().to_string()));
         }
-        Ok(())
+        result
     }
 
     /// What has one of the mirror's names in this subfolder.
@@ -156,6 +186,29 @@ impl Folder {
             .flatten();
         entries
             .filter_map(move |entry| Some((period_of(entry.file_name().to_str()?)?, entry.path())))
+    }
+}
+
+fn list_period(name: &str) -> Option<Period> {
+    name.parse().ok().map(Period)
+}
+
+/// Makes it, and any above it that are missing. A power cut must not leave an index that names a lost folder.
+fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_folder(parent)?;
+    fs::create_dir_all(&path)?;
+    give_to_parents_owner(&path);
+    File::open(parent)?.sync_all()
+}
+
+/// The service must be able to remove what root has made in its folder. Anyone else keeps what they made.
+fn give_to_parents_owner(path: &Path) {
+    if let Some(Ok(parent)) = path.parent().map(fs::metadata) {
+        let _ = lchown(path, Some(parent.uid()), Some(parent.gid()));
     }
 }
 

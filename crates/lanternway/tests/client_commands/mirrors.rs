@@ -105,6 +105,24 @@ fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
 }
 
 #[test]
+fn the_files_of_a_void_list_go_as_the_mirror_starts() {
+    let site = Site::new(HOUR);
+    let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists/v1"));
+    for period in [9, 10] {
+        publish(&site, [period]);
+        succeed(folder, &format!("{MIRROR} --once"));
+    }
+    let void = "network void --rival-chain --first 10 --last 11 --out new.toml network.toml";
+    succeed(folder, void);
+    let mut mirror = command(folder, &MIRROR.replace("network.toml", "new.toml"));
+    mirror.stdout(Stdio::null());
+    let _mirror = Process::spawn(mirror).unwrap();
+    let index = || fs::read_to_string(root.join("newest.txt")).unwrap();
+    eventually("the last true list", || index().ends_with(" 9 end\n"));
+    assert_eq!(names_in(&root.join("list")), ["9"]);
+}
+
+#[test]
 fn a_list_that_is_imported_is_the_base_of_the_next_fetch() {
     let site = Site::new(HOUR);
     let (folder, list) = (site.folder.path(), publish(&site, [9]));

@@ -68,7 +68,7 @@ impl<'a> MirrorLink<'a> {
 
     #[cfg(not(target_family = "wasm"))]
     async fn send(&mut self, mut request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
-        use http::header::{HOST, HeaderValue, USER_AGENT};
+        use http::header::{ACCEPT_ENCODING, HOST, HeaderValue, USER_AGENT};
 
         let headers = request.headers_mut();
         headers.insert(
@@ -77,6 +77,8 @@ impl<'a> MirrorLink<'a> {
         );
         // Some CDNs refuse a request that has none.
         headers.insert(USER_AGENT, HeaderValue::from_static("lanternway"));
+        // Without it a server may choose any coding.
+        headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("identity"));
         // A server may close a connection between any two requests.
         if let Some(last) = self.body.take()
             && let Ok(reply) = last.0.send_next(request.clone()).await

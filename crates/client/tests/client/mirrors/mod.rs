@@ -1,7 +1,9 @@
 //! A client behind a censor, in virtual time.
 
 mod faults;
+mod hosts;
 mod imports;
+mod newest;
 mod privacy;
 mod site;
 
@@ -71,6 +73,16 @@ impl Scene {
 
     fn publish(&self, period: u64) {
         self.net.a.publish(&self.history, 90, period);
+    }
+
+    /// Has mirror A tell the true time, and give this `Age` with each reply to a URL without a query.
+    fn tell_time(&self, age_s: u64) {
+        let world = self.world.clone();
+        self.net.a.state().headers = Some(Box::new(move |url| {
+            let now = std::time::UNIX_EPOCH + Duration::from_secs(world.now().as_secs());
+            let age_s = if url.contains('?') { 0 } else { age_s };
+            format!("date: {}\r\nage: {age_s}\r\n", httpdate::fmt_http_date(now))
+        }));
     }
 
     /// Publishes each list at its cut, and checks that the client uses it from the top of its period.
@@ -314,4 +326,19 @@ async fn clients_far_behind_get_through_a_handover_and_the_revocation_of_every_k
         .unwrap();
     let error = client.refresh().await.unwrap_err().to_string();
     assert!(error.contains("who have handed over"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_is_up_to_date_asks_for_one_delta_and_no_list_twice() {
+    let scene = Scene::new(&[]);
+    let client = scene.from(&[A]).holding(scene.list(100)).build().unwrap();
+    for (newest, asked) in [
+        (100, &["v1/list/101/list-1.bin", "v1/newest.txt"][..]),
+        (101, &["v1/list/101/list-1.bin"]),
+        (101, &["v1/list/102/list-1.bin", "v1/newest.txt"]),
+    ] {
+        scene.publish(newest);
+        client.refresh().await.unwrap();
+        assert_eq!(scene.net.a.take_paths(), asked);
+    }
 }

@@ -141,3 +141,52 @@ async fn what_one_mirror_began_is_not_resumed_at_another() {
             .all(|(_, from)| *from == 0)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_stays_together_across_processes_while_lists_are_withheld() {
+    let scene = Scene::new(&[]);
+    let states = [97, 98].map(|held| (held, tempfile::tempdir().unwrap()));
+    for (period, reach) in [(100, 3), (101, 6), (103, 6), (104, 12), (105, 12)] {
+        scene.world.sleep_until(scene.world.top_of(period)).await;
+        if period == 105 {
+            scene.publish(period);
+        }
+        for (held, state) in &states {
+            let client = scene.from(&[A]).holding(scene.list(*held));
+            let _ = client
+                .state_dir(state.path())
+                .build()
+                .unwrap()
+                .refresh()
+                .await;
+            let asked = &scene.net.a.take_paths()[0];
+            assert_eq!(*asked, format!("v1/list/{period}/list-{reach}.bin"));
+        }
+    }
+    assert!(!states[0].1.path().join("bucket").exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_annex_request_names_no_period_that_the_bucket_hides() {
+    let scene = Scene::new(&[]);
+    scene.publish(98);
+    for (held, is_asked) in [
+        (Some(97), false),
+        (Some(98), false),
+        (Some(99), true),
+        (None, true),
+    ] {
+        let client = held
+            .into_iter()
+            .fold(scene.from(&[A]), |it, held| it.holding(scene.list(held)));
+        let client = client.build().unwrap();
+        let directory = client.refresh().await.unwrap().directory;
+        let _ = client.with_annex(&directory, None).await;
+        let paths = scene.net.a.take_paths();
+        assert_eq!(
+            paths.iter().any(|it| it.contains("annex")),
+            is_asked,
+            "{held:?}"
+        );
+    }
+}

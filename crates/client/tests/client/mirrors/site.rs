@@ -19,6 +19,8 @@ use crate::mock::{Links, ROUND_TRIP};
 #[derive(Clone, Default)]
 pub struct Site(Arc<Mutex<State>>);
 
+type Headers = Box<dyn Fn(&str) -> String + Send>;
+
 #[derive(Default)]
 pub struct State {
     pub files: HashMap<String, Vec<u8>>,
@@ -32,6 +34,10 @@ pub struct State {
     pub ignores_ranges: bool,
     /// If set, every URL is answered for ever as it was at first, as by a proxy.
     pub remembered: Option<HashMap<String, Option<Vec<u8>>>>,
+    /// The status, headers and body that stand for a missing file, in place of a 404.
+    pub for_missing: Option<(u16, &'static str, &'static str)>,
+    /// Gives more headers for the reply to a URL.
+    pub headers: Option<Headers>,
     /// Called on the client's own task, as it closes a connection.
     pub on_close: Option<Box<dyn Fn() + Send>>,
     publisher: Publisher,
@@ -100,9 +106,15 @@ impl State {
         if let Some(remembered) = &mut self.remembered {
             file = remembered.entry(url.into()).or_insert(file).clone();
         }
+        let mut headers = self.headers.as_ref().map_or(String::new(), |it| it(url));
         let (status, file) = match file {
             Some(file) => (if from > 0 { 206 } else { 200 }, file[from..].to_vec()),
-            None => (404, b"<html>Not found</html>".into()),
+            None => {
+                let usual = (404, "", "<html>Not found</html>");
+                let (status, more, body) = self.for_missing.unwrap_or(usual);
+                headers += more;
+                (status, body.into())
+            }
         };
         let limits = [
             self.breaks_at.map(|at| at.saturating_sub(from)),
@@ -110,7 +122,7 @@ impl State {
         ];
         let sent = limits.into_iter().flatten().fold(file.len(), usize::min);
         let head = format!(
-            "HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n",
+            "HTTP/1.1 {status} -\r\n{headers}content-length: {}\r\n\r\n",
             file.len()
         );
         (
@@ -126,6 +138,8 @@ pub struct Censored {
     pub a: Site,
     pub b: Site,
     pub links: Links,
+    /// Whether the censor refuses connections, in place of dropping their packets.
+    pub refuses: bool,
 }
 
 impl Transport for Censored {
@@ -133,7 +147,7 @@ impl Transport for Censored {
         let site = match &*server.to_string() {
             "a.test:80" => self.a.clone(),
             "b.test:80" => self.b.clone(),
-            _ if self.links.caches.lock().unwrap().contains_key(server) => {
+            _ if self.refuses || self.links.caches.lock().unwrap().contains_key(server) => {
                 return self.links.connect(server);
             }
             _ => {

@@ -18,7 +18,7 @@ use super::links::GRACE;
 use super::message::{Action, LinkId, Request};
 use super::roster::{Source, SourceId, SourceState};
 use super::session::{SLOW, Session};
-use crate::{Guards, Offence, Way, Witnesses};
+use crate::{Guards, Offence, Way, Witnesses, pace};
 
 /// The most that one offer keeps a client from asking on. Each liar costs it this long.
 const MAX_REST: Duration = Duration::from_millis(1500);
@@ -85,6 +85,7 @@ impl Questions {
     /// Asks as many sources as are due, while no update is on its way. Returns whether anything may
     /// still come of it.
     pub fn advance(&mut self, session: &mut Session) -> bool {
+        self.poll_if_due(session);
         // No other source's answer could beat a place with no wait.
         if self.places() == 0 && !self.compares(session) {
             self.join_within(GRACE, session);
@@ -209,15 +210,13 @@ impl Questions {
         session.patience() * ((1 << signs) - 1) * u32::from(is_stream(&self.open[index]))
     }
 
-    /// Whether to stay with the open streams, as a refusal has told of a long line. Each server that is
-    /// asked buys [`SLOW`] at most, which it could also have had for a false promise.
+    /// Whether to stay with the open streams, as a refusal has told of a long line. That may be a lie, so
+    /// it holds for twice [`SLOW`] at most, which two false promises could also have had.
     pub fn rests_on_stream(&self, session: &mut Session) -> bool {
         !session.is_ahead()
             && !session.links.datagram_answered
             && session.links.has_connected_request()
-            && !session.is_past(
-                (2 * self.crowd).min(SLOW * session.roster.count(Source::was_asked) as u32),
-            )
+            && !session.is_past((2 * self.crowd).min(2 * SLOW))
     }
 
     /// Whether the client has a place, and needn't ask anyone else for now. It keeps that place whatever
@@ -297,6 +296,20 @@ impl Questions {
             || session.roster.is_outage() && session.roster.denials() > 1
             || setbacks >= Guards::ACTIVE
             || waits.any(|wait| wait > session.patience())
+    }
+
+    /// The polls go on while witnesses are awaited. In an outage all clients swamp those few, and the list
+    /// may meanwhile have reached guards that are idle.
+    fn poll_if_due(&mut self, session: &mut Session) {
+        let awaits_witness = |it: &Question| it.is_awaited() && !session.roster[it.source].is_guard;
+        if self.open.iter().any(awaits_witness)
+            && let Some(interval) = session.job.caches.schedule().map(pace::poll_interval)
+            && let Some(last) = session.roster.last_poll()
+            && session.is_past(last + interval.max(2 * session.patience()))
+            && let Some(guard) = session.roster.next_poll(session.now)
+        {
+            self.ask(guard, session);
+        }
     }
 
     /// A silent server may be swamped, so the pauses grow. One that is down can't be, and may soon be back.

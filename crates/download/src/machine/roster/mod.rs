@@ -160,6 +160,19 @@ impl<'a> Roster<'a> {
             })
     }
 
+    /// When a guard was last asked.
+    pub fn last_poll(&self) -> Option<Duration> {
+        let guards = self.sources.iter().filter(|it| it.is_guard);
+        guards.filter_map(|it| it.asked_at).max()
+    }
+
+    /// The guard whose denial is the oldest, to ask again.
+    pub fn next_poll(&mut self, now: Duration) -> Option<SourceId> {
+        let id = self.least_recent(|it| it.is_guard && it.is_absent())?;
+        self[id].is_polled_again = true;
+        Some(self.mark_asked(id, now))
+    }
+
     pub fn ask_all_witnesses(&mut self) {
         self.witnesses = Witnesses::ALL;
     }
@@ -229,7 +242,7 @@ impl<'a> Roster<'a> {
 
     /// How many sources of the client's own choice lack the wanted list.
     pub fn denials(&self) -> usize {
-        self.count(Source::is_absent)
+        self.count(|it| it.is_absent() || it.is_polled_again && it.state != SourceState::Offered)
     }
 
     /// How many servers of the client's own choice are such, each once whatever its addresses.
@@ -305,7 +318,9 @@ impl<'a> Roster<'a> {
     /// long they are for every client, and all would end up at the authorities.
     pub fn has_heard_enough(&self, vouchers: impl Iterator<Item = SourceId>) -> bool {
         let witnesses = vouchers.filter(|source| self[*source].is_witness());
-        witnesses.count() > AUTHORITY_WITNESSES || self.sources.len() >= MAX_SEEN_BY
+        // Otherwise liars could use up the places, and the last of them keep the client.
+        let blameless = self.sources.iter().filter(|it| !it.has_erred);
+        witnesses.count() > AUTHORITY_WITNESSES || blameless.count() >= MAX_SEEN_BY
     }
 
     /// The sources that the client chose by itself.
@@ -488,6 +503,7 @@ impl<'a> Roster<'a> {
             uses_other_key: false,
             lacks_maps: false,
             stands_in: false,
+            is_polled_again: false,
             role,
             asked_at,
         });

@@ -21,6 +21,8 @@ pub(in crate::machine) struct Source {
     pub lacks_maps: bool,
     /// Whether it is a witness that was asked out of its turn, as no guard had answered.
     pub(super) stands_in: bool,
+    /// Whether it is a guard that lacked the list, and has been asked again. Its denial stands until it offers one.
+    pub(super) is_polled_again: bool,
     pub(super) role: Role,
     pub(super) asked_at: Option<Duration>,
 }

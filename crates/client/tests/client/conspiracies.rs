@@ -1,0 +1,56 @@
+//! All caches lie but one fallback: a quarter in one way, and the rest in another. In virtual time.
+
+use lanternway_download::Outcome;
+
+use crate::scripted::SECOND;
+use crate::sim::Conduct::{self, *};
+use crate::sim::{LARGE_BASE, Net};
+
+#[derive(Clone, Copy, PartialEq)]
+enum By {
+    Datagrams,
+    Streams,
+}
+
+fn assert_within(most_s: u32, held: Option<u64>, by: By, first: Conduct, others: Conduct) {
+    for seed in 0..4 {
+        let mut conducts = [first, others, others, others].repeat(4);
+        conducts[15] = Honest;
+        let mut net = match held {
+            Some(_) => Net::of(&conducts),
+            None => Net::without_guards(&conducts),
+        };
+        (net.listed, net.fallbacks) = ((0..12).collect(), (12..16).collect());
+        (net.authorities, net.policy.datagrams) = (Some(Honest), by == By::Datagrams);
+        let run = net.download(held, seed);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(run.took < most_s * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_false_crowd_and_false_promises_hold_a_short_delta_for_seconds() {
+    assert_within(18, Some(99), By::Streams, Crowded, Luring(10 * SECOND));
+}
+
+#[test]
+fn a_false_crowd_does_not_hold_a_snapshot() {
+    assert_within(6, None, By::Streams, Crowded, Overdue(10 * SECOND));
+}
+
+#[test]
+fn guards_that_describe_a_delta_and_withhold_it_leave_no_client_to_a_trickler() {
+    for others in [Full, Stalling] {
+        assert_within(20, Some(LARGE_BASE), By::Datagrams, Trickling(2000), others);
+    }
+}
+
+#[test]
+fn an_honest_source_is_found_among_tricklers_that_have_begun_its_block() {
+    assert_within(12, None, By::Datagrams, Busy, Trickling(5000));
+}
+
+#[test]
+fn caches_that_were_caught_lying_do_not_keep_a_cold_client_from_more_witnesses() {
+    assert_within(12, None, By::Streams, Overdue(60 * SECOND), Endless);
+}
