@@ -193,7 +193,7 @@ impl Certified {
     }
 
     /// Those who accepted a descriptor. Its signatures must have been checked.
-    fn acceptors(
+    pub(crate) fn acceptors(
         &self,
         cx: &Context,
         descriptor: Digest,
@@ -220,23 +220,6 @@ impl Certified {
         self.speakers(cx, descriptor)
             .nth(cx.committee.liars())
             .is_some()
-    }
-
-    /// Whether it still proved a descriptor to a holder who got it in this period. That holder knew which keys had
-    /// expired, but may have been cut off from revocations and hand-overs.
-    pub(crate) fn proved_in(&self, cx: &Context, descriptor: Digest, period: Period) -> bool {
-        let period = period.max(self.date.period);
-        // The list was at least this high, so no key is taken for revoked too early.
-        let height = (cx.height()).before(cx.newest_period().0.saturating_sub(period.0));
-        let begun = (cx.trust.handovers().iter())
-            .rfind(|it| it.from.0.saturating_add(MAX_BATCH_LEAD) < period.0);
-        let epoch = (begun.map_or(Epoch(0), |it| it.epoch)).max(self.date.epoch);
-        let committee = cx.trust.committee_at(epoch).unwrap_or(&cx.committee);
-        let counted = self.acceptors(cx, descriptor).filter(|(identity, it)| {
-            committee.seat_of(identity) == Some(it.seat)
-                && !(cx.trust).is_revoked(identity, &it.certificate, Revoked::BeforeBatch(height))
-        });
-        counted.count() > cx.committee.liars()
     }
 
     /// The descriptors that it carries.

@@ -165,6 +165,11 @@ impl Context {
             .map_or(Period(0), |document| document.period())
     }
 
+    /// The latest round that our clock or our newest document shows to have opened.
+    pub fn open_round(&self) -> Period {
+        (self.network().schedule().round_at(self.now.wall)).max(self.newest_period())
+    }
+
     pub fn height(&self) -> Height {
         self.newest_body().map_or(Height::ZERO, |body| body.height)
     }

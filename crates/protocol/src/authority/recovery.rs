@@ -85,7 +85,8 @@ impl Authority {
             catch_up.bequeath(cx, effects, &mut self.ledger);
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
-            self.reserve.handle_caught_up(cx, effects);
+            self.reserve
+                .handle_caught_up(cx, effects, &self.held.undone);
             self.reposter.start_again(cx, &self.held, &self.reserve);
         }
         // One with an empty folder is a founder only if no fallback has a document either.

@@ -2,7 +2,7 @@
 
 use lanternway_format::{Epoch, Period};
 
-use super::{Marker, Memory, Record, marker, open_round, void_journal};
+use super::{Marker, Memory, Record, marker, void_journal};
 use crate::{
     Loss, StoragePlace, Stored,
     context::Context,
@@ -198,7 +198,7 @@ fn read(cx: &Context, stored: &Stored) -> Result<Record, StartError> {
         record.sat_out = cx.newest_period();
     }
     if record.last_loss.is_some_and(|it| cx.network().is_void(it)) {
-        record.last_loss = Some(open_round(cx));
+        record.last_loss = Some(cx.open_round());
     }
     let entered = records::read(stored, ENTERED)?.filter(|it| *it > record.sat_out);
     let journaled = records::read::<SignedVote>(stored, VOTE)?.map(|it| it.signed.claim.period);

@@ -10,7 +10,7 @@ use lanternway_format::{
 };
 
 use super::{
-    Dropped, Ledger, Target,
+    Dropped, Holdings, Ledger, Target,
     ledger::{Admitted, Source, listed},
     quota::PeerQuotas,
     renewals::{Proven, Renewals},
@@ -72,6 +72,7 @@ pub(crate) enum Offer<'a> {
     Renewal {
         renewal: &'a Renewal,
         dropped: &'a Dropped,
+        held: &'a Holdings,
     },
 }
 
@@ -165,8 +166,14 @@ impl Acceptor {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
             let proven = match offer {
                 Offer::Signed(batch) => well_signed(cx, &mut self.signed, batch),
-                Offer::Renewal { renewal, dropped } => {
-                    self.renewals.handle(cx, effects, dropped, renewal)?
+                Offer::Renewal {
+                    renewal,
+                    dropped,
+                    held,
+                } => {
+                    let mut proven = self.renewals.handle(cx, effects, dropped, renewal)?;
+                    proven.retain(|it| !ledger.is_replaced(held, &it.descriptor));
+                    proven
                 }
             };
             for Proven {

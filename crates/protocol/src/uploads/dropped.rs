@@ -13,7 +13,7 @@ use lanternway_format::{Body, Entry, Fingerprint, Height, Period, Profile, Stand
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
-use super::{ledger::listed, reserve::DOCUMENTS_KEPT};
+use super::{history::History, ledger::listed, reserve::DOCUMENTS_KEPT};
 use crate::{
     Action, Stored,
     certified::Date,
@@ -27,6 +27,7 @@ const MAX_NOTES: usize = 100_000;
 
 pub(crate) struct Dropped {
     notes: BTreeSet<Note>,
+    pub(super) history: History,
     watch: Watch,
     /// The period of the document to read back next, and when to ask for it.
     unread: Period,
@@ -83,6 +84,7 @@ impl Dropped {
         }
         let mut dropped = Self {
             notes,
+            history: History::restore(cx, stored)?,
             watch,
             unread: watch.whole_since.period,
             next_load: Duration::ZERO,
@@ -97,6 +99,7 @@ impl Dropped {
             self.keep(effects, note);
         }
         self.keep_at_most(effects, MAX_NOTES);
+        self.history.handle_document(cx, effects);
     }
 
     /// Asks for the latest document that we have no notes of. The archive may still be fetching it.
@@ -124,9 +127,35 @@ impl Dropped {
         }
     }
 
-    pub fn note(&mut self, cx: &Context, effects: &mut Effects, relay: Fingerprint, rank: u64) {
-        let by = Place::newest(cx);
+    /// Takes peers' word that an upload of this date was listed and dropped. That says nothing of later ones.
+    pub fn note(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        relay: Fingerprint,
+        rank: u64,
+        date: Date,
+    ) {
+        let by = Place {
+            height: cx.counted_height(date).min(cx.height()),
+            period: date.period.min(cx.newest_period()),
+        };
         self.keep(effects, Note { relay, rank, by });
+    }
+
+    /// Whether a key that isn't listed has had an entry since this date. If we have just skipped the documents in which
+    /// it was dropped, that is noted.
+    pub fn has_served(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        relay: Fingerprint,
+        date: Date,
+    ) -> bool {
+        if cx.documents().any(|it| it.body().find(relay).is_some()) {
+            self.note(cx, effects, relay, 0, date);
+        }
+        self.has(cx, relay, 0, date)
     }
 
     fn keep(&mut self, effects: &mut Effects, note: Note) {
@@ -165,8 +194,10 @@ impl Dropped {
         let by = Place::default();
         let from_rank = self.notes.range(Note { relay, rank, by }..);
         // A key that was dropped before the batch may have begun its revisions again.
-        (from_rank.take_while(|it| it.relay == relay))
-            .any(|it| date.period <= it.by.period || date.may_follow_void(cx.network()))
+        (from_rank.take_while(|it| it.relay == relay)).any(|it| {
+            date.period <= it.by.period
+                || date.may_follow_void(cx.network()) && cx.counted_height(date) <= it.by.height
+        })
     }
 
     /// Whether we would have a note, if our seat had helped to drop this upload.

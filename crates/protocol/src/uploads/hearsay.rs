@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{Digest, Period, binary::BinaryError};
 
+use super::history::History;
 use crate::{
     Certified, Stored,
     certified::Dated,
@@ -73,14 +74,19 @@ impl Hearsay {
     }
 
     /// Notes what our newest document shows to have come too late. Later ones date a revocation less well.
-    pub fn review(&mut self, cx: &Context, effects: &mut Effects, certificate: Certificate) {
-        let certified =
-            Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
+    pub(super) fn review(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        history: &History,
+        certified: &Certified,
+    ) {
         let late = (certified.carried()).filter(|it| {
-            !self.has(*it) && !certified.proved_in(cx, it.descriptor, self.held_since(*it))
+            !self.has(*it) && !history.proved(cx, certified, it.descriptor, self.held_since(*it))
         });
-        let late = certificate.carrying(late.map(|it| it.descriptor).collect());
-        self.note(cx, effects, &late);
+        let late =
+            (certified.certificate().clone()).carrying(late.map(|it| it.descriptor).collect());
+        self.note(cx, effects, &late.seated_by(&certified.handovers));
     }
 
     pub fn has(&self, upload: Dated) -> bool {
@@ -97,19 +103,33 @@ impl Hearsay {
     pub fn settle(&mut self, cx: &Context, effects: &mut Effects) {
         let is_proven = |it: &Dated| !self.is_unproven(cx, *it);
         let proven = Vec::from_iter(self.uploads.keys().copied().filter(is_proven));
-        let period = cx.network().schedule().round_at(cx.now.wall);
+        self.date(cx, effects, &proven);
+        self.retain(cx, effects, |it| proven.binary_search(&it).is_err());
+    }
+
+    fn date(&mut self, cx: &Context, effects: &mut Effects, proven: &[Dated]) {
+        let period = cx.open_round();
         for some in proven.chunks(UPLOADS_IN_A_RECORD) {
             let record = SETTLED.of(Digest::of_value(&(period, some)));
             effects.store(record.clone(), &(period, some));
             self.index_settled(&record, period, some.to_vec());
         }
-        self.retain(cx, effects, |it| proven.binary_search(&it).is_err());
     }
 
-    /// Forgets all about the uploads that we no longer have.
+    /// Forgets all about the uploads that we no longer have, and dates anew what a fast clock has dated.
     pub fn prune(&mut self, cx: &Context, effects: &mut Effects, is_held: impl Fn(Dated) -> bool) {
-        let gone = self.settled.extract_if(.., |it, _| !is_held(*it));
-        let mut unused = BTreeSet::from_iter(gone.map(|(_, (_, record))| record));
+        let mut unused =
+            BTreeSet::from_iter(self.settled.values().map(|(_, record)| record.clone()));
+        self.settled.retain(|it, _| is_held(*it));
+        let ahead = self
+            .settled
+            .iter()
+            .filter(|(_, (period, _))| *period > cx.open_round());
+        self.date(
+            cx,
+            effects,
+            &Vec::from_iter(ahead.map(|(upload, _)| *upload)),
+        );
         for (_, record) in self.settled.values() {
             unused.remove(record);
         }

@@ -28,9 +28,6 @@ use crate::{
     records::{self, FETCHED, Record, STAMPED, StartError},
 };
 
-/// A peer that catches up is also given listed uploads this recent.
-const RECENT_DOCUMENTS: u64 = 3;
-
 /// What stands for the first period of a stamp that was given before a restart, or by a predecessor.
 pub(crate) const RECOVERED: Period = Period(0);
 
@@ -80,6 +77,10 @@ impl Upload {
         self.proof().is_good(cx)
     }
 
+    pub(super) fn is_stamped(&self) -> bool {
+        self.stamped().next().is_some()
+    }
+
     fn stamped(&self) -> impl Iterator<Item = &Arc<Proof>> {
         (self.proofs.iter()).filter(|proof| proof.stamped_from.is_some())
     }
@@ -111,7 +112,9 @@ impl Holdings {
                 let digests = all.iter().map(|each| each.digest()).collect();
                 match holdings.new_proof(cx, &certified, digests, ground) {
                     Some(proof) => holdings.index(cx, effects, Proof { record, ..proof }, &all),
-                    None => effects.forget(record),
+                    None if matches!(ground, Ground::Fetched) => effects.forget(record),
+                    // The reserve takes it.
+                    None => {}
                 }
             }
         }
@@ -132,6 +135,7 @@ impl Holdings {
         let is_new = |descriptor: &&SignedDescriptor| {
             let descriptor = descriptor.digest();
             match ground {
+                Ground::Stamped(RECOVERED) => !self.has_recovered(Dated { descriptor, date }),
                 Ground::Stamped(_) => !self.has_stamped(Dated { descriptor, date }),
                 Ground::Fetched => {
                     !(self.lasting(Dated { descriptor, date })).any(|it| !it.is_suspect)
@@ -164,12 +168,14 @@ impl Holdings {
             Ground::Stamped(from) => (STAMPED, Some(from)),
             Ground::Fetched => (FETCHED, None),
         };
+        let is_proven = carried.iter().all(|it| certified.proves(cx, *it));
         let certificate = certified.certificate().clone().carrying(carried);
         let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
         Some(Proof {
             record: kind.of(Digest::of(&sealed)),
             date: certified.date,
             stamped_from,
+            is_proven,
             is_suspect: (certificate.seated_by(&handovers)).has_revoked_key(&cx.trust, &self.basis),
             sealed,
             handovers,
@@ -231,15 +237,18 @@ impl Holdings {
                 && !proof.certificate().has_revoked_key(&cx.trust, &self.basis)
         });
         let alive: BTreeSet<_> = alive.map(|proof| &proof.record).collect();
+        // A stamped upload is kept until the document that lists it is final, since until then that document could
+        // be passed over. So is the rest of its certificate, which reaches the reserve only as a whole.
+        let open = self
+            .uploads
+            .values()
+            .filter(|it| !(is_shown(newest, it) && is_shown(final_body(cx), it)));
+        let open = BTreeSet::from_iter(open.flat_map(Upload::stamped).map(Arc::as_ptr));
         for upload in self.uploads.values_mut() {
-            // A stamped upload is kept until the document that lists it is final, since until then that
-            // document could be passed over.
             let is_listed = is_shown(newest, upload);
-            let is_final = is_listed && is_shown(final_body(cx), upload);
             upload.shown = (cx.newest_period(), is_listed);
             upload.proofs.retain(|proof| {
-                let is_needed = !(proof.stamped_from).map_or(is_listed, |_| is_final);
-                is_needed && alive.contains(&proof.record)
+                (!is_listed || open.contains(&Arc::as_ptr(proof))) && alive.contains(&proof.record)
             });
         }
         self.drop_replaced(cx.newest_period().next());
@@ -256,7 +265,7 @@ impl Holdings {
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
         let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
         let stamped = unused.values().filter(|it| it.stamped_from.is_some());
-        reserve.add(cx, effects, stamped.map(|it| it.stored()));
+        reserve.add(cx, effects, &self.undone, stamped.map(|it| it.stored()));
         for record in unused.into_keys() {
             effects.forget(record);
         }
@@ -302,6 +311,10 @@ impl Holdings {
         self.proofs.values().map(|it| it.date)
     }
 
+    pub(super) fn has_record(&self, record: &Record) -> bool {
+        self.proofs.contains_key(record)
+    }
+
     pub fn get(&self, descriptor: &Digest) -> Option<&Upload> {
         self.uploads.get(descriptor)
     }
@@ -326,17 +339,33 @@ impl Holdings {
             .find(|proof| !proof.is_suspect || !proof.certificate().has_revoked_key(trust, parent))
     }
 
-    /// What a peer asks for: one for a vote, or the very one that we named as it catches up.
-    pub fn to_serve(&self, wanted: Dated, trust: &Trust) -> Option<&Arc<Proof>> {
+    /// What a peer asks for: one for a vote, or the very one that we named as it catches up. That may be `owed`.
+    pub fn to_serve<'a>(
+        &'a self,
+        wanted: Dated,
+        trust: &Trust,
+        owed: Option<&'a Arc<Proof>>,
+    ) -> Option<&'a Arc<Proof>> {
         let named = || {
             (self.proofs_of(wanted.descriptor)).find(|it| it.date == wanted.date && !it.is_suspect)
         };
-        self.prove(wanted, trust, &self.basis).or_else(named)
+        let lasting = self.prove(wanted, trust, &self.basis);
+        (lasting.filter(|it| it.is_proven))
+            .or_else(named)
+            .or(owed)
+            .or(lasting)
     }
 
     /// Whether our votes will name this upload for as long as a certificate of this date lasts.
     pub fn has_stamped(&self, upload: Dated) -> bool {
         (self.lasting(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
+    }
+
+    /// As [`Self::has_stamped`]. But a certificate that old keys may have forged stands in for no other.
+    pub fn has_recovered(&self, upload: Dated) -> bool {
+        self.lasting(upload).any(|it| {
+            it.stamped_from.is_some() && !it.is_suspect && (it.is_proven || it.date == upload.date)
+        })
     }
 
     /// Whether a peer that catches up gets a certificate of this upload that lasts as long as a batch of this height.
@@ -415,10 +444,10 @@ impl Holdings {
         bundle.into_digests().collect()
     }
 
-    /// The relay and rank of each unlisted upload that we have stamped.
-    pub(super) fn stamped_ranks(&self) -> impl Iterator<Item = (Fingerprint, u64)> {
+    /// The relay and rank of each unlisted upload that our votes can name.
+    pub(super) fn stamped_ranks(&self, cx: &Context) -> impl Iterator<Item = (Fingerprint, u64)> {
         let unlisted = self.unlisted.iter().map(|digest| &self.uploads[digest]);
-        (unlisted.filter(|it| it.stamped().next().is_some())).map(|it| (it.relay, it.rank))
+        (unlisted.filter(|it| it.stamped().any(|it| it.is_good(cx)))).map(|it| (it.relay, it.rank))
     }
 
     /// The stamped uploads that the newest document lacks, though they were due before its period.
@@ -463,8 +492,6 @@ impl Holdings {
                     (proof.stamped_from.is_some() || is_its_own)
                         && proof.is_good(cx)
                         && may_recover(cx, proof.date)
-                        && (proof.date.height.after(RECENT_DOCUMENTS) >= cx.height()
-                            || self.unlisted.contains(&descriptor))
                 };
                 let mut proofs: Vec<_> = upload.proofs.iter().filter(is_owed).collect();
                 proofs.sort_unstable_by_key(|proof| Reverse(self.basis.count(proof.date)));

@@ -204,7 +204,7 @@ impl Ledger {
             return Err(UploadError::Rejected);
         }
         let listed = listed(cx, profile);
-        self.check_revision(descriptor, listed, cx.height())?;
+        self.check_revision(descriptor, listed, cx.height(), source)?;
         let key = revisions::key(descriptor);
         let overtaken_by = self.revisions.overtaken_by(&key);
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
@@ -260,16 +260,33 @@ impl Ledger {
         keys.filter(|id| self.is_retired(cx, *id)).collect()
     }
 
+    /// Whether we have stamped a later descriptor of its relay, and so will see to it that that is listed.
+    pub fn is_replaced(&self, held: &Holdings, descriptor: &SignedDescriptor) -> bool {
+        descriptor.profile().standing != Standing::Retired
+            && (self.revisions.later_than(revisions::key(descriptor)))
+                .any(|later| held.get(later).is_some_and(|it| it.is_stamped()))
+    }
+
     /// Refuses a descriptor that the merge may pass over for another, unless that came after this very one.
     /// A receipt would promise what no document will show.
+    ///
+    /// A renewed one came before any higher revision. Liars could show that to two of us again and again, and
+    /// never have it listed, so it bars the renewal only once it [replaces](Self::is_replaced) it.
     fn check_revision(
         &self,
         descriptor: &SignedDescriptor,
         listed: Option<&Entry>,
         height: Height,
+        source: Source,
     ) -> Result<(), UploadError> {
         let (id, revision, digest) = revisions::key(descriptor);
-        let known = (self.revisions.highest(id)).max(listed.map(|entry| entry.profile.revision));
+        let ceiling = if source.is_renewal() {
+            revision
+        } else {
+            u32::MAX
+        };
+        let known =
+            (self.revisions.highest(id, ceiling)).max(listed.map(|entry| entry.profile.revision));
         let Some(known) = known.filter(|known| *known >= revision) else {
             return Ok(());
         };

@@ -15,6 +15,7 @@ mod copies;
 mod dropped;
 mod hearsay;
 mod heir;
+mod history;
 mod holdings;
 mod inheritance;
 mod lacking;

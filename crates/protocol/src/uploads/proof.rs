@@ -25,6 +25,8 @@ pub(crate) struct Proof {
     pub(super) stamped_from: Option<Period>,
     /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
     pub(super) is_suspect: bool,
+    /// Whether enough of its keys counted when we got it, so that it is no forgery.
+    pub(super) is_proven: bool,
     pub(super) sealed: Bytes,
     /// Those that seated its committee, if peers may not know them. They are stored once, in [`Undone`](super::Undone).
     pub(super) handovers: Vec<Handover>,

@@ -64,7 +64,11 @@ impl Renewals {
                 && !cx.newest_body().is_some_and(|it| it.supersedes(profile))
             {
                 let speakers = self.0.entry(subject(descriptor)).or_default();
-                let holder = holder.filter(|_| old.proved_in(cx, *digest, renewal.held_since));
+                let holder = holder.filter(|_| {
+                    dropped
+                        .history
+                        .proved(cx, &old, *digest, renewal.held_since)
+                });
                 let seats = || old.speakers(cx, *digest).chain(holder);
                 speakers.of_upload.extend(seats());
                 if first_probe_serves(cx, descriptor, old.date) {
@@ -107,7 +111,7 @@ fn subject(descriptor: &SignedDescriptor) -> Digest {
 
 /// Whether an old certificate of this date stands in for a probe. It does for as long as the entry would have
 /// lasted without another, if it can be the descriptor's first. A renewal's own certificate shows no probe.
-fn first_probe_serves(cx: &Context, descriptor: &SignedDescriptor, old: Date) -> bool {
+pub(super) fn first_probe_serves(cx: &Context, descriptor: &SignedDescriptor, old: Date) -> bool {
     let last_upload = descriptor.descriptor().published + MAX_DATE_ERROR;
     let last_vote = cx.network().schedule().round_at(last_upload).next();
     cx.would_still_list(old) && old.period.0 <= last_vote.0.saturating_add(MAX_DRIFT)

@@ -22,12 +22,12 @@ use lanternway_format::{
 };
 
 use super::{
-    Dropped, Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Stamper, may_recover,
-    origin::heading, receipts::Receipts, stamper::may_stamp,
+    Dropped, Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Stamper, Undone, may_recover,
+    origin::heading, receipts::Receipts, renewals::first_probe_serves, stamper::may_stamp,
 };
 use crate::{
     Certified, Message,
-    certified::{Basis, Dated},
+    certified::{Basis, Date, Dated},
     context::Context,
     effects::Effects,
     message::{Batch, Certificate, Renewal},
@@ -62,6 +62,8 @@ struct Post {
 struct Asked {
     relay: Fingerprint,
     rank: u64,
+    /// That of the earliest certificate, since an answer doesn't say which it is to.
+    date: Date,
     /// Those who say that it was listed, and has been dropped.
     witnesses: BTreeSet<Seat>,
 }
@@ -69,34 +71,31 @@ struct Asked {
 impl Reposter {
     /// Finds all that is owed, at the start, after catching up and after each document.
     pub fn start_again(&mut self, cx: &Context, held: &Holdings, reserve: &Reserve) {
-        let mut missing = Vec::from_iter(reserve.missing());
+        let reserved = Vec::from_iter(reserve.missing());
         (self.queue, self.asked, self.to_hand_on) = Default::default();
-        // What our votes still name stands in for the reserve's, as it does once it has been renewed.
-        let named = highest_ranks(held.stamped_ranks());
-        for each in &mut missing {
-            (each.uploads).retain(|(relay, rank)| named.get(relay) < Some(rank));
-        }
-        // An earlier upload could be listed before the one that replaces it.
-        let reserved = missing.iter().flat_map(|it| it.uploads.iter().copied());
-        let best = highest_ranks(reserved.chain(named));
-        missing.extend(held.missing(cx));
-        for each in missing {
-            let certified = Certified::unchecked(&each.certificate, cx.committee.quorum())
-                .expect("read before");
-            let mut owed = certified.descriptors.clone();
+        let open = |it: Missing| it.open(cx, &held.undone);
+        let mut missing = Vec::from_iter(reserved.into_iter().filter_map(open));
+        let reserved = missing.len();
+        missing.extend(held.missing(cx).filter_map(open));
+        let named = highest_ranks(held.stamped_ranks(cx));
+        // An earlier upload could be listed before the one that replaces it. But we may be the only holder of the
+        // later one, so that stands in only while our votes name it or its certificate proves it.
+        let proven = missing.iter().flat_map(|(certified, owed)| {
+            let proven = owed.iter().filter(|it| certified.proves(cx, it.digest()));
+            proven.map(relay_and_rank)
+        });
+        let best = highest_ranks(proven.chain(named.clone()));
+        for (place, (certified, mut owed)) in missing.into_iter().enumerate() {
+            self.note_to_hand_on(cx, held, &certified, &owed);
             owed.retain(|it| {
-                let (relay, rank) = (it.profile().identity.id(), it.profile().rank());
-                // No batch may have a descriptor of version 1.
-                each.uploads.contains(&(relay, rank)) && best[&relay] == rank && !it.is_version_1()
+                let (relay, rank) = relay_and_rank(it);
+                let is_renewed = place < reserved && named.get(&relay) == Some(&rank);
+                // Hearsay that is proven ends as we catch up, and we post nothing before that.
+                !is_renewed
+                    && best.get(&relay) <= Some(&rank)
+                    && !reserve.hearsay.has(certified.dated(it))
             });
-            if !owed.is_empty() {
-                self.note_to_hand_on(cx, held, &certified, &owed);
-            }
-            // Hearsay that is proven ends as we catch up, and we post nothing before that.
-            owed.retain(|it| !reserve.hearsay.has(certified.dated(it)));
-            let since = owed
-                .iter()
-                .map(|it| reserve.hearsay.held_since(certified.dated(it)));
+            let since = (owed.iter()).map(|it| reserve.hearsay.held_since(certified.dated(it)));
             if let Some(held_since) = since.max() {
                 self.queue.push(Post {
                     certified,
@@ -107,10 +106,16 @@ impl Reposter {
         }
         // A period may be too short for all, so each has an order of its own. A batch's later certificates
         // leave out what its earlier ones carried, and are stamped only after those.
-        self.queue.sort_by_cached_key(|Post { certified, .. }| {
-            let lot = Digest::of_value(&(cx.newest_period(), certified.batch));
-            (lot, !certified.mask)
-        });
+        self.queue.sort_by_cached_key(
+            |Post {
+                 certified, owed, ..
+             }| {
+                // Peers would ignore it while they probe for another certificate of the same uploads.
+                let goes_first = first_probe_serves(cx, &owed[0], certified.date);
+                let lot = Digest::of_value(&(cx.newest_period(), certified.batch));
+                (goes_first, lot, !certified.mask)
+            },
+        );
     }
 
     fn note_to_hand_on(
@@ -148,7 +153,6 @@ impl Reposter {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        held: &Holdings,
         receipts: &mut Receipts,
         stamper: &mut Stamper,
         next: Period,
@@ -181,10 +185,16 @@ impl Reposter {
             stamper.use_own_share(cx, sending_time);
             return effects.send_to(&cx.peers(), Message::Hold(certificate));
         }
-        let Some(handovers) = held.undone.needed_by(cx, &certified) else {
-            return;
-        };
-        (self.asked).extend(owed.iter().map(|it| (it.digest(), Asked::about(it))));
+        for descriptor in &owed {
+            let ((relay, rank), date) = (relay_and_rank(descriptor), certified.date);
+            let asked = self.asked.entry(descriptor.digest()).or_insert(Asked {
+                relay,
+                rank,
+                date,
+                witnesses: BTreeSet::new(),
+            });
+            asked.date = asked.date.min(date);
+        }
         let header = BatchHeader {
             epoch: cx.committee.epoch(),
             origin,
@@ -193,7 +203,7 @@ impl Reposter {
             descriptors: owed.iter().map(SignedDescriptor::digest).collect(),
         };
         let old = certificate.carrying(header.descriptors.iter().copied().collect());
-        let old = old.seated_by(&handovers);
+        let old = old.seated_by(&certified.handovers);
         let (signer, _) = cx.signer(period).expect("it has a heading");
         let statement = Renewal::statement(cx.network(), &header, &old, held_since);
         let word = signer.endorse(origin, &statement);
@@ -223,7 +233,7 @@ impl Reposter {
             if let Some(asked) = self.asked.get_mut(digest) {
                 asked.witnesses.extend(cx.committee.seat_of(&from));
                 if asked.witnesses.len() > cx.committee.liars() {
-                    dropped.note(cx, effects, asked.relay, asked.rank);
+                    dropped.note(cx, effects, asked.relay, asked.rank, asked.date);
                 }
             }
         }
@@ -245,12 +255,18 @@ impl Post {
     }
 }
 
-impl Asked {
-    fn about(descriptor: &SignedDescriptor) -> Self {
-        Self {
-            relay: descriptor.profile().identity.id(),
-            rank: descriptor.profile().rank(),
-            witnesses: BTreeSet::new(),
-        }
+impl Missing {
+    /// Returns nothing if there is nothing that peers could take.
+    fn open(&self, cx: &Context, undone: &Undone) -> Option<(Certified, Vec<SignedDescriptor>)> {
+        let certified = undone.read(cx, &self.certificate)?;
+        let mut owed = certified.descriptors.clone();
+        // No batch may have a descriptor of version 1.
+        owed.retain(|it| self.uploads.contains(&relay_and_rank(it)) && !it.is_version_1());
+        (!owed.is_empty()).then_some((certified, owed))
     }
+}
+
+fn relay_and_rank(descriptor: &SignedDescriptor) -> (Fingerprint, u64) {
+    let profile = descriptor.profile();
+    (profile.identity.id(), profile.rank())
 }

@@ -114,9 +114,15 @@ impl Revisions {
         })
     }
 
-    pub fn highest(&self, id: Fingerprint) -> Option<u32> {
-        let (key, _) = self.of(id, 0, u32::MAX).next_back()?;
+    pub fn highest(&self, id: Fingerprint, ceiling: u32) -> Option<u32> {
+        let (key, _) = self.of(id, 0, ceiling).next_back()?;
         Some(key.1)
+    }
+
+    /// The relay's descriptors of higher revisions than this one's.
+    pub fn later_than(&self, (id, revision, _): Key) -> impl Iterator<Item = &Digest> {
+        let from_it = self.of(id, revision, u32::MAX);
+        from_it.filter_map(move |(key, _)| (key.1 > revision).then_some(&key.2))
     }
 
     /// The one descriptor of this revision that we may accept again. A certified one goes before the one

@@ -267,5 +267,5 @@ impl Tickets {
 }
 
 fn age(cx: &Context) -> (Height, Period) {
-    (cx.height(), cx.network().schedule().round_at(cx.now.wall))
+    (cx.height(), cx.open_round())
 }

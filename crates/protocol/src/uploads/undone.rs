@@ -18,7 +18,7 @@ use crate::{
     Certified, Stored,
     context::Context,
     effects::Effects,
-    message::Voided,
+    message::{Certificate, Voided},
     records::{self, StartError, UNDONE},
 };
 
@@ -179,6 +179,14 @@ impl Undone {
     /// lists all that was owed.
     fn open(&self, cx: &Context) -> impl Iterator<Item = &Trust> {
         (self.0.iter()).filter(|it| shared(cx, it) == recorded(cx).len())
+    }
+
+    /// Reads a stored certificate, with the hand-overs that say who accepted it, if we know those.
+    pub fn read(&self, cx: &Context, stored: &Certificate) -> Option<Certified> {
+        let mut certified =
+            Certified::unchecked(stored, cx.committee.quorum()).expect("read before");
+        certified.handovers = self.needed_by(cx, &certified)?;
+        Some(certified)
     }
 
     /// The hand-overs that a certificate must carry, unless no committee that we know of has accepted it.

@@ -15,6 +15,7 @@ use crate::{
     rig::*,
 };
 
+mod losses;
 mod words;
 
 const IDLE: u64 = Entry::IDLE_DOCUMENTS;
@@ -169,9 +170,33 @@ fn what_is_listed_replaced_or_rejected_is_not_renewed() {
     let mut rig = Rig::new();
     let all = [1, 2, 3].map(|it| certified(&rig, rig.relay(it)));
     rig.publish(|body| list(body, [1]));
-    assert!(rig.accepts(&rig.revision(2, 2)));
+    let later = certified(&rig, rig.revision(2, 2));
+    stamp(&mut rig, &later);
     (rig.operator.desk().rejected).push(all[2].descriptor.profile().identity);
     assert!(!all.iter().any(|old| renews(&mut rig, old)));
+}
+
+#[test]
+fn a_later_revision_that_liars_renew_for_ever_bars_no_renewal_but_a_twin_does() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let [earlier, later] = [2, 3].map(|it| certified(&rig, rig.revision(1, it)));
+    let twin = with_standing(&rig, 1, Standing::Leaving);
+    for _ in 0..3 {
+        rig.pass(10);
+        assert!(ask_as(&mut rig, 8, &later).unwrap());
+    }
+    assert!(!rig.accepts(&rig.revision(1, 2)));
+    assert!(renews(&mut rig, &earlier));
+    assert!(!renews(&mut rig, &twin));
+}
+
+#[test]
+fn no_revision_replaces_a_retirement() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let retirement = with_standing(&rig, 1, Standing::Retired);
+    let later = certified(&rig, rig.revision(1, 3));
+    stamp(&mut rig, &later);
+    assert!(renews(&mut rig, &retirement));
 }
 
 #[test]
@@ -246,7 +271,11 @@ fn a_holder_asks_for_longer_than_its_reserve_lasts_and_until_the_upload_is_liste
     assert!(posts(&mut rig, &old));
     rig.publish(|body: &mut Body| list(body, [1]));
     assert!(!posts(&mut rig, &old));
-    assert_eq!(rig.records(Disk, "reserve-"), 0);
+    rig.restart();
+    for (documents, kept) in [(166, 1), (1, 0)] {
+        rig.pass(documents);
+        assert_eq!(rig.records(Disk, "reserve-"), kept);
+    }
 }
 
 #[test]

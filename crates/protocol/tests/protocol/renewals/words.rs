@@ -324,3 +324,27 @@ fn the_word_of_a_holder_that_had_missed_four_handovers_is_no_third() {
         assert_eq!(ask_as_holder_since(&mut rig, 7, &old, since), Ok(is_good));
     }
 }
+
+#[test]
+fn neither_an_outage_nor_a_second_revocation_hides_when_keys_were_revoked() {
+    for (missed, serials) in [(40, 2..2), (0, 3..4)] {
+        let mut rig = Rig::new();
+        let revoke = |rig: &mut Rig, serial| {
+            for seat in 1..=4 {
+                rig.net.signers[usize::from(seat)] = rig.revoking_key(seat, serial);
+                rig.publish_revocation(seat);
+            }
+        };
+        let mut stolen = rig.net.signers.clone();
+        revoke(&mut rig, 2);
+        rig.pass(20);
+        std::mem::swap(&mut rig.net.signers, &mut stolen);
+        let forged = with_standing(&rig, 1, Standing::Retired);
+        rig.net.signers = stolen;
+        serials.for_each(|serial| revoke(&mut rig, serial));
+        rig.wait(missed * PERIOD);
+        rig.pass(20);
+        rig.restart();
+        assert_eq!(asked_by(&mut rig, [7], &forged), [false]);
+    }
+}
