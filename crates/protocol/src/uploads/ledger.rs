@@ -176,7 +176,7 @@ impl Ledger {
         let (profile, part) = (descriptor.profile(), source.part());
         let id = profile.identity.id();
         // Version 1 is read only because stored certificates may hold it.
-        if descriptor.is_version_1() {
+        if descriptor.is_version_1() && !source.is_renewal() {
             return Err(DescriptorError::Outdated.into());
         }
         if !profile.extras.is_empty() {

@@ -260,8 +260,7 @@ impl Missing {
     fn open(&self, cx: &Context, undone: &Undone) -> Option<(Certified, Vec<SignedDescriptor>)> {
         let certified = undone.read(cx, &self.certificate)?;
         let mut owed = certified.descriptors.clone();
-        // No batch may have a descriptor of version 1.
-        owed.retain(|it| self.uploads.contains(&relay_and_rank(it)) && !it.is_version_1());
+        owed.retain(|it| self.uploads.contains(&relay_and_rank(it)));
         (!owed.is_empty()).then_some((certified, owed))
     }
 }

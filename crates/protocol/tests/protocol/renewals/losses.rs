@@ -66,6 +66,25 @@ fn control_the_merge_version_stays() {
     renewed_after_merge_version(Extras::MERGE_VERSION);
 }
 
+fn is_renewed_once_it_has_expired(descriptor: fn(&Rig) -> SignedDescriptor) {
+    let mut rig = Rig::new();
+    let old = certified(&rig, descriptor(&rig));
+    stamp(&mut rig, &old);
+    rig.pass(13);
+    assert!(posts(&mut rig, &old), "it has given the upload up");
+    assert!(renews(&mut rig, &old));
+}
+
+#[test]
+fn version_1_is_posted() {
+    is_renewed_once_it_has_expired(|_| version_1());
+}
+
+#[test]
+fn control_version_2_is_posted() {
+    is_renewed_once_it_has_expired(|rig| rig.relay(1));
+}
+
 /// It stamps an upload, and then so many bytes of later ones. None is listed for 168 documents after they expire.
 fn keeps_beside_overdue_bytes(bytes: usize) {
     let mut rig = Rig::new();
@@ -88,9 +107,9 @@ fn keeps_beside_overdue_bytes(bytes: usize) {
     let mut reserve = (rig.stored.iter()).filter(|((_, key), _)| key.starts_with("reserve-"));
     let is_kept = reserve.any(|(_, value)| value.windows(content.len()).any(|it| it == content));
     assert!(is_kept, "it has given the upload up");
-    // Their origin gets no more stamps, except for a renewal.
+    // Past its bound, their origin gets no more stamps, except for a renewal.
     for (origin, upload, is_stamped) in [
-        (1, rig.relay(1 << 20), false),
+        (1, rig.relay(1 << 20), bytes < 8 << 20),
         (2, rig.relay(1 << 20), true),
         (1, old.descriptor, true),
     ] {
@@ -103,4 +122,14 @@ fn keeps_beside_overdue_bytes(bytes: usize) {
 #[test]
 fn overdue_uploads_push_out_none() {
     keeps_beside_overdue_bytes(33 << 20);
+}
+
+#[test]
+fn control_31_mib_are_overdue() {
+    keeps_beside_overdue_bytes(31 << 20);
+}
+
+#[test]
+fn an_origin_of_which_7_mib_are_overdue_still_gets_stamps() {
+    keeps_beside_overdue_bytes(7 << 20);
 }
