@@ -742,6 +742,8 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A kill between two files drew new guards](a-kill-between-two-files-drew-new-guards.md).
 - [A killed cache's page vanished](a-killed-caches-page-vanished.md).
 - [A late archive kept a snapshot of each list](a-late-archive-kept-a-snapshot-of-each-list.md).
+- [A later upload barred a renewal](a-later-upload-barred-a-renewal.md).
+- [A later upload silenced one of three holders](a-later-upload-silenced-a-holder.md).
 - [A list and its map named different responsible relays](a-list-and-its-map-named-different-relays.md).
 - [A list was served before it was stored](a-list-was-served-before-it-was-stored.md).
 - [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
@@ -805,6 +807,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One lost file cost a browser its guards](one-lost-file-cost-a-browser-its-guards.md).
 - [One member kept the network on an old merge quietly](one-member-kept-an-old-merge-quietly.md).
 - [One reply of votes exhausted memory](one-reply-of-votes-exhausted-memory.md).
+- [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
 - [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).

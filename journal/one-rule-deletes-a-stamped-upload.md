@@ -26,6 +26,7 @@ Only `Reserve::thin_out` deletes a stamped certificate, and never the last copy 
 | Holders missed its entry's drop, beside a full annex | They note that the key had served |
 | A fast clock dated a holder's word | The next document dates it anew |
 | Hand-overs were dated by their plans | Each authority notes when its documents showed them. It dates revocations so too, which an outage or a second revocation used to hide |
+| Its descriptor was of version 1 | It is renewed like any other |
 | 32 MiB were overdue | Nothing owed is dropped. An origin of which 8 MiB are owed gets no new stamps |
 
 A renewal that was open at a hand-over also panicked its origin. It now runs out, and is posted anew.
@@ -36,4 +37,4 @@ The tests are the three modules named `losses` under `crates/protocol/tests/prot
 
 The code grew. Holdings, reserve and hearsay still have records of their own.
 Keeping every replaced upload for 168 documents was rejected: anyone could then fill an honest origin's bound. A replaced one goes once seven have voted past its final listing, or past 32 MiB of such.
-A descriptor of version 1 is still never posted, and no origin acknowledges one.
+A test demanded that a listed upload of over three documents' age is not handed on, though its listing isn't final. That was one of the losses. `it_names_to_a_peer_each_certificate_until_a_final_document_lists_it` replaces it, and checks the exact answer before and after.
