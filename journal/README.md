@@ -725,6 +725,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
+- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
+- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
+- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
+- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A bad exit was rejected for its address's next tenant](a-bad-exit-was-rejected-for-a-tenant.md).
 - [A broken circuit passed for the end of the data](a-broken-circuit-passed-for-the-end.md).
 - [A browser confirmed writes that then failed](a-browser-confirmed-writes-that-then-failed.md).

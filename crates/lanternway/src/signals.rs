@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal as _};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use nix::sys::signal::SigSet;
 // Not Tokio's signals: with that feature anywhere in the workspace, the C library would have it too.
@@ -17,11 +18,24 @@ const STOPS: [c_int; 3] = [SIGINT, SIGTERM, SIGQUIT];
 /// What log rotation and reload scripts send.
 const HANG_UPS: [c_int; 3] = [SIGHUP, SIGUSR1, SIGUSR2];
 
+/// A terminal's own SIGHUP comes as it closes. One that comes over this much later is somebody else's.
+const TERMINAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A parent that leaves SIGHUP ignored, as `trap '' HUP` does, wants the command to outlive the terminal.
+static IS_DETACHED: LazyLock<bool> = LazyLock::new(|| {
+    // Asking `sigaction` would take unsafe code.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|it| it.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|it| u128::from_str_radix(it.trim(), 16).ok());
+    mask.is_some_and(|it| it >> (SIGHUP - 1) & 1 == 1)
+});
+
 /// True until [`stopped`] takes the signals over.
 static STOPS_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
 
 /// Replaces the defaults, and what the parent has left. Call it before any thread is started.
 pub fn install(runs_until_stopped: bool) -> io::Result<()> {
+    LazyLock::force(&IS_DETACHED);
     // Past a limit on a file's size, a write then fails as on a full disk. And where SIGCHLD is
     // ignored, a child's end can't be seen.
     let harmless = [SIGXFSZ, SIGCHLD].into_iter();
@@ -50,14 +64,15 @@ pub async fn until_stopped(work: impl Future<Output = anyhow::Result<()>>) -> an
 pub fn stopped() -> io::Result<impl Future<Output = ()>> {
     let (mut stops, mut hang_ups) = (Caught::new(STOPS)?, Caught::new(HANG_UPS)?);
     STOPS_AT_ONCE.store(false, SeqCst);
-    let had_terminal = has_terminal();
+    let mut had_terminal = [has_terminal(); 2];
     let terminal_closed = async move {
         loop {
-            hang_ups.next().await;
-            if had_terminal && !has_terminal() {
-                return;
+            let hang_up = tokio::time::timeout(TERMINAL_INTERVAL, hang_ups.next());
+            match hang_up.await {
+                Err(_) => had_terminal = [had_terminal[1], has_terminal()],
+                Ok(()) if had_terminal[0] && !has_terminal() && !*IS_DETACHED => return,
+                Ok(()) => tracing::info!("got SIGHUP, SIGUSR1 or SIGUSR2, and goes on"),
             }
-            tracing::info!("got SIGHUP, SIGUSR1 or SIGUSR2, and goes on");
         }
     };
     Ok(async move {

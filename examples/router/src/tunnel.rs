@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -58,17 +59,23 @@ impl Handshake {
             from,
             ending: ending.clone(),
         };
+        let is_whole = Arc::new(AtomicBool::new(false));
+        let outgoing = Outgoing {
+            to,
+            is_whole: is_whole.clone(),
+        };
         tokio::spawn(async move {
+            let send = seal(&noise, &mut plain_in, sealed_out, &is_whole);
             let receive = async {
                 open(&noise, sealed_in, &mut plain_out).await?;
                 let _ = ending.set(Ok(()));
                 anyhow::Ok(plain_out.shutdown().await?)
             };
-            if let Err(cause) = tokio::try_join!(seal(&noise, &mut plain_in, sealed_out), receive) {
+            if let Err(cause) = tokio::try_join!(send, receive) {
                 let _ = ending.set(Err(cause.root_cause().to_string()));
             }
         });
-        Ok(Box::new(tokio::io::join(incoming, to)))
+        Ok(Box::new(tokio::io::join(incoming, outgoing)))
     }
 }
 
@@ -94,15 +101,42 @@ impl<R: AsyncRead + Unpin> AsyncRead for Incoming<R> {
     }
 }
 
+/// What goes into a session. It is whole only once it is shut down, since a failure drops it too.
+struct Outgoing<W> {
+    to: W,
+    is_whole: Arc<AtomicBool>,
+}
+
+impl<W: AsyncWrite + Unpin> AsyncWrite for Outgoing<W> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.to).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.to).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.is_whole.store(true, SeqCst);
+        Pin::new(&mut self.to).poll_shutdown(context)
+    }
+}
+
 /// An empty message says that no more will follow.
 async fn seal(
     noise: &StatelessTransportState,
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
+    is_whole: &AtomicBool,
 ) -> anyhow::Result<()> {
     let (mut chunk, mut message) = (vec![0; CHUNK_BYTES], vec![0; MAX_MESSAGE_BYTES]);
     for nonce in 0.. {
         let read = from.read(&mut chunk).await?;
+        anyhow::ensure!(read > 0 || is_whole.load(SeqCst), "it was broken off");
         let length = noise.write_message(nonce, &chunk[..read], &mut message)?;
         write_frame(&mut to, &message[..length]).await?;
         if read == 0 {
@@ -142,23 +176,45 @@ pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u
 mod tests {
     use super::*;
 
+    async fn shake_hands() -> [Handshake; 2] {
+        let (near, far) = tokio::io::duplex(CHUNK_BYTES);
+        let responder = noise()
+            .local_private_key(&[7; 32])
+            .unwrap()
+            .build_responder();
+        let [mut client, mut relay] =
+            [(near, noise().build_initiator()), (far, responder)].map(|(stream, noise)| {
+                Handshake {
+                    stream: Box::new(stream),
+                    noise: noise.unwrap(),
+                }
+            });
+        client.send(&[]).await.unwrap();
+        relay.receive().await.unwrap();
+        relay.send(&[]).await.unwrap();
+        client.receive().await.unwrap();
+        [client, relay]
+    }
+
+    #[tokio::test]
+    async fn only_a_stream_that_was_shut_down_has_ended() {
+        for is_whole in [false, true] {
+            let [mut client, mut relay] = shake_hands().await.map(|it| it.finish().unwrap());
+            relay.write_all(b"half").await.unwrap();
+            if is_whole {
+                relay.shutdown().await.unwrap();
+            }
+            drop(relay);
+            let mut text = Vec::new();
+            let read = client.read_to_end(&mut text).await;
+            assert_eq!((&*text, read.is_ok()), (&b"half"[..], is_whole));
+        }
+    }
+
     #[tokio::test]
     async fn a_stream_that_ends_without_its_marker_is_an_error() {
         for messages in [&["half"][..], &["half", ""]] {
-            let (near, far) = tokio::io::duplex(CHUNK_BYTES);
-            let responder = noise()
-                .local_private_key(&[7; 32])
-                .unwrap()
-                .build_responder();
-            let [mut client, mut relay] = [(near, noise().build_initiator()), (far, responder)]
-                .map(|(stream, noise)| Handshake {
-                    stream: Box::new(stream),
-                    noise: noise.unwrap(),
-                });
-            client.send(&[]).await.unwrap();
-            relay.receive().await.unwrap();
-            relay.send(&[]).await.unwrap();
-            client.receive().await.unwrap();
+            let [client, mut relay] = shake_hands().await;
             let (mut session, mut sealed) = (relay.noise.into_transport_mode().unwrap(), [0; 99]);
             for message in messages {
                 let length = session

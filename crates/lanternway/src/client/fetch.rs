@@ -13,7 +13,7 @@ use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 use tokio::sync::watch;
 
-use super::out::Out;
+use super::out::{Held, Out};
 use super::view::Summary;
 use crate::output::Output;
 
@@ -115,11 +115,10 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     // Remove an expired `--out` file before the refresh, in case we are killed during it. Check again if the
     // refresh fails, since the list may have expired meanwhile.
     let out = options.out(&client);
-    let withdraw_if_expired = || out.iter().try_for_each(Out::withdraw_if_expired);
-    withdraw_if_expired()?;
+    withdraw_if_expired(out.as_ref()).await?;
     let refresh = client.refresh().await;
     if refresh.is_err() {
-        withdraw_if_expired()?;
+        withdraw_if_expired(out.as_ref()).await?;
     }
     let refresh = refresh?;
     refresh.log();
@@ -136,7 +135,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     let schedule = client.network().schedule();
     let is_usable = |list: &LeanDocument| client.now() <= schedule.usable_until(list.period());
     let Some(document) = delivered.filter(is_usable) else {
-        withdraw_if_expired()?;
+        withdraw_if_expired(out.as_ref()).await?;
         anyhow::bail!("the list expired before it could be delivered");
     };
     let summary = summarize(&client, &document);
@@ -178,9 +177,17 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
     crate::spool::start()?;
     let client = options.client()?;
     let (out, delivered) = (options.out(&client), watch::Sender::new(None));
+    let deliver_lists = async {
+        loop {
+            match deliver_each(&client, out.as_ref(), &delivered, output).await {
+                Err(error) if error.is::<Held>() => tracing::warn!("{error:#}; trying again"),
+                failure => return failure,
+            }
+        }
+    };
     tokio::select! {
         never = client.clone().follow() => match never {},
-        failure = deliver_each(&client, out.as_ref(), &delivered, output) => match failure? {},
+        failure = deliver_lists => match failure? {},
         failure = deliver_annexes(out.as_ref(), delivered.subscribe()) => match failure? {},
     }
 }
@@ -195,7 +202,7 @@ async fn deliver_each(
     let mut expiry = out.and_then(Out::expiry);
     loop {
         if expiry.is_some_and(|expiry| client.now() > expiry) {
-            out.map_or(Ok(()), Out::withdraw_if_expired)?;
+            withdraw_if_expired(out).await?;
             // If the clock was ahead, the same list comes back into use when it is set right. And
             // another program may have written a newer one.
             (period, expiry) = (None, out.and_then(Out::expiry));
@@ -257,6 +264,13 @@ async fn deliver_annexes(
         }
     }
     std::future::pending().await
+}
+
+async fn withdraw_if_expired(out: Option<&Out<'_>>) -> anyhow::Result<()> {
+    match out {
+        Some(out) => out.withdraw_if_expired().await,
+        None => Ok(()),
+    }
 }
 
 /// Returns the list that was given out, unless none was usable by then.

@@ -50,7 +50,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     });
     match (&out, &in_use) {
         (Some(out), Ok(_)) => drop(out.deliver().await?),
-        (Some(out), Err(_)) => out.withdraw_if_expired()?,
+        (Some(out), Err(_)) => out.withdraw_if_expired().await?,
         (None, _) => {}
     }
     if let Err(unusable) = &in_use {

@@ -24,6 +24,7 @@ use lanternway_format::{Digest, Document, LeanDocument, Period, Timestamp, Trust
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
+pub use self::mounted::Held;
 use self::mounted::Mounted;
 use super::{annex_beside, read_document};
 
@@ -86,7 +87,7 @@ impl Out<'_> {
                 let is_removed = removal.take().map(Removal::commit).transpose()?;
                 if is_removed != Some(true) {
                     drop(turn);
-                    removal = Some(Removal::prepare(&annex));
+                    removal = Some(Removal::prepare(&annex).await?);
                     continue;
                 }
                 if lacks_room {
@@ -151,10 +152,11 @@ impl Out<'_> {
     }
 
     /// Removes the file and its annex, if the list that is in it now has expired.
-    pub fn withdraw_if_expired(&self) -> anyhow::Result<()> {
+    pub async fn withdraw_if_expired(&self) -> anyhow::Result<()> {
         let is_expired = || self.expiry().is_some_and(|end| self.client.now() > end);
         while is_expired() {
-            let [list, annex] = [self.path, &annex_beside(self.path)].map(Removal::prepare);
+            let list = Removal::prepare(self.path).await?;
+            let annex = Removal::prepare(&annex_beside(self.path)).await?;
             let _turn = self.take_turn([list.draft(), annex.draft()]);
             if !is_expired() {
                 break;
@@ -329,10 +331,15 @@ struct Removal {
     /// Where no draft can be made, as without a free inode, this very file is removed, or else emptied.
     /// Its name may be a newer list's by then.
     file: Option<File>,
+    _lock: Option<Mounted>,
 }
 
 impl Removal {
-    fn prepare(path: &Path) -> Self {
+    async fn prepare(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self::under(Mounted::lock(path).await?, path))
+    }
+
+    fn under(lock: Option<Mounted>, path: &Path) -> Self {
         let draft = match plain_file(path) {
             Ok(Some(_)) if !path.is_symlink() => Draft::removal(path).ok(),
             Ok(Some(file)) if file.exists() => Draft::write(&file, b"").ok(),
@@ -341,7 +348,12 @@ impl Removal {
         let open = || (File::options().write(true).open(path)).or_else(|_| File::open(path));
         let file = path.is_file().then(open);
         let (path, file) = (path.to_owned(), file.and_then(Result::ok));
-        Self { path, draft, file }
+        Self {
+            path,
+            draft,
+            file,
+            _lock: lock,
+        }
     }
 
     fn draft(&self) -> Option<&Draft> {
@@ -404,7 +416,7 @@ mod tests {
         let [path, newer] = ["list", "newer"].map(|it| folder.path().join(it));
         let prepare = || Removal {
             draft: None,
-            ..Removal::prepare(&path)
+            ..Removal::under(None, &path)
         };
         fs::write(&path, "expired").unwrap();
         let paused = prepare();
@@ -422,12 +434,12 @@ mod tests {
         // A draft's name would be too long.
         let [path, newer] = ["l".repeat(250), "newer".into()].map(|it| folder.path().join(it));
         fs::write(&path, "expired").unwrap();
-        let paused = Removal::prepare(&path);
+        let paused = Removal::under(None, &path);
         fs::write(&newer, "newer").unwrap();
         fs::rename(&newer, &path).unwrap();
         assert!(!paused.commit().unwrap());
         assert_eq!(fs::read(&path).unwrap(), b"newer");
-        assert!(Removal::prepare(&path).commit().unwrap());
+        assert!(Removal::under(None, &path).commit().unwrap());
         assert_eq!(fs::read(&path).unwrap(), b"");
     }
 }

@@ -27,7 +27,6 @@ impl Audited {
             _ => newest,
         };
         let (period, body) = (document.period(), document.body());
-        source.save_start("merge", period)?;
         let parent = source.parent(&document).await?;
         ensure!(
             parent.is_some() == body.parent.is_some(),
@@ -87,12 +86,14 @@ impl Audited {
             Ok(checked)
         };
         let found = source.evidence(self.document.id(), check).await?;
-        found.with_context(|| {
+        let period = self.document.period();
+        let found = found.with_context(|| {
             format!(
-                "the votes of period {} are not to be had; authorities keep only the latest",
-                self.document.period()
+                "the votes of period {period} are not to be had; authorities keep only the latest"
             )
-        })
+        })?;
+        source.save_start("merge", period)?;
+        Ok(found)
     }
 }
 

@@ -205,7 +205,8 @@ impl<'a> Source<'a> {
         Ok(saved_start(self.saved, "merge")?.or_else(|| newest_in(self.saved?, EVIDENCE).ok()))
     }
 
-    /// Saves the period that an `audit` started from.
+    /// Saves the period that an `audit` started from. That replaces the folder's earlier audit of this kind, so
+    /// call it only once all that the verdict rests on is saved.
     pub fn save_start(&self, audit: &str, period: Period) -> Result<(), config::FileError> {
         self.save.map_or(Ok(()), |folder| {
             let file = folder.join(audit).with_extension(START);

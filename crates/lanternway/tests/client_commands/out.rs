@@ -390,3 +390,33 @@ fn a_mounted_file_gets_the_list_even_in_a_read_only_folder() {
         assert!(site.list() == list.text()[..]);
     }
 }
+
+/// Runs a command whose `list.txt` is mounted by itself.
+fn with_mounted_list(site: &Site, line: &str) -> Running {
+    let script = format!("mount --bind list.txt list.txt && exec \"$0\" {line} 2>log");
+    let mut container = Command::new("unshare");
+    container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
+    container.arg(crate::support::PROGRAM);
+    container.current_dir(&site.folder).stdout(Stdio::null());
+    Running(container.spawn().unwrap())
+}
+
+#[test]
+#[ignore = "needs unshare"]
+fn a_mounted_file_is_not_changed_under_its_readers_lock_and_follow_waits_for_that() {
+    // The first of these has expired, and the second is only outdated.
+    for period in [2, 9] {
+        let site = Site::new(HOUR);
+        let (dir, old) = (site.folder.path(), site.publish(period, 5));
+        let new = site.publish(10, 5);
+        fs::write(dir.join("list.txt"), old.text()).unwrap();
+        let reader = File::open(dir.join("list.txt")).unwrap();
+        reader.lock_shared().unwrap();
+        let _follow = with_mounted_list(&site, &FETCH.replace("fetch", "follow"));
+        let log = || fs::read_to_string(dir.join("log")).unwrap_or_default();
+        assert!(eventually(|| log().contains("holds its lock")), "{}", log());
+        assert!(site.list() == old.text()[..], "{}", log());
+        drop(reader);
+        assert!(eventually(|| site.list() == new.text()[..]), "{}", log());
+    }
+}

@@ -401,3 +401,30 @@ fn nobody_is_blamed_for_a_receipt_of_void_periods_that_the_network_file_lacks() 
         "Get the new network file",
     );
 }
+
+#[test]
+fn a_saved_audit_is_replaced_by_a_finding_and_not_by_an_audit_that_came_to_no_verdict() {
+    let saved = listing();
+    let dir = saved.dir();
+    promise(&saved, 1, saved.child.period(), |_| {});
+    let save = |audit: &str| format!("audit {audit} {SAVED} --save kept");
+    let repeat = |audit: &str| format!("audit {audit} --network network.toml --saved kept");
+    let first = ["merge", "chain", "receipt ."].map(|it| succeed(dir, &save(it)));
+
+    let after = |parent, period| (saved.net).sign(saved.net.body(period, Some(parent), Vec::new()));
+    let missing = after(&saved.child, Period(PARENT + 2));
+    saved.put(&after(&missing, Period(PARENT + 3)));
+    let newest = format!("merge --period {}", PARENT + 3);
+    fail(dir, &save(&newest), 1, "not to be had");
+    fail(dir, &save("chain --to 1"), 1, "");
+    let mut forged = promise(&saved, 2, saved.child.period(), |_| {});
+    forged.stamps.truncate(2);
+    saved.write("receipt", forged.to_bytes());
+    fail(dir, &save("receipt ."), 1, "stamps are not good");
+    let again = ["merge", "chain", "receipt kept"].map(|it| succeed(dir, &repeat(it)));
+    assert_eq!(again, first);
+
+    saved.put(&saved.doctored(&missing, |body| body.entries.push(testing::entry(2))));
+    fail(dir, &save("chain"), 1, "the chain forks");
+    fail(dir, &repeat("chain"), 1, "the chain forks");
+}

@@ -93,6 +93,40 @@ fn a_server_stops_in_good_order_when_its_terminal_is_closed() {
 }
 
 #[test]
+#[ignore = "needs script"]
+fn a_server_that_was_detached_from_its_terminal_outlives_it_and_later_hang_ups() {
+    // Each server's parent outlives the terminal too, and notes the server's id.
+    for (detach, after_the_logout) in [("", 0), ("setsid env --default-signal", 5)] {
+        let net = silent_network();
+        let (dir, cache) = (net.dir(), &net.testnet.caches()[0]);
+        let cache = cache.command(Path::new(PROGRAM)).join(" ");
+        let start =
+            format!("trap '' HUP; exec 3<&0; {detach} {cache} <&3 >>log 2>&1 & echo $! >pid; wait");
+        fs::write(dir.join("start"), start).unwrap();
+        let line = "exec env -u LANTERNWAY_TEST_PARENT script -qc 'exec sh start' /dev/null";
+        let terminal = shell(dir, line);
+        let pid = await_some("its start", || {
+            let pid = fs::read_to_string(dir.join("pid"))
+                .ok()?
+                .trim()
+                .parse()
+                .ok();
+            pid.filter(|_| log(dir).contains("the cache is listening"))
+        });
+        drop(terminal);
+        std::thread::sleep(std::time::Duration::from_secs(after_the_logout));
+        send(pid, SIGHUP);
+        let outcome = await_some("a line about the signal", || {
+            let mut lines = ["Stopped", "got SIGHUP"].into_iter();
+            lines.find(|it| log(dir).contains(it))
+        });
+        assert_eq!(outcome, "got SIGHUP", "{detach}");
+        send(pid, SIGTERM);
+        await_some("its end", || log(dir).contains("Stopped").then_some(()));
+    }
+}
+
+#[test]
 fn a_limit_on_the_size_of_files_gives_an_error() {
     let folder = tempfile::tempdir().unwrap();
     let mut command = Command::new("sh");

@@ -15,6 +15,11 @@ use super::name;
 const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(20);
 
+/// Another program has held the lock for all of [`PATIENCE`].
+#[derive(Debug, thiserror::Error)]
+#[error("another program holds its lock")]
+pub struct Held;
+
 /// Such a file, under its own `flock`. There is no draft to cancel, so the lock is never taken from a
 /// paused writer. A reader that takes it shared sees no write under way.
 pub struct Mounted(File);
@@ -49,8 +54,8 @@ impl Mounted {
                 }
             }
         };
-        let is_held = |_| Err(io::Error::other("another program holds its lock"));
-        (timeout(PATIENCE, lock).await.unwrap_or_else(is_held)).with_context(|| name(path))
+        let locked = timeout(PATIENCE, lock).await.map_err(|_| Held);
+        (locked.with_context(|| name(path))?).with_context(|| name(path))
     }
 
     /// It is emptied first, so a kill leaves no mix of two texts. A write that fails leaves it empty.

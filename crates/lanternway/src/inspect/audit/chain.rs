@@ -24,7 +24,9 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let (source, mut oldest) = options.open_for(AUDIT).await?;
     let newest = oldest.period();
-    source.save_start(AUDIT, newest)?;
+    // A finding is saved as a pass is. A walk that the servers cut short is neither.
+    let save = || source.save_start(AUDIT, newest);
+    let found = |finding: anyhow::Error| save().map_or_else(Into::into, |()| finding);
     let (mut walked, mut votes_saved, mut gaps, mut holes) =
         (Walked::new(), 0, Vec::new(), Vec::new());
     loop {
@@ -43,21 +45,21 @@ pub async fn run(
             let Some(earlier) = earlier.filter(|_| !source.network.is_void(named.period)) else {
                 break;
             };
-            check_parts(&oldest)?;
+            check_parts(&oldest).map_err(found)?;
             holes.insert(0, format!("{} to {}", earlier.next(), named.period));
             oldest = source.document(earlier).await?;
             continue;
         };
-        check_link(&source, &parent, &oldest)?;
-        check_parts(&oldest)?;
+        check_link(&source, &parent, &oldest).map_err(found)?;
+        check_parts(&oldest).map_err(found)?;
         votes_saved += u64::from(save_votes(&source, &oldest, Some(&parent)).await?);
         if parent.period().next() < oldest.period() {
             gaps.insert(0, (parent.period().next(), oldest.period().previous()));
         }
         oldest = parent;
     }
-    check_parts(&oldest)?;
-    check_rivals(&source, &walked, to).await?;
+    check_parts(&oldest).map_err(found)?;
+    check_rivals(&source, &walked, to).await.map_err(found)?;
     let documents = walked.len();
     ensure!(
         holes.is_empty(),
@@ -73,6 +75,7 @@ pub async fn run(
     let unseen = unseen.filter(|_| is_cut_short);
     // Servers set a void document aside, so it would pass for one that they no longer keep.
     if let Some(void) = unseen.filter(|period| source.network.is_void(*period)) {
+        save()?;
         bail!(
             "period {oldest} builds on period {void}, which the network file declares void; a voiding must cover every document that follows from a void one"
         );
@@ -81,6 +84,7 @@ pub async fn run(
         unseen.is_none() || to.is_none(),
         "the chain holds back to period {oldest}, whose parent is not to be had"
     );
+    save()?;
     let mut text =
         format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
     if is_first {

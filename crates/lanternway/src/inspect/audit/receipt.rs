@@ -24,13 +24,17 @@ const MAX_STAMPERS_LEAD: u64 = 2 * MAX_BATCH_LEAD;
 pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
     let (descriptor, receipt) = lanternway_relay::read_evidence(relay)?;
     let (source, newest) = options.open_for(AUDIT).await?;
-    source.save_start(AUDIT, newest.period())?;
-    // The relay's own folder also has its secret key, so it can't be passed on.
-    if let Some(folder) = source.save
-        && folder.canonicalize()? != relay.canonicalize()?
-    {
-        lanternway_relay::write_evidence(folder, &descriptor, &receipt)?;
-    }
+    let start = newest.period();
+    let save = || -> anyhow::Result<()> {
+        source.save_start(AUDIT, start)?;
+        // The relay's own folder also has its secret key, so it can't be passed on.
+        if let Some(folder) = source.save
+            && folder.canonicalize()? != relay.canonicalize()?
+        {
+            lanternway_relay::write_evidence(folder, &descriptor, &receipt)?;
+        }
+        Ok(())
+    };
     descriptor.verify(&source.network)?;
     let from = receipt.listed_from();
     // One that was given just before the voiding names the period after the last that had been used.
@@ -86,10 +90,12 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
                     "The receipt is good, and not yet due: it promises period {from}, and the newest document is of period {newest}"
                 ),
             };
+            save()?;
             return report("pending", None, text);
         }
     };
     verify(&due)?;
+    save()?;
     let period = due.period();
     let promised = match profile.standing {
         Standing::Retired => format!("retire {id}"),
