@@ -1,5 +1,6 @@
 //! Keeps one relay or cache listed.
 
+mod scribe;
 mod watching;
 
 use std::ops::ControlFlow;
@@ -15,6 +16,7 @@ use lanternway_net::{SentFrom, Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::scribe::Scribe;
 use self::watching::Coverage;
 use crate::listing::{self, Truce};
 use crate::probe::Responder;
@@ -59,9 +61,10 @@ pub struct Agent {
     truce: Truce,
     /// How many tries since the last receipt met a conflict that may have been a lie.
     doubtful_conflicts: u32,
-    note_revision: Box<dyn Fn(u32) + Send + Sync>,
+    scribe: Scribe,
+    note_revision: Option<Arc<dyn Fn(u32) + Send + Sync>>,
     noted: Option<u32>,
-    note_receipt: Box<NoteReceipt>,
+    note_receipt: Option<Arc<NoteReceipt>>,
     note_failure: Box<NoteFailure>,
     /// The last descriptor that got a receipt, in this run or an earlier one.
     promised: Option<Descriptor>,
@@ -100,9 +103,10 @@ impl Agent {
             probes: Arc::default(),
             truce: Truce::default(),
             doubtful_conflicts: 0,
-            note_revision: Box::new(|_| {}),
+            scribe: Scribe::default(),
+            note_revision: None,
             noted: None,
-            note_receipt: Box::new(|_, _| {}),
+            note_receipt: None,
             note_failure: Box::new(|_, _| {}),
             promised: None,
             key_alone_failed: None,
@@ -140,10 +144,11 @@ impl Agent {
     /// Tells `note` of each revision before it is first sent, so that a later run can start above it.
     ///
     /// A liar may keep a descriptor that got no receipt, and have it listed in place of a later one.
+    /// Notes of revisions and receipts are called in order on another thread. The agent waits up to 10 s for each.
     #[must_use]
     pub fn noting_revisions(self, note: impl Fn(u32) + Send + Sync + 'static) -> Self {
         Self {
-            note_revision: Box::new(note),
+            note_revision: Some(Arc::new(note)),
             ..self
         }
     }
@@ -158,7 +163,7 @@ impl Agent {
     ) -> Self {
         Self {
             promised: last,
-            note_receipt: Box::new(note),
+            note_receipt: Some(Arc::new(note)),
             ..self
         }
     }
@@ -410,8 +415,12 @@ impl Agent {
         &mut self,
         newest: &impl Fn() -> Option<Document>,
     ) -> Result<Acknowledgement, NoReceipt> {
-        if self.noted.replace(self.revision()) != self.noted {
-            (self.note_revision)(self.revision());
+        let revision = self.revision();
+        if let Some(note) = self.note_revision.clone()
+            && self.noted != Some(revision)
+        {
+            self.scribe.write(move || note(revision)).await;
+            self.noted = Some(revision);
         }
         // A liar's receipt may fail only by the confirmed list, so others get their turn.
         let mut failures = Vec::new();
@@ -428,11 +437,14 @@ impl Agent {
                 failures.push((acknowledgement.authority, error));
                 continue;
             }
-            (self.note_receipt)(&self.signed, &acknowledgement);
             self.acknowledged = Some(self.revision());
             let coverage = self.coverage(acknowledgement.listed_from);
             self.first_coverage.get_or_insert(coverage);
             self.promised = Some(self.signed.descriptor().clone());
+            if let Some(note) = self.note_receipt.clone() {
+                let (signed, given) = (self.signed.clone(), acknowledgement.clone());
+                self.scribe.write(move || note(&signed, &given)).await;
+            }
             return Ok(acknowledgement);
         }
         Err(NoReceipt { failures })

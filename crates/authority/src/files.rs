@@ -5,6 +5,8 @@
 mod history;
 mod keys;
 mod network;
+mod next_start;
+mod room;
 mod scanner;
 mod version;
 pub mod voids;
@@ -27,7 +29,12 @@ use self::{
     version::LastRead,
 };
 use crate::{
-    Config, inbox::Source, judge::Policy, link::Links, record::CONFIGURATION, state::State,
+    Config,
+    inbox::Source,
+    judge::Policy,
+    link::Links,
+    record::{CHANGED_CONFIGURATION, CONFIGURATION, ROOM},
+    state::State,
 };
 
 pub struct Files {
@@ -101,6 +108,12 @@ impl Files {
             self.state.record().note("sanctions", sanctions);
         }
         self.network.poll(&self.state);
+        let (running, next) = (&self.started_with, self.state.policy.borrow().clone());
+        let start = next_start::check(&self.config_file, running, &next.config, &self.state);
+        self.state.record().note(CHANGED_CONFIGURATION, start);
+        let entries = self.list.borrow().as_ref().map_or(0, |it| it.entries.len());
+        let room = room::check(&running.data_dir, entries);
+        self.state.record().note(ROOM, room);
         self.keys.poll(&self.state);
         if go_on::take(&self.started_with.keys) {
             warn!("its operator has told it to go on without any peers that it waits for");

@@ -288,3 +288,26 @@ async fn without_a_receipt_nothing_goes_ahead_on_a_list_from_before_the_start() 
         assert_eq!(authorities.distinct_uploads().len(), uploads);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_onion_key_is_uploaded_though_the_disk_stalls_in_a_note() {
+    let (authorities, start) = (room_for::<1>(), tokio::time::Instant::now());
+    let (_stalls_until_dropped, disk) = std::sync::mpsc::channel::<()>();
+    let (disk, own) = (std::sync::Mutex::new(disk), std::thread::current().id());
+    let agent = authorities
+        .agent_for(rekeyed().into())
+        .noting_revisions(move |_| {
+            assert_ne!(std::thread::current().id(), own, "probes would wait too");
+            let _ = disk.lock().unwrap().recv();
+        });
+    // Paused time doesn't pass by itself while a thread blocks.
+    let uploaded = async {
+        while authorities.distinct_uploads().is_empty() {
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = run_for(Duration::from_secs(60), agent, || None) => panic!("no upload"),
+        () = uploaded => assert!(start.elapsed() > Duration::from_secs(5), "the note wasn't awaited"),
+    }
+}

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use lanternway_files::{config::FileError, read_network};
+use lanternway_format::Network;
 
 use super::{version::LastRead, voids};
 use crate::{
@@ -35,12 +36,7 @@ impl NetworkFile {
             self.are_voids_stored =
                 (state.record().note("record of void periods", stored)).is_some();
         }
-        let read = |path: &Path| match read_network(path)? {
-            network if network.id() == state.network.id() => {
-                voids::check(&self.keys, &network, path).map(|()| network)
-            }
-            _ => Err(FileError::new(path, "it is now that of another network")),
-        };
+        let read = |path: &Path| read(path, &self.keys, state);
         let Some(read) = self.read.if_changed(&self.path, read) else {
             return;
         };
@@ -52,6 +48,16 @@ impl NetworkFile {
             _ => Ok(()),
         };
         record.note(CHANGED_NETWORK, outcome);
+    }
+}
+
+/// The file, if the authority could start by it.
+pub fn read(path: &Path, keys: &Path, state: &State) -> Result<Network, FileError> {
+    match read_network(path)? {
+        network if network.id() == state.network.id() => {
+            voids::check(keys, &network, path).map(|()| network)
+        }
+        _ => Err(FileError::new(path, "it is now that of another network")),
     }
 }
 

@@ -7,7 +7,7 @@ use lanternway_protocol::Waiting;
 
 use super::{SittingOut, participation::last_owed};
 use crate::{
-    record::{Record, STORAGE},
+    record::{ROOM, Record, STORAGE},
     state::State,
 };
 
@@ -65,6 +65,8 @@ pub fn can_vote(state: &State, now: Timestamp) -> Result<(), String> {
         Err("its peers refuse its signing key as revoked; restore newer `keys`, or run `keys rotate`".into())
     } else if record.problems.contains_key(STORAGE) {
         Err("its disk refuses writes".into())
+    } else if record.problems.contains_key(ROOM) {
+        Err("its disk may have no room for the next list".into())
     } else if record.write_lasts() > HUNG_WRITE {
         Err("its disk has not finished a write, and it is silent until then".into())
     } else if record.is_outranked {

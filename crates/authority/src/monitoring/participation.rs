@@ -6,7 +6,7 @@ use lanternway_format::{Network, Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Outlook;
-use crate::record::{CONFIGURATION, KEYS, NETWORK_FILE, Record};
+use crate::record::{CHANGED_CONFIGURATION, CONFIGURATION, KEYS, NETWORK_FILE, ROOM, Record};
 
 /// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
 const SKEWS_BEFORE_CUT: u32 = 3;
@@ -86,7 +86,14 @@ impl Reboot {
 
 /// Which of the files that a start needs has a problem. A running authority goes on by what it last read.
 pub(super) fn unfit_file(record: &Record) -> Option<&'static str> {
-    let mut needed = [CONFIGURATION, NETWORK_FILE, KEYS].into_iter();
+    let mut needed = [
+        CONFIGURATION,
+        CHANGED_CONFIGURATION,
+        NETWORK_FILE,
+        KEYS,
+        ROOM,
+    ]
+    .into_iter();
     needed.find(|file| record.problems.contains_key(file))
 }
 

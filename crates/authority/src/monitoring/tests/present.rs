@@ -9,7 +9,7 @@ use lanternway_server::Archive;
 use super::*;
 use crate::{
     monitoring::{Level, Outcome, Reboot, absence},
-    record::{CHANGED_NETWORK, CONFIGURATION, KEYS, NETWORK_FILE, STORAGE},
+    record::{CHANGED_NETWORK, CONFIGURATION, KEYS, NETWORK_FILE, ROOM, STORAGE},
 };
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -486,4 +486,12 @@ fn a_parameter_that_it_votes_for_and_that_never_appears_needs_attention() {
     });
     (0..3).for_each(|_| scene.play_round(0..9, |_| {}));
     assert!(scene.page().contains("max-per-ipv4"), "nothing says so");
+}
+
+#[test]
+fn one_whose_disk_is_nearly_full_is_no_spare_though_no_write_has_failed() {
+    let scene = Scene::new();
+    scene.state.record().note(ROOM, Err::<(), _>("0 bytes"));
+    let verdict = crate::monitoring::health::can_vote(&scene.state, scene.state.clock.now());
+    assert!(verdict.unwrap_err().contains("no room"));
 }
