@@ -725,6 +725,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
 - [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).

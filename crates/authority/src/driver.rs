@@ -128,7 +128,11 @@ impl Driver {
                     };
                     target.onion_key = self.state.knowledge.unlisted.next_onion_key(target);
                     self.prober_runtime.spawn(async move {
-                        let reachable = prober.admit(cause, target).await;
+                        // Its batch waits for an answer, even after a panic.
+                        let admitted = std::panic::AssertUnwindSafe(prober.admit(cause, target));
+                        let reachable = futures_util::FutureExt::catch_unwind(admitted)
+                            .await
+                            .unwrap_or(false);
                         let probed = Input::Probed {
                             identity,
                             address,

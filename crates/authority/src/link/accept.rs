@@ -48,7 +48,8 @@ pub(super) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
             }
         }
     };
-    match accept::run(room, || listener.accept(), serve, |_| {}).await {}
+    let run = || async { match accept::run(room, || listener.accept(), serve, |_| {}).await {} };
+    super::restart::restarted("the peers' port", run).await;
 }
 
 /// A dialler may finish several handshakes, but names a lane only on the connection that it keeps.

@@ -18,6 +18,7 @@ mod credential;
 mod dial;
 mod frame;
 mod held;
+pub mod restart;
 mod roster;
 mod shared;
 #[cfg(test)]
@@ -133,11 +134,11 @@ impl Links {
             let mut dial = |lane| {
                 let channel = channels.entry((identity, lane));
                 let channel = channel.or_insert_with(|| Channel::new(identity, &peer.name, lane));
-                let work = dial::maintain(
-                    channel.clone(),
-                    (Tcp, peer.addresses.clone()),
-                    self.shared.clone(),
-                );
+                let (channel, shared) = (channel.clone(), self.shared.clone());
+                let addresses = peer.addresses.clone();
+                let work = restart::restarted("a dialler", move || {
+                    dial::maintain(channel.clone(), (Tcp, addresses.clone()), shared.clone())
+                });
                 AbortOnDropHandle::new(self.runtime.spawn(work))
             };
             let start = || (peer.addresses.clone(), LANES.map(&mut dial));

@@ -66,6 +66,10 @@ pub struct Options {
     saved: Option<PathBuf>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the chain forks: {0}")]
+pub struct Fork(String);
+
 pub struct Source<'a> {
     pub network: Arc<Network>,
     pub save: Option<&'a Path>,
@@ -291,13 +295,13 @@ impl<'a> Source<'a> {
             }
         };
         if let Some(parent) = parent.as_ref().filter(|parent| parent.id() != named) {
-            bail!(
-                "the chain forks: period {} names {} as its parent, and a quorum signed {} for period {}",
+            bail!(Fork(format!(
+                "period {} names {} as its parent, and a quorum signed {} for period {}",
                 child.period(),
                 named.digest,
                 parent.digest(),
                 named.period
-            );
+            )));
         }
         Ok(parent)
     }

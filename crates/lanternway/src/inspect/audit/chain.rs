@@ -40,7 +40,11 @@ pub async fn run(
         let Some(named) = named.filter(|_| Some(oldest.period()) > to) else {
             break;
         };
-        let Some(parent) = source.parent(&oldest).await? else {
+        let parent = match source.parent(&oldest).await {
+            Err(fork) if fork.is::<source::Fork>() => return Err(found(fork)),
+            parent => parent?,
+        };
+        let Some(parent) = parent else {
             let earlier = source.earlier(named.period.min(oldest.period())).await?;
             let Some(earlier) = earlier.filter(|_| !source.network.is_void(named.period)) else {
                 break;
