@@ -10,6 +10,13 @@ inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
 
 fun main() = runBlocking {
     fails<Failure.Input>("line 1") { Client(Options("format = ")) }
+    Client(Options(java.io.File("network.toml").readText())).let { client ->
+        val pending = launch(start = CoroutineStart.UNDISPATCHED) {
+            fails<Failure.Library>("closed") { withTimeout(20_000) { client.listAfter(UInt.MAX_VALUE.toULong()) } }
+        }
+        client.close()
+        pending.join()
+    }
     Client(Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)).use { client ->
         fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
         check(withTimeoutOrNull(10) { client.listAfter(0u) } == null)

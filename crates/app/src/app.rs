@@ -177,7 +177,7 @@ impl App {
         Ok(())
     }
 
-    /// Stores what is held, however long that takes. It is needed only if the status has `unsaved`.
+    /// Stores what is held, and fails if that takes over 20 s. It is needed only if the status has `unsaved`.
     pub async fn flush(&self) -> Result<()> {
         self.client.flush().await.map_err(Failure::storage)
     }

@@ -25,12 +25,12 @@ impl Client {
     }
 
     /// Brings the client up to the current period, even if it is dormant.
-    async fn refresh(&self) -> Result<Refresh, Failure> {
+    async fn refresh(self: Arc<Self>) -> Result<Refresh, Failure> {
         self.run(|app| async move { app.refresh().await }).await
     }
 
     /// Waits until a list of a later period is in use. With 0, any list will do.
-    async fn list_after(&self, period: u64) -> Result<Status, Failure> {
+    async fn list_after(self: Arc<Self>, period: u64) -> Result<Status, Failure> {
         self.run(|app| async move { Ok(app.list_after(period).await) })
             .await
     }
@@ -81,7 +81,7 @@ impl Client {
     }
 
     /// Fetches the annex. Where relays prove their keys, that needs whole lists.
-    async fn details(&self) -> Result<Vec<Details>, Failure> {
+    async fn details(self: Arc<Self>) -> Result<Vec<Details>, Failure> {
         self.run(|app| async move { app.details().await }).await
     }
 
@@ -106,7 +106,7 @@ impl Client {
     }
 
     /// Starts paths only at guards that the app can connect to.
-    async fn set_reach(&self, reach: Reach) -> Result<(), Failure> {
+    async fn set_reach(self: Arc<Self>, reach: Reach) -> Result<(), Failure> {
         self.run(|app| async move { app.set_reach(reach).await })
             .await
     }
@@ -122,7 +122,7 @@ impl Client {
     }
 
     /// Verifies and holds a list that was shipped or carried in. Returns whether it is newer than the one held.
-    async fn import_list(&self, text: Vec<u8>) -> Result<bool, Failure> {
+    async fn import_list(self: Arc<Self>, text: Vec<u8>) -> Result<bool, Failure> {
         self.run(|app| async move { app.import_list(&text).await })
             .await
     }
@@ -133,13 +133,17 @@ impl Client {
     }
 
     /// Stores what is held. It is needed only if the status has `unsaved`.
-    async fn flush(&self) -> Result<(), Failure> {
+    async fn flush(self: Arc<Self>) -> Result<(), Failure> {
         self.run(|app| async move { app.flush().await }).await
     }
 }
 
 impl Client {
-    fn run<T, F>(&self, call: impl FnOnce(App) -> F) -> impl Future<Output = Result<T, Failure>>
+    /// It lets go of the client, or `close` would stop nothing while a call is pending.
+    fn run<T, F>(
+        self: Arc<Self>,
+        call: impl FnOnce(App) -> F,
+    ) -> impl Future<Output = Result<T, Failure>>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,

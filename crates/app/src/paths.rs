@@ -27,7 +27,7 @@ impl App {
         if let Some(guard) = &route.from_guard {
             wanted = wanted.starting_at(find(&directory, guard)?.ok_or(ChoiceError::NoGuard)?);
         }
-        let path = directory.path_for(wanted)?;
+        let path = (directory.path_for(wanted)).map_err(|cause| self.explain(cause))?;
         let [guard, middle, exit] = directory.targets(path);
         Ok(Path {
             guard: describe(path.guard, &guard),
@@ -66,6 +66,21 @@ impl App {
             onion_key: keys.onion_key.to_string(),
             second_key: keys.second_key().map(|it| it.to_string()),
         })
+    }
+
+    /// Whether any guards have been drawn, or read from the state folder.
+    pub fn has_guards(&self) -> bool {
+        self.client.has_path_guards()
+    }
+
+    /// No guard is drawn while the folder stalls or can't be read, and the relays are not to blame for that.
+    fn explain(&self, cause: ChoiceError) -> Failure {
+        match (cause, self.client.unsaved()) {
+            (ChoiceError::NoGuard, Some(fault)) if !self.has_guards() => {
+                Failure::Storage(format!("the guards can't be read or stored: {fault}"))
+            }
+            (cause, _) => cause.into(),
+        }
     }
 }
 

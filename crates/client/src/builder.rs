@@ -9,6 +9,7 @@ use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 use crate::clock::Clock;
 use crate::derived::Derivations;
 use crate::holding::Holding;
+use crate::opening::Found;
 use crate::pins::Pins;
 use crate::store::Store;
 use crate::{Client, Mirror, Progress, Reach, Roots, Source};
@@ -45,7 +46,7 @@ pub(crate) struct Settings {
     pub spawn: Spawn,
 }
 
-type Spawn = fn(Box<dyn FnOnce() + Send>) -> std::io::Result<()>;
+pub(crate) type Spawn = fn(Box<dyn FnOnce() + Send>) -> std::io::Result<()>;
 
 impl Builder {
     pub(crate) fn new(network: Arc<Network>) -> Self {
@@ -144,7 +145,7 @@ impl Builder {
         self
     }
 
-    /// Has `spawn` start the thread for each save that a call which isn't `async` needs. It may outlast that call.
+    /// Has `spawn` start each thread on which a call that isn't `async` uses the state folder. It may outlast that call.
     #[doc(hidden)]
     pub fn threads(mut self, spawn: Spawn) -> Self {
         self.settings.spawn = spawn;
@@ -203,10 +204,18 @@ impl Builder {
     }
 
     /// Makes the client. It reads and verifies the state folder, stores any guards that it draws, and
-    /// connects to nothing.
-    pub fn build(mut self) -> Result<Client, FileError> {
+    /// connects to nothing. It fails if the reading takes over 20 s.
+    pub fn build(self) -> Result<Client, FileError> {
         let trust = Trust::new(self.settings.network.clone());
-        self.settings.store = self.state_dir.map(Store::open).transpose()?;
-        Client::new(self.settings, trust, self.holding, self.reach)
+        let Settings { clock, spawn, .. } = &self.settings;
+        let read = |folder| Found::in_time(folder, trust.clone(), clock.now(), *spawn);
+        let found = self.state_dir.map(read).transpose()?.unwrap_or_default();
+        Ok(Client::new(
+            self.settings,
+            trust,
+            found,
+            self.holding,
+            self.reach,
+        ))
     }
 }

@@ -11,12 +11,12 @@ use crate::builder::{Builder, Settings};
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
 use crate::mirrors::Mirrors;
+use crate::opening::Found;
 use crate::path_guards::PathGuards;
 use crate::runtime::driven;
 use crate::saving::{Saved, extent_of};
 use crate::settlement::Settlement;
 use crate::split::Splits;
-use crate::store::Store;
 use crate::waiting::Queue;
 use crate::{Directory, Reach, Unusable};
 use lanternway_download::{Caches, Prefix};
@@ -80,23 +80,21 @@ impl Client {
     pub(crate) fn new(
         mut settings: Settings,
         mut trust: Trust,
+        found: Found,
         given: Option<LeanDocument>,
         reach: Reach,
-    ) -> Result<Self, FileError> {
-        let (mut lists, mut memory, mut earlier_base) = (Lists::default(), Memory::default(), None);
-        if let Some(store) = &settings.store {
-            // Each save tries again, and reports the failure.
-            memory = store.load_memory().unwrap_or_else(|_| Memory::lost());
-            lists = store.load(&trust, memory.base, settings.clock.now())?;
-            if let Base::Earlier(Some(period)) = memory.base {
-                let given = given.clone().filter(|given| given.period() == period);
-                earlier_base = given.map_or_else(
-                    || store.load_period(period, &trust, lists.next.as_deref()),
-                    |given| Ok(Some(given)),
-                )?;
-            }
-        }
-        let prefix = settings.store.as_ref().and_then(Store::load_prefix);
+    ) -> Self {
+        let Found {
+            store,
+            mut memory,
+            mut lists,
+            earlier_base,
+            prefix,
+            splits,
+        } = found;
+        settings.store = store;
+        let is_base = |it: &LeanDocument| memory.base == Base::Earlier(Some(it.period()));
+        let mut earlier_base = given.clone().filter(is_base).or(earlier_base);
         let mut saved = Saved {
             memory: memory.clone(),
             periods: Vec::new(),
@@ -113,11 +111,10 @@ impl Client {
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
         }
-        let splits = settings.store.as_ref().map(|it| it.load_splits(&trust));
         let spares_of = settings.only.is_none().then_some(&*settings.network);
         let held = Mutex::new(Held {
             mirrors: Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of),
-            splits: splits.unwrap_or_default(),
+            splits,
             has_split_to_tell: false,
             trust,
             lists,
@@ -148,7 +145,7 @@ impl Client {
         given.into_iter().for_each(|given| client.adopt(given));
         // The first refresh reports it, if the fault lasts.
         client.save_blocking();
-        Ok(client)
+        client
     }
 
     /// The list in use at this instant. It is cheap, so call it for each path. The first call after
@@ -262,6 +259,12 @@ impl Client {
     /// The hand-overs and revoked keys that the newest list held records, even if it has expired.
     pub fn trust(&self) -> Trust {
         self.held().trust.clone()
+    }
+
+    /// Whether any path guards have been drawn, or read from the state folder.
+    #[doc(hidden)]
+    pub fn has_path_guards(&self) -> bool {
+        !self.held().memory.path_guards.is_empty()
     }
 
     pub(crate) fn schedule(&self) -> &Schedule {

@@ -27,6 +27,7 @@ mod lottery;
 mod memory;
 mod mirrors;
 mod network;
+mod opening;
 mod path;
 mod path_guards;
 mod pins;

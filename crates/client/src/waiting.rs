@@ -5,23 +5,27 @@
 //!
 //! A client that stays on an old list stands out. So once the folder has kept it waiting for [`PATIENCE`], it uses
 //! each list as it comes, until the saves have caught up. It keeps to the path guards that are stored: one that
-//! a kill could lose would be drawn again at each start.
+//! a kill could lose would be drawn again at each start. A client that has neither a list nor a guard gains little by
+//! going on, and waits for up to [`LIMIT`].
 
+use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use lanternway_download::Guards;
 use lanternway_files::config::FileError;
-use lanternway_net::time::Instant;
+use lanternway_net::time::{Instant, timeout};
 
 pub(crate) use self::spawn::new_thread;
 use self::spawn::on_runtime;
 use crate::Client;
 use crate::runtime::driven;
-use crate::store::Store;
 
 /// A little longer than another client can keep the folder's lock.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
+
+/// The longest that any call waits for the folder. It is well above two waits for the lock and one for a slow save.
+pub(crate) const LIMIT: Duration = Duration::from_secs(20);
 
 /// For the switch to a list that is stored already, which takes neither the lock nor a sync. All clients should
 /// switch at once, and a switch that isn't stored is undone only by a kill together with a clock that is set back.
@@ -76,29 +80,31 @@ impl Client {
         let (store, saves) = (self.0.settings.store.as_ref()?, &self.held().saves);
         let is_late = saves.busy_since.is_some_and(|it| it.elapsed() >= PATIENCE);
         match saves.is_stalled || is_late {
-            true => Some(stall_of(store)),
+            true => Some(stall_of(store.folder(), PATIENCE)),
             false => saves.failure.clone(),
         }
     }
 
-    /// Stores what is held, however long the state folder takes. A program that is about to end needs it only
-    /// if something is [`unsaved`](Self::unsaved).
+    /// Stores what is held. If that takes over 20 s the call fails, and the save goes on. A program that is about to
+    /// end needs it only if something is [`unsaved`](Self::unsaved).
     pub async fn flush(&self) -> Result<(), FileError> {
-        driven(async { self.result_of(&self.ask_to_save(on_runtime)).await }).await
+        let save = async { timeout(LIMIT, self.result_of(&self.ask_to_save(on_runtime))).await };
+        (driven(save).await).unwrap_or_else(|_| Err(stall_of(self.folder(), LIMIT)))
     }
 
     /// Stores what is held, and then brings it into use.
     pub(crate) async fn save(&self) -> Result<(), FileError> {
         let ticket = self.ask_to_save(on_runtime);
-        let mut is_late = self.held().saves.is_stalled;
+        let mut waited = Duration::ZERO;
+        if self.held().saves.is_stalled {
+            self.go_on_unsaved(waited)?;
+        }
         loop {
-            if is_late {
-                self.go_on_unsaved()?;
+            if let Ok(result) = timeout(PATIENCE, self.result_of(&ticket)).await {
+                return result;
             }
-            match lanternway_net::time::timeout(PATIENCE, self.result_of(&ticket)).await {
-                Ok(result) => return result,
-                Err(_) => is_late = true,
-            }
+            waited += PATIENCE;
+            self.go_on_unsaved(waited)?;
         }
     }
 
@@ -119,7 +125,10 @@ impl Client {
     /// The same without a runtime, by blocking.
     pub(crate) fn save_blocking(&self) {
         let ticket = self.ask_to_save(on_thread);
-        while !ticket.wait(PATIENCE) && self.go_on_unsaved().is_ok() {}
+        let mut waited = PATIENCE;
+        while !ticket.wait(PATIENCE) && self.go_on_unsaved(waited).is_ok() {
+            waited += PATIENCE;
+        }
     }
 
     /// The same for a list that is stored already, and only comes into use.
@@ -160,9 +169,9 @@ impl Client {
         }
     }
 
-    /// Brings the lists into use as they are, and returns the error that says so. It does nothing in a client
-    /// that has neither a list in use nor a stored guard for the new one, as in its first start.
-    fn go_on_unsaved(&self) -> Result<(), FileError> {
+    /// Brings the lists into use as they are, and returns the error that says so. Until it has `waited` for the
+    /// limit, it does nothing in a client that has neither a list in use nor a stored guard for the new one.
+    fn go_on_unsaved(&self, waited: Duration) -> Result<(), FileError> {
         let held = &mut *self.held();
         let guards = &held.memory.path_guards;
         let has_guard = held.lists.newest().is_some_and(|newest| {
@@ -171,7 +180,8 @@ impl Client {
         });
         let has_list = (held.shown.current_period())
             .is_some_and(|period| self.now() <= self.schedule().usable_until(period));
-        let Some(store) = (self.0.settings.store.as_ref()).filter(|_| has_list || has_guard) else {
+        let may_go_on = has_list || has_guard || held.saves.is_stalled || waited >= LIMIT;
+        let Some(store) = (self.0.settings.store.as_ref()).filter(|_| may_go_on) else {
             return Ok(());
         };
         for draw in held.saves.draws.drain(..) {
@@ -183,7 +193,11 @@ impl Client {
         (held.shown, held.reach) = (held.lists.clone(), held.next_reach.clone());
         held.saves.times_gone_on += 1;
         self.0.gained.notify_waiters();
-        Err(stall_of(store))
+        Err(stall_of(store.folder(), PATIENCE))
+    }
+
+    fn folder(&self) -> &Path {
+        (self.0.settings.store.as_ref()).map_or("the state".as_ref(), |it| it.folder())
     }
 }
 
@@ -192,9 +206,9 @@ fn on_thread(job: Arc<Job>) -> bool {
     spawn(Box::new(move || job.run())).is_ok()
 }
 
-fn stall_of(store: &Store) -> FileError {
-    let cause = format!("its disk has taken over {} s", PATIENCE.as_secs());
-    FileError::new(store.folder(), cause)
+pub(crate) fn stall_of(folder: &Path, waited: Duration) -> FileError {
+    let cause = format!("its disk has taken over {} s", waited.as_secs());
+    FileError::new(folder, cause)
 }
 
 #[cfg(not(target_family = "wasm"))]
@@ -264,8 +278,7 @@ impl Drop for Job {
     /// It has panicked, or its runtime has shut down before it began.
     fn drop(&mut self) {
         if self.ticket.result().is_none() {
-            let folder = (self.client.0.settings.store.as_ref()).map(|it| it.folder());
-            let folder = folder.unwrap_or("the state".as_ref());
+            let folder = self.client.folder();
             self.end(Err(FileError::new(folder, "its save was cut short")));
         }
     }

@@ -49,6 +49,12 @@ pub struct Core(App);
 
 #[wasm_bindgen]
 impl Core {
+    /// Whether any guards have been drawn or read. Only the worker calls it.
+    #[wasm_bindgen(js_name = __hasGuards)]
+    pub fn has_guards(&self) -> bool {
+        self.0.has_guards()
+    }
+
     /// Brings the client up to the current period, even if it is dormant. It fails if no list may be used afterwards.
     #[wasm_bindgen(unchecked_return_type = "Refresh")]
     pub async fn refresh(&self) -> Answer {
@@ -216,7 +222,7 @@ impl Core {
         Ok(())
     }
 
-    /// Stores what is held, however long that takes. It is needed only if the status has `unsaved`.
+    /// Stores what is held, and fails if that takes over 20 s. It is needed only if the status has `unsaved`.
     pub async fn flush(&self) -> Result<(), Thrown> {
         self.0.flush().await?;
         Ok(())

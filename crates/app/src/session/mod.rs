@@ -5,7 +5,6 @@ pub(crate) mod signals;
 mod task;
 mod worker;
 
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use crate::{App, Failure, Options, Result};
@@ -14,9 +13,6 @@ use worker::Worker;
 
 /// The pause before a client that has panicked starts again.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
-
-/// Well above two waits for the folder's lock and one for a slow save, after which a client with guards goes on.
-const OPENING_TIME: Duration = Duration::from_secs(20);
 
 /// An [`App`] that follows the list until it is dropped.
 pub struct Session {
@@ -36,7 +32,9 @@ impl Session {
     pub fn open(options: Options) -> Result<Self> {
         // First, in case threads are scarce: the client's first save would take one, and can do without.
         let worker = Worker::start().map_err(|cause| Failure::Library(cause.to_string()))?;
-        let app = open_in_time(options)?;
+        let app = App::open_with(options, |it| {
+            it.threads(|work| signals::spawn_deaf(work).map(drop))
+        })?;
         worker.spawn(follow(app.clone()));
         Ok(Self {
             process: std::process::id(),
@@ -72,32 +70,6 @@ impl Drop for Session {
             std::mem::forget(self.running.take());
         }
     }
-}
-
-/// No call to a disk that hangs can be cancelled, so another thread makes them, if one is to be had.
-fn open_in_time(options: Options) -> Result<App> {
-    let open = |options| {
-        App::open_with(options, |it| {
-            it.threads(|work| signals::spawn_deaf(work).map(drop))
-        })
-    };
-    let ((tell, told), copy) = (mpsc::channel(), options.clone());
-    let Some(folder) = &options.state_dir else {
-        return open(options);
-    };
-    if signals::spawn_deaf(move || drop(tell.send(open(copy)))).is_err() {
-        return open(options);
-    }
-    told.recv_timeout(OPENING_TIME)
-        .map_err(|cause| match cause {
-            RecvTimeoutError::Timeout => Failure::Storage(format!(
-                "{folder}: its disk has taken over {} s",
-                OPENING_TIME.as_secs()
-            )),
-            RecvTimeoutError::Disconnected => {
-                Failure::Library("the library failed as it opened the client".into())
-            }
-        })?
 }
 
 fn forked() -> Failure {

@@ -107,17 +107,28 @@ async fn a_save_that_ends_late_does_not_bring_its_list_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_client_with_no_list_and_no_guard_waits_for_its_folder() {
+async fn a_client_with_no_list_and_no_guard_waits_for_the_limit_and_then_draws_none() {
     let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
     let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
     stage.serve(10..11, &holding(&[&list]), NO_QUEUE);
     let client = stage.client().state_dir(state.path()).build().unwrap();
     let guards = stall(state.path());
-    let refresh = tokio::spawn(async move { client.refresh().await });
-    pass_ten_minutes().await;
+    let refresher = client.clone();
+    let refresh = tokio::spawn(async move { refresher.refresh().await });
+    pass(19).await;
     let has_waited = !refresh.is_finished();
+    let flusher = client.clone();
+    let flush = tokio::spawn(async move { flusher.flush().await });
+    pass(21).await;
+    let have_ended = refresh.is_finished() && flush.is_finished();
     fs::write(guards, "").unwrap();
-    assert!(has_waited && refresh.await.unwrap().unwrap().unsaved.is_none());
+    assert!(has_waited && have_ended);
+    let refresh = refresh.await.unwrap().unwrap();
+    assert!(refresh.unsaved.is_some() && refresh.directory.guards().unwrap().count() == 0);
+    let stall = flush.await.unwrap().unwrap_err();
+    assert_eq!(stall.cause, "its disk has taken over 20 s");
+    client.flush().await.unwrap();
+    assert!(client.unsaved().is_none() && path_guards(&client).len() == 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,9 +146,13 @@ async fn a_switch_is_stored_without_waiting_for_the_lock() {
     client.flush().await.unwrap();
 }
 
-/// Virtual time doesn't pass by itself while a save is under way.
 async fn pass_ten_minutes() {
-    for _ in 0..6000 {
+    pass(600).await;
+}
+
+/// Virtual time doesn't pass by itself while a save is under way.
+async fn pass(seconds: u32) {
+    for _ in 0..10 * seconds {
         tokio::time::advance(SECOND / 10).await;
     }
 }

@@ -15,7 +15,7 @@ export class LanternwayError extends Error {
 }
 
 type Calls = {
-  [Name in keyof Core as Exclude<Name, "free" | symbol>]: (
+  [Name in keyof Core as Exclude<Name, "free" | `__${string}` | symbol>]: (
     ...args: Parameters<Core[Name]>
   ) => Promise<Awaited<ReturnType<Core[Name]>>>;
 };

@@ -20,3 +20,21 @@ export interface Writer {
   sync(): void;
   close(): void;
 }
+
+/** What the client has written, where that isn't stored at once. */
+export interface Backlog {
+  readonly isBusy: boolean;
+  /** Settles when it is stored, has failed to be, or has stalled. */
+  readonly stored: Promise<unknown>;
+  /** The same, however long it stalls. */
+  idle(): Promise<void>;
+}
+
+/** As long as a native client waits for a disk that has stalled. */
+export const PATIENCE_S = 4;
+/** The same for a call that can't do without the storage. */
+export const STORAGE_LIMIT_S = 20;
+
+export function stallOf(seconds: number): string {
+  return `the storage has taken over ${seconds} s`;
+}

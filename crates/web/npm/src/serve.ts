@@ -1,6 +1,6 @@
 /** The worker's side, which runs the WebAssembly. */
 
-import type { Files } from "./files.js";
+import { type Backlog, type Files, PATIENCE_S, STORAGE_LIMIT_S, stallOf } from "./files.js";
 import type { Answer, Call, Failure } from "./messages.js";
 import load, { type Core, type InitInput, type Options, open, reportPanics } from "./wasm/lanternway.js";
 
@@ -12,45 +12,48 @@ export interface Host {
   backlog?(): Backlog | undefined;
 }
 
-/** What the client has written, where that isn't stored at once. */
-export interface Backlog {
-  readonly isBusy: boolean;
-  /** Settles when it is stored, has failed to be, or has stalled. */
-  readonly stored: Promise<unknown>;
-  /** The same, however long it stalls. */
-  idle(): Promise<void>;
-}
-
-/** For `open` and `flush`, which can't do without the storage. The native libraries give `open` as long. */
-const STORAGE_LIMIT_S = 20;
-
-function inTime<T>(work: Promise<T>): Promise<T> {
-  const failure: Failure = { kind: "storage", message: `the storage has taken over ${STORAGE_LIMIT_S} s` };
+/** For what can't do without the storage. `work` may also block this thread, and so keep any timer from firing. */
+function inTime<T>(work: () => Promise<T>): Promise<T> {
+  const failure: Failure = { kind: "storage", message: stallOf(STORAGE_LIMIT_S) };
+  const deadline = performance.now() + 1000 * STORAGE_LIMIT_S;
   return new Promise((resolve, reject) => {
     const timer = setTimeout(reject, 1000 * STORAGE_LIMIT_S, failure);
-    work.then(resolve, reject).finally(() => clearTimeout(timer));
+    work()
+      .then((value) => (performance.now() < deadline ? resolve(value) : reject(failure)), reject)
+      .finally(() => clearTimeout(timer));
   });
 }
 
 export function serve(host: Host): (call: Call) => Promise<void> {
   let core: Core;
+  /** Whether the client had guards before its last turn, which alone may not be stored yet. */
+  let hadGuards = false;
 
   async function start(options: Options): Promise<string[]> {
     await load({ module_or_path: host.wasm() });
     reportPanics((fatal: string) => host.post({ fatal }));
     // The status tells of a failure.
     const files = host.files(options, () => core?.flush().catch(() => {}));
-    const opened = new Promise((resolve, reject) =>
-      files.turn(() => {
-        try {
-          core = open(options, files);
-          resolve(core);
-        } catch (error) {
-          reject(error);
-        }
-      }),
+    const turn = files.turn.bind(files);
+    await inTime(
+      () =>
+        new Promise((resolve, reject) =>
+          turn(() => {
+            try {
+              core = open(options, files);
+              resolve(core);
+            } catch (error) {
+              reject(error);
+            }
+          }),
+        ),
     );
-    await inTime(opened);
+    hadGuards = core.__hasGuards();
+    files.turn = (work) =>
+      turn(() => {
+        hadGuards = core.__hasGuards();
+        work();
+      });
     const names = Object.getOwnPropertyNames(Object.getPrototypeOf(core));
     return names.filter((name) => !/^(constructor$|free$|__)/.test(name));
   }
@@ -59,14 +62,17 @@ export function serve(host: Host): (call: Call) => Promise<void> {
   async function unsaved(): Promise<string | null> {
     const backlog = host.backlog?.();
     for (let awaited: unknown; awaited !== backlog?.stored; await awaited) awaited = backlog?.stored;
-    const stall = backlog?.isBusy ? "the storage has taken over 4 s" : null;
+    const stall = backlog?.isBusy ? stallOf(PATIENCE_S) : null;
     return core.status().unsaved ?? stall;
   }
 
   async function perform(method: string, args: unknown[]): Promise<unknown> {
     if (method === "open") return start(args[0] as Options);
     const call = async () => Reflect.get(core, method).apply(core, args);
-    const value = await (method === "flush" ? inTime(call().then(() => host.backlog?.()?.idle())) : call());
+    const idle = async () => host.backlog?.()?.idle();
+    // First guards that a kill could lose would be drawn again at each start.
+    if ((method === "path" || method === "guards") && !hadGuards && core.__hasGuards()) await inTime(idle);
+    const value = await (method === "flush" ? inTime(() => call().then(idle)) : call());
     if (method === "status" || method === "listAfter") return { ...value, unsaved: await unsaved() };
     if (method === "flush" || method === "importList") {
       const message = await unsaved();

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Options } from "lanternway";
 import type { Page } from "playwright-core";
+import { assertSameGuards, guardsIn } from "./guards.js";
 import { checkText, listen, type Network, newFolder, openTab, startBrowser, startSite, until } from "./rig.js";
 
 /** Opens the page's `client`, and brings it up to date. */
@@ -10,38 +11,6 @@ export function refreshIn(page: Page, options: Options & { network: string }): P
     globalThis.client = await lanternway.open({ dormant: true, ...options });
     return client.refresh();
   }, options);
-}
-
-interface Guards {
-  period: number | null;
-  /** All that the client would try, the best first. */
-  own: string[];
-  /** The relays that its list allows as guards. */
-  allowed: string[];
-}
-
-export function guardsIn(page: Page): Promise<Guards> {
-  return page.evaluate(async () => {
-    for (;;) {
-      const [{ period }, relays] = [await client.status(), await client.relays()];
-      const allowed = relays.filter((it) => it.flags.includes("Guard") && !it.flags.includes("BadExit"));
-      const own = (await client.guards()).map((it) => it.id);
-      try {
-        for (;;) own.push((await client.path({ port: 443, avoiding: own })).guard.id);
-      } catch (error) {
-        if (!(error instanceof lanternway.LanternwayError && error.kind === "no_guard")) throw error;
-      }
-      if ((await client.status()).period === period) return { period, own, allowed: allowed.map((it) => it.id) };
-    }
-  });
-}
-
-/** The guards and their order must be the same, but for those that one of the two lists rules out. */
-export function assertSameGuards(one: Guards, other: Guards): void {
-  const inBoth = (it: Guards) => it.own.filter((id) => one.allowed.includes(id) && other.allowed.includes(id));
-  const story = `list ${one.period} gave the guards ${one.own}, and list ${other.period} gave ${other.own}`;
-  assert.notEqual(inBoth(one).length, 0, story);
-  assert.deepEqual(inBoth(other), inBoth(one), story);
 }
 
 export function inChromium({ text: network, cache }: Network): void {

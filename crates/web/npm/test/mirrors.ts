@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
-import { execFile, execFileSync } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import { it } from "node:test";
 import type { TLSSocket } from "node:tls";
-import { promisify } from "node:util";
 import { open } from "lanternway";
 import { refreshIn } from "./browser.js";
 import {
@@ -14,8 +13,10 @@ import {
   type Network,
   newFolder,
   openTab,
+  runScript,
   start,
   startBrowser,
+  startProxy,
   startSite,
 } from "./rig.js";
 
@@ -59,12 +60,16 @@ export function withoutCaches({ text: network, file, cache }: Network): void {
       resumed.push((request.socket as TLSSocket).isSessionReused());
       reply.writeHead(404, { connection: "close" }).end();
     }, pem);
-    const script = `import { open } from "lanternway";
+    const script = `
       const client = await open(${JSON.stringify({ network, stateDir: null, onlyFrom: [`${mirror}/`], dormant: true })});
       for (const _ of [1, 2, 3]) await client.refresh().catch(() => {});`;
-    const env = { ...process.env, NODE_EXTRA_CA_CERTS: roots };
-    await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script], { env });
-    assert.ok(resumed.length > 1 && !resumed.includes(true), `${resumed}`);
+    const proxy = `import undici from "undici";
+      undici.setGlobalDispatcher(new undici.ProxyAgent("${(await startProxy()).url}"));`;
+    for (const before of ["", proxy]) {
+      resumed.length = 0;
+      await runScript(before + script, { env: { NODE_EXTRA_CA_CERTS: roots } });
+      assert.ok(resumed.length > 1 && !resumed.includes(true), `${resumed}`);
+    }
   });
 
   it("imports a list, and refuses a changed one", async () => {

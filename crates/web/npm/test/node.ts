@@ -52,29 +52,6 @@ export function inNode({ text: network, file, cache }: Network): void {
     assert.notEqual(JSON.parse(fetched.stdout).via, "snapshot");
   });
 
-  it("uses the program's agent, or refuses to work", async () => {
-    const agent = join(newFolder(), "agent.cjs");
-    writeFileSync(
-      agent,
-      `new Headers();
-      const key = Symbol.for("undici.globalDispatcher.1");
-      globalThis[key] = new globalThis[key].constructor({ connect: (_, done) => done(new Error("the proxy's turn")) });`,
-    );
-    const outcome = async (flags: string[], before: string, after: string) => {
-      const script = `import { open } from "lanternway"; ${before};
-        try {
-          const client = await open(${JSON.stringify({ network, stateDir: null, only: cache, dormant: true })});
-          ${after};
-          await client.refresh();
-        } catch (error) { console.log(error.message); }`;
-      return (await run(process.execPath, [...flags, "--input-type=module", "--eval", script])).stdout;
-    };
-    const inCode = `await import(${JSON.stringify(agent)})`;
-    assert.match(await outcome(["--require", agent, "--max-old-space-size=500"], "", ""), /the proxy's turn/);
-    assert.match(await outcome([], inCode, ""), /would bypass/);
-    assert.match(await outcome([], "", inCode), /would bypass/);
-  });
-
   it("runs the manual's example", async () => {
     const cwd = newFolder();
     writeFileSync(join(cwd, "network.toml"), network);

@@ -1,14 +1,16 @@
 /** Networks, web servers and Chromium, all on loopback. These files run in an app that has installed the package. */
 
 import assert from "node:assert/strict";
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync } from "node:fs";
 import * as http from "node:http";
 import * as https from "node:https";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect } from "node:net";
 import { extname, join, resolve } from "node:path";
+import { pipeline } from "node:stream";
 import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 import { type BrowserContext, chromium, type Page } from "playwright-core";
 
 declare global {
@@ -19,7 +21,7 @@ declare global {
 export const LANTERNWAY = process.env.LANTERNWAY ?? "lanternway";
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
 const POLICY = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src *";
-const endings: (() => unknown)[] = [];
+export const endings: (() => unknown)[] = [];
 
 export async function endAll(): Promise<void> {
   for (const end of endings.splice(0).reverse()) await end();
@@ -37,6 +39,17 @@ export function start(program: string, ...words: string[]): ChildProcess {
   const exit = once(child, "exit");
   endings.push(() => child.kill() && exit);
   return child;
+}
+
+/** Runs a module that has `open`, and returns what it prints. */
+export async function runScript(script: string, given: { flags?: string[]; env?: object } = {}): Promise<string> {
+  const words = [
+    ...(given.flags ?? []),
+    "--input-type=module",
+    "--eval",
+    `import { open } from "lanternway"; ${script}`,
+  ];
+  return (await promisify(execFile)(process.execPath, words, { env: { ...process.env, ...given.env } })).stdout;
 }
 
 export async function until<T>(find: () => T | Promise<T>): Promise<NonNullable<T>> {
@@ -74,6 +87,8 @@ export interface Site {
   url: string;
   /** The requests that it passed on to the cache. */
   passed: http.IncomingMessage[];
+  /** The ports that they came from. */
+  ports: unknown[];
 }
 
 /** What each site's workers run first, by the site's origin. */
@@ -82,10 +97,12 @@ export const preludes = new Map<string, () => void>();
 /** Serves a folder to any origin, and passes `/v1/` on to `cache`. */
 export async function startSite(folder: string, more: { cache?: string; pem?: Buffer } = {}): Promise<Site> {
   const passed: http.IncomingMessage[] = [];
+  const ports: unknown[] = [];
   const url = await listen((request, reply) => {
     const path = new URL(request.url ?? "", "http://site").pathname;
     if (more.cache && path.startsWith("/v1/")) {
       passed.push(request);
+      ports.push(request.socket.remotePort);
       const onward = http.request(new URL(path, more.cache), { method: request.method, headers: request.headers });
       onward.on("response", (it) => it.pipe(reply.writeHead(it.statusCode ?? 502, it.headers)));
       request.pipe(onward).on("error", () => reply.destroy());
@@ -100,15 +117,32 @@ export async function startSite(folder: string, more: { cache?: string; pem?: Bu
     if (existsSync(file)) reply.end(readFileSync(file));
     else reply.writeHead(404).end();
   }, more.pem);
-  return { url, passed };
+  return { url, passed, ports };
+}
+
+/** A proxy for tunnels to loopback, with the ports from which it has connected. */
+export async function startProxy(): Promise<{ url: string; ports: unknown[] }> {
+  const ports: unknown[] = [];
+  const server = http.createServer().on("connect", (request, near) => {
+    const far = connect(Number(request.url?.split(":")[1]), "127.0.0.1", () => {
+      ports.push(far.localPort);
+      near.write("HTTP/1.1 200 OK\r\n\r\n");
+    });
+    pipeline(near, far, near, () => {});
+  });
+  return { url: `http://${await addressOf(server)}`, ports };
 }
 
 /** Returns the server's URL. With a key and a certificate in `pem`, it is of https. */
 export async function listen(answer: http.RequestListener, pem?: Buffer): Promise<string> {
   const server = pem ? https.createServer({ key: pem, cert: pem }, answer) : http.createServer(answer);
+  return `${pem ? "https" : "http"}://${await addressOf(server)}`;
+}
+
+async function addressOf(server: http.Server): Promise<string> {
   await once(server.listen(0, "127.0.0.1"), "listening");
   endings.push(() => server.close().closeAllConnections());
-  return `${pem ? "https" : "http"}://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return `127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
 export async function startBrowser(profile: string = newFolder(), ...flags: string[]): Promise<BrowserContext> {

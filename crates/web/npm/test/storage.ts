@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Page } from "playwright-core";
-import { assertSameGuards, guardsIn, refreshIn } from "./browser.js";
+import { refreshIn } from "./browser.js";
+import { assertSameGuards, guardsIn } from "./guards.js";
 import { type Network, openTab, preludes, startBrowser, startSite } from "./rig.js";
 
 /** Has each later worker of this tab run `fault` first. */

@@ -8,12 +8,10 @@
  * of it stays good, and a renaming moves no bytes.
  */
 
-import type { Files, Writer } from "../files.js";
+import { type Files, PATIENCE_S, type Writer } from "../files.js";
 
 const STORE = "files";
 const INDEX = "index";
-/** As long as the client itself waits for a disk that has stalled. */
-const PATIENCE_MS = 4000;
 /** More than any file of guards has. */
 const SHORT_BYTES = 16 * 1024;
 
@@ -57,7 +55,7 @@ export class Database implements Files {
   #queue(turn: () => Promise<void>): void {
     this.#unfinished++;
     this.#turns = this.#turns.then(turn).finally(() => this.#unfinished--);
-    this.stored = Promise.race([this.idle(), new Promise((resolve) => setTimeout(resolve, PATIENCE_MS))]);
+    this.stored = Promise.race([this.idle(), new Promise((resolve) => setTimeout(resolve, 1000 * PATIENCE_S))]);
   }
 
   /** A turn that fails asks for another. */

@@ -1,39 +1,117 @@
-import * as fs from "node:fs";
-import { dirname } from "node:path";
-import type { Files } from "../files.js";
+/**
+ * The thread that calls the disk, since no such call can be cancelled. The folder has the same files as any other client's.
+ *
+ * Syncs and renamings are *changes*, and are made in order. The other calls don't wait for them, but answer as if they
+ * had been made. So a client can finish a save whose syncs are slow, and leave the rest to this thread. To other
+ * clients that looks like a pause, and a failure like a kill.
+ */
 
-/** A real folder, which has the same files as any other client's. */
-export const disk: Files = {
-  turn: (work) => work(),
-  read: (path) => fs.readFileSync(path),
-  create(path, isNew) {
-    const file = fs.openSync(path, isNew ? "wx" : "w");
-    return {
-      append: (bytes) => fs.writeFileSync(file, bytes),
-      sync: () => fs.fsyncSync(file),
-      close: () => fs.closeSync(file),
-    };
+import * as fs from "node:fs";
+import { basename, dirname } from "node:path";
+import { promisify } from "node:util";
+import { type MessagePort, parentPort, workerData } from "node:worker_threads";
+
+/** One end of the line between this thread and the worker. */
+export interface DiskLine {
+  port: MessagePort;
+  /** It counts the replies. */
+  bell: Int32Array;
+}
+export type DiskCalls = typeof calls;
+/** The worker doesn't know the outcome of the calls `since` that id, so no change may be made if one of them fails. */
+export type DiskCall = { id: number; since: number; name: keyof DiskCalls; args: unknown[] };
+export type DiskReply = { id: number; value?: unknown; failure?: { message: string; code?: string } };
+
+interface Change {
+  make(): unknown;
+  from?: string;
+  to?: string;
+}
+
+const { port, bell }: DiskLine = workerData;
+const sync = promisify(fs.fsync);
+const unmade = new Set<Change>();
+/** The last change, until it has ended. */
+let last: Promise<unknown> | undefined;
+let call: DiskCall;
+let failed: { id: number; error: unknown } | undefined;
+
+async function inOrder(change: Change): Promise<void> {
+  // A program that ends by itself finishes its save.
+  if (!last) parentPort?.postMessage(true);
+  unmade.add(change);
+  const [{ id, since }, before] = [call, last];
+  const make = async (): Promise<void> => {
+    await before?.catch(() => {});
+    unmade.delete(change);
+    if (failed && failed.id >= since) throw failed.error;
+    try {
+      await change.make();
+    } catch (error) {
+      failed = { id, error };
+      throw error;
+    }
+  };
+  const made = make();
+  last = made;
+  try {
+    await made;
+  } finally {
+    if (last === made) {
+      last = undefined;
+      parentPort?.postMessage(false);
+    }
+  }
+}
+
+/** Where the file is now that will have this path after the changes. */
+function present(path: string): string {
+  for (const { from, to } of [...unmade].reverse()) {
+    if (from === path) throw Object.assign(new Error("there is no such file"), { code: "ENOENT" });
+    if (from && to === path) path = from;
+  }
+  return path;
+}
+
+async function syncFolder(path: string): Promise<void> {
+  // Windows can't open a folder as a file.
+  if (process.platform === "win32") return;
+  const folder = fs.openSync(path, "r");
+  await sync(folder).finally(() => fs.closeSync(folder));
+}
+
+const calls = {
+  read: (path: string): Uint8Array => fs.readFileSync(present(path)),
+  create: (path: string, isNew: boolean): number => fs.openSync(path, isNew ? "wx" : "w"),
+  append: (file: number, bytes: Uint8Array): void => fs.writeFileSync(file, bytes),
+  sync: (file: number) => inOrder({ make: () => sync(file) }),
+  async close(file: number): Promise<void> {
+    await last?.catch(() => {});
+    fs.closeSync(file);
   },
-  size(path) {
-    const found = fs.statSync(path);
+  size(path: string): number | undefined {
+    const found = fs.statSync(present(path));
     return found.isFile() ? found.size : undefined;
   },
-  list: (folder) => fs.readdirSync(folder),
-  rename(from, to) {
-    fs.renameSync(from, to);
-    // Windows can't open a folder as a file.
-    if (process.platform === "win32") return;
-    const folder = fs.openSync(dirname(to), "r");
-    try {
-      fs.fsyncSync(folder);
-    } finally {
-      fs.closeSync(folder);
-    }
+  list(folder: string): string[] {
+    const names = new Set(fs.readdirSync(folder));
+    for (const { from, to } of unmade) if (from && names.delete(basename(from)) && to) names.add(basename(to));
+    return [...names];
   },
-  remove: (path) => fs.unlinkSync(path),
+  rename(from: string, to: string): Promise<void> {
+    const make = (): Promise<void> => {
+      fs.renameSync(from, to);
+      return syncFolder(dirname(to));
+    };
+    return inOrder({ from, to, make });
+  },
+  remove(path: string): void {
+    // A draft is cancelled at once. Any other file may be needed until the changes are made, and is left to a later save.
+    if (!last || path.endsWith(".draft")) fs.unlinkSync(present(path));
+  },
   // Node's own `recursive` reports a read-only disk as a missing folder.
-  makeFolder(path) {
-    if (dirname(path) !== path && !fs.existsSync(dirname(path))) disk.makeFolder(dirname(path));
+  makeFolder(path: string): void {
+    if (dirname(path) !== path && !fs.existsSync(dirname(path))) calls.makeFolder(dirname(path));
     try {
       fs.mkdirSync(path);
     } catch (error) {
@@ -41,3 +119,17 @@ export const disk: Files = {
     }
   },
 };
+
+port.on("message", async (next: DiskCall) => {
+  call = next;
+  const reply: DiskReply = { id: call.id };
+  try {
+    reply.value = await Reflect.apply(calls[call.name], calls, call.args);
+  } catch (error) {
+    const { message, code } = error as NodeJS.ErrnoException;
+    reply.failure = { message, code };
+  }
+  port.postMessage(reply);
+  Atomics.add(bell, 0, 1);
+  Atomics.notify(bell, 0);
+});

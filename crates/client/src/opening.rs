@@ -1,0 +1,74 @@
+//! Reading the state folder at a start.
+
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+
+use lanternway_download::Prefix;
+use lanternway_files::config::FileError;
+use lanternway_format::{LeanDocument, Timestamp, Trust};
+
+use crate::builder::Spawn;
+use crate::lists::Lists;
+use crate::memory::{Base, Memory};
+use crate::split::Splits;
+use crate::store::Store;
+use crate::waiting::{LIMIT, stall_of};
+
+/// What a client starts from.
+#[derive(Default)]
+pub(crate) struct Found {
+    pub store: Option<Store>,
+    pub memory: Memory,
+    pub lists: Lists,
+    pub earlier_base: Option<LeanDocument>,
+    pub prefix: Option<Prefix>,
+    pub splits: Splits,
+}
+
+impl Found {
+    /// No call to a disk that hangs can be cancelled, so another thread makes them, if one is to be had.
+    pub fn in_time(
+        folder: PathBuf,
+        trust: Trust,
+        now: Timestamp,
+        spawn: Spawn,
+    ) -> Result<Self, FileError> {
+        let stall = stall_of(&folder, LIMIT);
+        let read = move || Self::read(folder, &trust, now);
+        let ((tell, told), elsewhere) = (mpsc::channel(), read.clone());
+        // There the host sets the limit.
+        if cfg!(target_family = "wasm")
+            || spawn(Box::new(move || drop(tell.send(elsewhere())))).is_err()
+        {
+            return read();
+        }
+        match told.recv_timeout(LIMIT) {
+            Ok(found) => found,
+            Err(RecvTimeoutError::Timeout) => Err(stall),
+            Err(RecvTimeoutError::Disconnected) => {
+                Err(FileError::new(&stall.path, "its reading was cut short"))
+            }
+        }
+    }
+
+    fn read(folder: PathBuf, trust: &Trust, now: Timestamp) -> Result<Self, FileError> {
+        let store = Store::open(folder)?;
+        // Each save tries again, and reports the failure.
+        let memory = store.load_memory().unwrap_or_else(|_| Memory::lost());
+        let lists = store.load(trust, memory.base, now)?;
+        let earlier_base = match memory.base {
+            Base::Earlier(Some(period)) => {
+                store.load_period(period, trust, lists.next.as_deref())?
+            }
+            _ => None,
+        };
+        Ok(Self {
+            memory,
+            lists,
+            earlier_base,
+            prefix: store.load_prefix(),
+            splits: store.load_splits(trust),
+            store: Some(store),
+        })
+    }
+}

@@ -1,0 +1,46 @@
+/** What the client needs of its connections, though the program's agent makes them and `fetch` has no option for it. */
+
+import { subscribe } from "node:diagnostics_channel";
+import { syncBuiltinESMExports } from "node:module";
+import type { Socket } from "node:net";
+import tls from "node:tls";
+import { urlToHttpOptions } from "node:url";
+
+const underWay = new Set<URL>();
+/** The hosts that a client has asked over TLS. */
+const mirrors = new Set<unknown>();
+const unreferenced = new WeakSet<Socket>();
+let isSubscribed = false;
+
+/** Takes the connection for this request as a client's, until the function that it returns is called. */
+export function adopt(url: URL): () => void {
+  if (!isSubscribed) subscribe("undici:client:sendHeaders", letTheProgramEnd);
+  isSubscribed = true;
+  if (url.protocol === "https:") {
+    if (mirrors.size === 0) resumeNoSessionWithMirrors();
+    mirrors.add(urlToHttpOptions(url).hostname);
+  }
+  underWay.add(url);
+  return () => underWay.delete(url);
+}
+
+/** A resumed session would link two visits. Connections to other hosts stay as they are. */
+function resumeNoSessionWithMirrors(): void {
+  tls.connect = new Proxy(tls.connect, {
+    apply(connect, self, args) {
+      const isMirror = args.flatMap((it) => [it, it?.host, it?.servername]).some((it) => mirrors.has(it));
+      const afresh = args.map((it) => (isMirror && it?.session ? { ...it, session: undefined } : it));
+      return Reflect.apply(connect, self, afresh);
+    },
+  });
+  syncBuiltinESMExports();
+}
+
+/** Only a call keeps the program alive. The agent may use the same connection for the program's own request next. */
+function letTheProgramEnd(message: unknown): void {
+  const { request, socket } = message as { request: { origin: string; path: string }; socket: Socket };
+  // A proxy may be given the whole URL as the path.
+  if ([...underWay].some(({ href }) => href === request.path || href === request.origin + request.path))
+    unreferenced.add(socket.unref());
+  else if (unreferenced.delete(socket)) socket.ref();
+}

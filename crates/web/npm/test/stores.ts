@@ -1,0 +1,111 @@
+/** What every store promises. `storage.ts` has the faults that only a browser meets. */
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import type { Client } from "lanternway";
+import { assertSameGuards, type Guards, guardsOf } from "./guards.js";
+import type { Place, Running } from "./places.js";
+import { until } from "./rig.js";
+
+/** Returns the period of a list that the client didn't have. */
+async function nextList(client: Client): Promise<number> {
+  return (await until(() => client.refresh().then((it) => (it.via === "unchanged" ? null : it)))).period;
+}
+
+/** Kills a client whose `flush` has succeeded. The next must have its list and these guards, and ask nobody. */
+async function assertStored(place: Place, { client, kill }: Running, guards: Guards): Promise<void> {
+  const { period } = await client.refresh();
+  await client.flush();
+  await kill();
+  const next = await place.start();
+  assert.ok(((await next.client.status()).period ?? 0) >= period, "the list wasn't stored");
+  assertSameGuards(guards, await guardsOf(next.client));
+  await next.kill();
+}
+
+export function keepsItsPromises(newPlace: () => Promise<Place>): void {
+  async function inUse(): Promise<[Place, Running, Guards]> {
+    const place = await newPlace();
+    const running = await place.start();
+    await running.client.refresh();
+    return [place, running, await guardsOf(running.client)];
+  }
+
+  it("keeps the guards that it has given, whichever write a kill follows", async () => {
+    const [place, first, guards] = await inUse();
+    await first.kill();
+    for (let write = 1; ; write++) {
+      const running = await place.start();
+      await running.setFaults(`kill-${write}`);
+      const outcome = await nextList(running.client).catch((error) => assert.match(error.message, /it has ended/));
+      await running.kill();
+      const next = await place.start();
+      await next.client.refresh();
+      assertSameGuards(guards, await guardsOf(next.client));
+      await next.kill();
+      if (outcome) return assert.ok(write > 1, "nothing was killed");
+    }
+  });
+
+  it("draws one set of guards for clients that start together", async () => {
+    const place = await newPlace();
+    const [one, other] = await Promise.all([place.start(), place.start()]);
+    const draw = ({ client }: Running) => client.refresh().then(() => guardsOf(client));
+    const guards = await Promise.all([draw(one), draw(other)]);
+    assertSameGuards(...guards);
+    await other.kill();
+    await assertStored(place, one, guards[1]);
+  });
+
+  it("keeps its guards when its lists are damaged", async () => {
+    const [place, first, guards] = await inUse();
+    await first.kill();
+    await place.damageLists();
+    const running = await place.start();
+    assert.equal((await running.client.refresh()).via, "snapshot");
+    await assertStored(place, running, guards);
+  });
+
+  for (const fault of ["full", "read-only", "stalled", "hung"] as const) {
+    it(`gives new lists and its old guards while it is ${fault}, and confirms no save until that ends`, async () => {
+      const [place, running, guards] = await inUse();
+      const { client, setFaults } = running;
+      await setFaults(fault);
+      await nextList(client);
+      await client.refresh();
+      assertSameGuards(guards, await guardsOf(client));
+      assert.ok((await client.status()).unsaved);
+      await assert.rejects(client.flush(), { kind: "storage" });
+      await setFaults();
+      await client.flush();
+      assert.equal((await client.status()).unsaved, null);
+      await assertStored(place, running, guards);
+    });
+  }
+
+  for (const fault of ["stalled", "hung"] as const) {
+    it(`gives a first list while it is ${fault}, but no guard that a kill would lose`, async () => {
+      const place = await newPlace();
+      const running = await place.start();
+      const { client, setFaults } = running;
+      await setFaults(fault);
+      await client.refresh();
+      await assert.rejects(client.path({ port: 443 }), { kind: "storage" });
+      await setFaults();
+      await client.flush();
+      await client.refresh();
+      await assertStored(place, running, await guardsOf(client));
+    });
+  }
+
+  it("confirms no save that stalls and then fails", async () => {
+    const [place, running, guards] = await inUse();
+    await running.setFaults("stalled");
+    await nextList(running.client);
+    await running.setFaults("full");
+    await assert.rejects(running.client.flush(), { kind: "storage" });
+    assert.ok((await running.client.status()).unsaved);
+    await running.setFaults();
+    await assertStored(place, running, guards);
+  });
+}
