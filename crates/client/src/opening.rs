@@ -54,7 +54,9 @@ impl Found {
     fn read(folder: PathBuf, trust: &Trust, now: Timestamp) -> Result<Self, FileError> {
         let store = Store::open(folder)?;
         // Each save tries again, and reports the failure.
-        let memory = store.load_memory().unwrap_or_else(|_| Memory::lost());
+        let memory = store
+            .load_memory()
+            .unwrap_or_else(|_| store.load_bare_memory());
         let lists = store.load(trust, memory.base, now)?;
         let earlier_base = match memory.base {
             Base::Earlier(Some(period)) => {

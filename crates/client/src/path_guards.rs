@@ -100,6 +100,17 @@ impl PathGuards {
         }
     }
 
+    /// Takes the addresses that another client has changed, since it may have seen a later list.
+    pub fn take_moves(&mut self, before: &Self, after: &Self) {
+        let known = before.addresses();
+        let moves = after.addresses().into_iter();
+        for (id, addresses) in moves.filter(|it| !known.contains(it)) {
+            if let Some(guard) = self.0.iter_mut().find(|guard| guard.id == id) {
+                guard.addresses = addresses;
+            }
+        }
+    }
+
     /// Notes where a whole list has the guards whose addresses aren't stored, as those of release 0.3 aren't.
     pub fn locate(&mut self, list: &LeanBody) {
         for guard in self.0.iter_mut().filter(|it| it.addresses.is_empty()) {

@@ -98,6 +98,7 @@ impl Client {
             {
                 (path_guards, guarded) = (stored.path_guards.clone(), None);
             }
+            path_guards.take_moves(&saved.memory.path_guards, &stored.path_guards);
             path_guards.recall(stored.path_guards.addresses());
             path_guards.recall(held.memory.path_guards.addresses());
             saved.memory = stored.clone();
@@ -116,8 +117,9 @@ impl Client {
         drop(pins);
         guarded.take_if(|_| path_guards.is_empty());
         // Guards that can't be read may be whole, and it is better to have no path for now than new guards.
-        let may_draw =
-            stored.is_ok() || !path_guards.is_empty() || store.is_some_and(Store::is_forbidden);
+        let may_draw = stored.is_ok()
+            || !path_guards.addresses().is_empty()
+            || store.is_some_and(Store::is_forbidden);
         if let Some(newest) = self.list_to_draw_from(&lists, guarded) {
             if may_draw {
                 let directory = self.directory_of(newest, &path_guards, &reach);

@@ -180,7 +180,12 @@ impl Client {
         });
         let has_list = (held.shown.current_period())
             .is_some_and(|period| self.now() <= self.schedule().usable_until(period));
-        let may_go_on = has_list || has_guard || held.saves.is_stalled || waited >= LIMIT;
+        // Where periods are short, a first list would expire in the wait, or leave no time to use it.
+        let last_waits = self.now()..self.now() + 2 * PATIENCE;
+        let is_urgent = (held.lists.newest_period())
+            .is_some_and(|period| last_waits.contains(&self.schedule().usable_until(period)));
+        let may_go_on =
+            has_list || has_guard || is_urgent || held.saves.is_stalled || waited >= LIMIT;
         let Some(store) = (self.0.settings.store.as_ref()).filter(|_| may_go_on) else {
             return Ok(());
         };

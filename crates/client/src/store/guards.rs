@@ -12,6 +12,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Store, Unsaved};
 use crate::memory::{Memory, is_stored_alike};
+use crate::path_guards::{PathGuards, is_alias};
 use crate::pins::Pinned;
 
 const MEMORY_FILE: &str = "guards";
@@ -28,6 +29,16 @@ impl Store {
         memory.path_guards.recall(addresses.unwrap_or_default());
         memory.pins = self.load_pins()?;
         Ok(memory)
+    }
+
+    /// What `guards` alone can give. An alias is of no use without its address, and not safe without its pin.
+    pub fn load_bare_memory(&self) -> Memory {
+        let read = self.load_record(MEMORY_FILE).ok().flatten();
+        let mut memory = read.unwrap_or_else(Memory::lost);
+        if memory.path_guards.names().any(is_alias) {
+            memory.path_guards = PathGuards::default();
+        }
+        memory
     }
 
     /// Writes the files to which `memory` adds something, given what is `stored`.

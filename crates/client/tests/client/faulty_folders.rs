@@ -178,3 +178,32 @@ fn a_client_of_whole_lists_refuses_a_stranger_at_a_guard_that_it_never_contacted
         "a stranger passed for the guard"
     );
 }
+
+#[tokio::test]
+async fn guards_that_have_ids_need_no_other_file() {
+    for name in &FILES[1..] {
+        let (folder, whole) = (tempfile::tempdir().unwrap(), list(1, relays(), false));
+        let drawn = guards(&start(&whole, folder.path()).1);
+        let file = folder.path().join(name);
+        let _ = fs::File::create_new(&file);
+        make_unreadable(&file);
+        assert_eq!(guards(&start(&whole, folder.path()).1), drawn, "{name}");
+        // With no whole list to say where they are, a map must not get others drawn.
+        fs::remove_file(folder.path().join("document-1")).unwrap();
+        let by_map = guards(&start(&list(2, relays(), true), folder.path()).1);
+        assert!(by_map.iter().all(|it| drawn.contains(it)), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_with_an_older_list_does_not_move_a_guard_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dormant, directory) = start(&list(1, relays(), false), folder.path());
+    let mut moved = relays();
+    let guard = &mut at(&mut moved, guards(&directory)[0]).profile;
+    guard.ipv4.as_mut().unwrap().set_port(7);
+    let drawn = guards(&start(&list(2, moved.clone(), false), folder.path()).1);
+    dormant.flush().await.unwrap();
+    let (_, by_map) = start(&list(3, moved, true), folder.path());
+    assert_eq!(guards(&by_map), drawn);
+}

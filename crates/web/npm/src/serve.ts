@@ -26,7 +26,7 @@ function inTime<T>(work: () => Promise<T>): Promise<T> {
 
 export function serve(host: Host): (call: Call) => Promise<void> {
   let core: Core;
-  /** Whether the client had guards before its last turn, which alone may not be stored yet. */
+  /** Whether the client has had guards at a time when no write was under way, as none is at the start of a turn. */
   let hadGuards = false;
 
   async function start(options: Options): Promise<string[]> {
@@ -70,6 +70,7 @@ export function serve(host: Host): (call: Call) => Promise<void> {
     if (method === "open") return start(args[0] as Options);
     const call = async () => Reflect.get(core, method).apply(core, args);
     const idle = async () => host.backlog?.()?.idle();
+    if (!host.backlog?.()?.isBusy) hadGuards = core.__hasGuards();
     // First guards that a kill could lose would be drawn again at each start.
     if ((method === "path" || method === "guards") && !hadGuards && core.__hasGuards()) await inTime(idle);
     const value = await (method === "flush" ? inTime(() => call().then(idle)) : call());
