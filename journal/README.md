@@ -777,6 +777,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An authority on a slow link never caught up](a-slow-link-never-caught-up.md).
 - [A slow lookup was held against the server](a-slow-lookup-was-held-against-the-server.md).
 - [A stalled disk hung a cache](a-stalled-disk-hung-a-cache.md).
+- [A stalled disk hung Node, and any client's first refresh](a-stalled-disk-hung-node-and-a-first-refresh.md).
 - [A stored delta was never tried](a-stored-delta-was-never-tried.md).
 - [A try that began before the deadline left no time for the witnesses](a-try-across-the-deadline.md).
 - [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
@@ -795,10 +796,12 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Clients that were turned away paused as if offline](busy-was-taken-for-offline.md).
 - [Capabilities kept a relay out of the first list](capabilities-kept-a-founder-out.md).
 - [Checkpoints shrank and forked](checkpoints-shrank-and-forked.md).
+- [In Kotlin, `close()` stopped nothing while a call was pending](close-stopped-nothing-in-kotlin.md).
 - [Drafts from kills kept a small disk full](drafts-from-kills-kept-a-small-disk-full.md).
 - [Early requests froze a mirror behind a proxy](early-requests-froze-a-mirror.md).
 - [`explain` gave another relay, and another reason](explain-gave-another-relay-and-another-reason.md).
 - [Four fuzz targets were wrong](four-fuzz-targets-were-wrong.md).
+- [Guards depended too much on the file of their addresses](guards-depended-on-the-file-of-addresses.md).
 - [Half a lookup dropped an address](half-a-lookup-dropped-an-address.md).
 - [Health checks passed wrong clocks](health-passed-wrong-clocks.md).
 - [`--leave` said that a relay which had returned was leaving](leave-said-that-a-returned-relay-had-left.md).

@@ -6,10 +6,14 @@
 
 **Cause.** The worker was started without the program's flags, and has its own `fetch`.
 
-**Fix.** The worker inherits the flags. If the program's agent for `fetch` differs from the worker's, `open` is refused, and a later change stops the client at its next call.
+**What failed.** The first fix gave the worker the program's flags, and refused to work if the two threads' agents looked different. A tester, a model, broke it both ways. A mere import of `undici` was refused, and a preload that listened on a port or changed folder killed the worker. An agent that was replaced by another of its kind looked the same, and a replaced `fetch` wasn't noticed. No description of an agent can say where it connects.
 
-**Cost.** A program that sets its agent in code must preload it instead.
+**Fix.** The program's thread makes each request with its own `fetch`, and hands the body over piece by piece. The worker gets no flags. Three things had come free with the worker's own agent, and now take code:
 
-**Test.** "uses the program's agent, or refuses to work".
+- `tls.connect` drops stored sessions for mirrors' hosts.
+- The socket of a client's request is unreferenced, through undici's diagnostics channel, so a held poll doesn't keep a program alive.
+- The worker waits until the program's thread has seen a request. Otherwise a busy program would look like a row of silent servers.
 
-**Not solved.** A program that replaces the function `fetch` itself isn't noticed. Making each request on the program's thread would cover that, but its agent would resume TLS sessions.
+**Cost.** Bodies pass through the program's thread. A connection that is still being made keeps the program alive until undici gives it up, and so does a request of a `fetch` that isn't undici's.
+
+**Test.** `programs.ts`. Six of its nine tests failed with the first fix. The others keep what that one had.

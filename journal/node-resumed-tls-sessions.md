@@ -6,7 +6,7 @@
 
 **Cause.** Node's `fetch` keeps sessions.
 
-**Fix.** The worker's own copy of `tls.connect` drops any session that it is given.
+**Fix.** `tls.connect` is wrapped, and drops any session that it is given for a mirror's host. That holds through the program's proxy too.
 
 **Cost.** Each connection takes a full handshake.
 

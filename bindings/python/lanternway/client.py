@@ -210,7 +210,7 @@ class Client:
         answer(library.lanternway_set_clock_offset(self._open, whole(offset_ms, least=-(2**63))))
 
     def flush(self, timeout: float | None = None) -> None:
-        """Stores what is held. It is needed only if the status has `unsaved`."""
+        """Stores what is held, and fails if that takes over 20 s. It is needed only if the status has `unsaved`."""
         self._finish(library.lanternway_flush(self._open), timeout)
 
     @property

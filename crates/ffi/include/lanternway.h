@@ -139,7 +139,7 @@ char *lanternway_set_clock_offset(const lanternway_client *client, int64_t offse
  *   details     each relay's id, nickname, identity_key, contact and bandwidth, from the annex, which it
  *               fetches. Where relays prove their keys, it needs whole_lists
  *   import_list whether the list, which was shipped or carried in, is newer than the one held. It is copied
- *   flush       null, once all is stored. It is needed only if the status has unsaved */
+ *   flush       null, once all is stored, which may take 20 s at most. It is needed only if the status has unsaved */
 lanternway_task *lanternway_refresh(const lanternway_client *client);
 lanternway_task *lanternway_list_after(const lanternway_client *client, uint64_t period);
 lanternway_task *lanternway_details(const lanternway_client *client);

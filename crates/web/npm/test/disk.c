@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #define NEXT(name) ((typeof(&name))dlsym(RTLD_NEXT, #name))
@@ -27,6 +28,11 @@ int open64(const char *path, int flags, ...) {
         if (flags & O_CREAT && has("read-only")) return fail(EROFS);
     }
     return NEXT(open64)(path, flags, mode);
+}
+
+int mkdir(const char *path, mode_t mode) {
+    if (NEXT(mkdir)(path, mode)) return -1;
+    return has("read-only") && !rmdir(path) ? fail(EROFS) : 0;
 }
 
 int fsync(int file) {

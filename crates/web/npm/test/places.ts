@@ -19,9 +19,9 @@ export interface Running {
   kill(): Promise<unknown>;
 }
 
-/** One folder or database, which is empty at first. */
+/** One folder or database, which doesn't exist at first. */
 export interface Place {
-  start(): Promise<Running>;
+  start(...faults: Fault[]): Promise<Running>;
   damageLists(): Promise<void>;
 }
 
@@ -52,9 +52,14 @@ export const PLACES: Record<string, (network: string) => Promise<Place>> = {
 
 function folderFor(command: (folder: string) => [string, ...string[]]): Place {
   if (!existsSync("disk.so")) execFileSync("cc", "-Wall -Werror -shared -fPIC -o disk.so disk.c".split(" "));
-  const folder = newFolder();
-  async function start(): Promise<Running> {
+  const folder = join(newFolder(), "app", "state");
+  async function start(...faults: Fault[]): Promise<Running> {
     const [cwd, [program, ...words]] = [newFolder(), command(folder)];
+    async function setFaults(...faults: string[]): Promise<void> {
+      for (const fault of faults) writeFileSync(join(cwd, fault), "");
+      for (const fault of readdirSync(cwd)) if (!faults.includes(fault)) rmSync(join(cwd, fault));
+    }
+    await setFaults(...faults);
     // No preload sees the calls of io_uring.
     const env = { ...process.env, LD_PRELOAD: resolve("disk.so"), FAULTY: folder, UV_USE_IO_URING: "0" };
     const child = spawn(program, words, { cwd, env, stdio: ["pipe", "pipe", "inherit"] });
@@ -66,10 +71,6 @@ function folderFor(command: (folder: string) => [string, ...string[]]): Place {
       child.stdin.write(`${JSON.stringify([method, ...args])}\n`);
       return JSON.parse((await lines.next()).value ?? '{ "message": "it has ended" }');
     });
-    async function setFaults(...faults: string[]): Promise<void> {
-      for (const fault of faults) writeFileSync(join(cwd, fault), "");
-      for (const fault of readdirSync(cwd)) if (!faults.includes(fault)) rmSync(join(cwd, fault));
-    }
     await client.status();
     return { client, setFaults, kill };
   }
@@ -116,7 +117,7 @@ function giveDatabaseFaults(): void {
 async function database(network: string): Promise<Place> {
   const [browser, { url }] = [await startBrowser(), await startSite(".")];
   preludes.set(url, giveDatabaseFaults);
-  async function start(): Promise<Running> {
+  async function start(...faults: Fault[]): Promise<Running> {
     const tab = await openTab(browser, url);
     const worker = await tab.evaluateHandle(async (network) => {
       const started: Worker[] = [];
@@ -127,6 +128,7 @@ async function database(network: string): Promise<Place> {
       return started[0];
     }, network);
     const setFaults = (...faults: Fault[]) => worker.evaluate((it, faults) => it?.postMessage(faults), faults);
+    await setFaults(...faults);
     return { client: clientIn(tab), setFaults, kill: () => tab.close() };
   }
   async function damageLists(): Promise<void> {

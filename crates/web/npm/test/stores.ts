@@ -66,6 +66,14 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     await assertStored(place, running, guards);
   });
 
+  it("opens and gives paths where it can't even be made", async () => {
+    const { client, kill } = await (await newPlace()).start("read-only");
+    await client.refresh();
+    await client.path({ port: 443 });
+    assert.ok((await client.status()).unsaved);
+    await kill();
+  });
+
   for (const fault of ["full", "read-only", "stalled", "hung"] as const) {
     it(`gives new lists and its old guards while it is ${fault}, and confirms no save until that ends`, async () => {
       const [place, running, guards] = await inUse();
