@@ -6,6 +6,6 @@
 
 **Fix.** A call lets go of the client once it has started. It then fails with "the client is closed".
 
-**Cost.** A client that nothing else refers to may be collected during a call, which then fails.
+**Cost.** The collector could then end a client that only a pending call refers to. So `bindings/build` has each generated call use its client once more at its end.
 
-**Test.** The first scene of `bindings/kotlin/Check.kt`.
+**Test.** The first two scenes of `bindings/kotlin/Check.kt`.

@@ -8,6 +8,9 @@ inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
     check(failure is T && words in failure.message!!) { "expected ${T::class}, and got $failure" }
 }
 
+suspend fun awaitForEver() =
+    Client(Options(java.io.File("network.toml").readText(), dormant = true)).listAfter(0u)
+
 fun main() = runBlocking {
     fails<Failure.Input>("line 1") { Client(Options("format = ")) }
     Client(Options(java.io.File("network.toml").readText())).let { client ->
@@ -17,6 +20,9 @@ fun main() = runBlocking {
         client.close()
         pending.join()
     }
+    val alone = launch(start = CoroutineStart.UNDISPATCHED) { awaitForEver() }
+    repeat(5) { System.gc().also { delay(50) } }
+    alone.cancelAndJoin()
     Client(Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)).use { client ->
         fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
         check(withTimeoutOrNull(10) { client.listAfter(0u) } == null)
