@@ -1,4 +1,4 @@
-"""A native client for `places.ts`. It takes its options as an argument, and then a call on each line."""
+"""A native client for the npm package's tests of stores. It takes options, and then a call on each line."""
 
 import dataclasses
 import json
