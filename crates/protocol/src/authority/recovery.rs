@@ -300,7 +300,8 @@ impl Authority {
         // A newcomer's question doesn't say whether it has caught up before.
         let is_newcomer = (cx.trust.handovers().iter()).any(|it| it.member.identity == from);
         let accepted = match is_lost || is_newcomer {
-            true => (self.ledger.to_hand_on(cx, &self.held))
+            true => (self.ledger.is_whole())
+                .then(|| self.ledger.to_hand_on(cx, &self.held))
                 .filter(|it| binary::encode(it).len() <= MAX_ACCEPTED_BYTES),
             false => Some(Vec::new()),
         };
@@ -344,11 +345,9 @@ impl Authority {
     pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp, is_lost: bool) {
         let (cx, effects) = (&self.cx, &mut self.effects);
         let next = &mut self.peers.entry(to).or_default().next_accepted;
-        if self.phase.ready().is_ok()
-            && cx.committee.seat_of(&to).is_some()
-            && may_answer(cx, next)
-            && let Some(accepted) = self.ledger.to_hand_on(cx, &self.held)
+        if self.phase.ready().is_ok() && cx.committee.seat_of(&to).is_some() && may_answer(cx, next)
         {
+            let accepted = self.ledger.to_hand_on(cx, &self.held);
             if is_lost {
                 self.memory.note_loss(cx, effects);
             }
@@ -360,6 +359,7 @@ impl Authority {
                     asked,
                     newest,
                     accepted,
+                    is_whole: self.ledger.is_whole(),
                 },
             );
         }

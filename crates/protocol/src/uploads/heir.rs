@@ -18,6 +18,8 @@ pub(crate) struct Heir {
     pub debtors: BTreeSet<PublicKey>,
     /// Those that have kept their memory, and have handed on all.
     pub givers: BTreeSet<PublicKey>,
+    /// Those that have handed on what they have, and await the rest themselves.
+    fellow_heirs: BTreeSet<PublicKey>,
     /// Otherwise it is a newcomer.
     is_lost: bool,
     asked: Timestamp,
@@ -32,6 +34,7 @@ impl Heir {
         Self {
             debtors: BTreeSet::new(),
             givers: BTreeSet::new(),
+            fellow_heirs: BTreeSet::new(),
             is_lost,
             asked: cx.now.wall,
             height: cx.height().after(MAX_BATCH_LEAD),
@@ -39,16 +42,23 @@ impl Heir {
         }
     }
 
-    /// A liar may never give what it left out, so any six peers will do.
+    /// A liar may never give what it left out, so any six peers will do. Once all have answered, nobody is left to ask.
     pub fn has_all(&self, cx: &Context) -> bool {
+        let has_answered = |it| self.givers.contains(it) || self.fellow_heirs.contains(it);
+        let peers = cx.peers();
         self.debtors.is_empty()
             || self.givers.len() > cx.enough_peers()
+            || peers.iter().all(has_answered)
             || is_expired(self.height, cx.height())
     }
 
-    /// Returns whether this is the peer's first answer to our question.
-    pub fn count(&mut self, peer: PublicKey, asked: Timestamp) -> bool {
-        let is_first = asked == self.asked && self.givers.insert(peer);
+    /// Returns whether this is the peer's first such answer to our question.
+    pub fn count(&mut self, peer: PublicKey, asked: Timestamp, is_whole: bool) -> bool {
+        let answered = match is_whole {
+            true => &mut self.givers,
+            false => &mut self.fellow_heirs,
+        };
+        let is_first = asked == self.asked && answered.insert(peer);
         self.debtors.retain(|it| !self.givers.contains(it));
         is_first
     }

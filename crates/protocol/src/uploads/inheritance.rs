@@ -8,9 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{
-    Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, Revoked, SignedDescriptor, Standing, binary,
-};
+use lanternway_format::{Height, Revoked, SignedDescriptor, Standing, binary};
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
@@ -74,26 +72,6 @@ impl Inheritance {
         self.0.insert(key, kept);
     }
 
-    /// Takes one peer's answer, up to its first lie.
-    pub fn inherit(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        answer: &[Accepted],
-    ) -> Result<(), CertificateError> {
-        let mut places = 0..;
-        for some in answer.chunks(MAX_BATCH_DESCRIPTORS) {
-            for ((descriptor, mut accepted), place) in
-                checked(cx, some, &self.0)?.into_iter().zip(&mut places)
-            {
-                // A peer's answer counts only once we have its newest document.
-                accepted.height = accepted.height.min(cx.height().after(MAX_BATCH_LEAD));
-                self.keep(effects, revisions::key(&descriptor), accepted, Some(place));
-            }
-        }
-        Ok(())
-    }
-
     /// The highest revision, from this one's on, of another descriptor that we were handed. Our seat may have
     /// accepted a twin of this one, for which that stood in.
     pub fn rival_of(&self, key: &Key) -> Option<u32> {
@@ -145,41 +123,41 @@ impl Inheritance {
             effects.forget(AUTHORSHIP.of(key.2));
         }
     }
-}
 
-/// Those that take a revision, and that their relays are known to have signed.
-fn checked(
-    cx: &Context,
-    some: &[Accepted],
-    known: &BTreeMap<Key, Kept>,
-) -> Result<Vec<(SignedDescriptor, Accepted)>, CertificateError> {
-    let (mut signed, mut proven) = (Vec::new(), Vec::new());
-    for accepted in some {
-        match &accepted.authorship {
-            Authorship::Signed(bytes) => {
-                let descriptor = SignedDescriptor::parse(bytes.clone())?;
-                // Most peers hand on the same.
-                let kept = known.get(&revisions::key(&descriptor));
-                let is_checked =
-                    kept.is_some_and(|it| it.accepted.authorship == accepted.authorship);
-                signed.extend((!is_checked).then(|| descriptor.clone()));
-                proven.push((descriptor, accepted.clone()));
-            }
-            Authorship::Certified(certificate) => {
-                let old = Certified::unchecked(certificate, cx.committee.quorum())?;
-                let descriptor = old.descriptors[0].clone();
-                // Keys that no longer count may be in the liars' hands.
-                if old.proves(cx, descriptor.digest()) {
-                    old.verify_as_seated(&cx.trust, Revoked::Ignored)?;
+    /// Those that take a revision, and that their relays are known to have signed.
+    pub fn checked(
+        &self,
+        cx: &Context,
+        some: &[Accepted],
+    ) -> Result<Vec<(SignedDescriptor, Accepted)>, CertificateError> {
+        let (mut signed, mut proven) = (Vec::new(), Vec::new());
+        for accepted in some {
+            match &accepted.authorship {
+                Authorship::Signed(bytes) => {
+                    let descriptor = SignedDescriptor::parse(bytes.clone())?;
+                    // Most peers hand on the same.
+                    let kept = self.0.get(&revisions::key(&descriptor));
+                    let is_checked =
+                        kept.is_some_and(|it| it.accepted.authorship == accepted.authorship);
+                    signed.extend((!is_checked).then(|| descriptor.clone()));
                     proven.push((descriptor, accepted.clone()));
+                }
+                Authorship::Certified(certificate) => {
+                    let old = Certified::unchecked(certificate, cx.committee.quorum())?;
+                    let descriptor = old.descriptors[0].clone();
+                    // Keys that no longer count may be in the liars' hands.
+                    if old.proves(cx, descriptor.digest()) {
+                        old.verify_as_seated(&cx.trust, Revoked::Ignored)?;
+                        proven.push((descriptor, accepted.clone()));
+                    }
                 }
             }
         }
+        let descriptors = Vec::from_iter(&signed);
+        for verdict in SignedDescriptor::verify_each(&descriptors, cx.network()) {
+            verdict?;
+        }
+        proven.retain(|(it, _)| it.profile().standing != Standing::Retired);
+        Ok(proven)
     }
-    let descriptors = Vec::from_iter(&signed);
-    for verdict in SignedDescriptor::verify_each(&descriptors, cx.network()) {
-        verdict?;
-    }
-    proven.retain(|(it, _)| it.profile().standing != Standing::Retired);
-    Ok(proven)
 }

@@ -21,6 +21,7 @@ use lanternway_merge::{
 
 use super::{
     Heir, Holdings, Target,
+    choices::Choices,
     inheritance::Inheritance,
     probes::{Probes, needs_probe},
     repeats::MAX_ASKED_KEYS,
@@ -54,6 +55,7 @@ const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
 pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
+    choices: Choices,
     inheritance: Inheritance,
     heir: Option<Heir>,
     /// How many of each relay's we have accepted since the newest document.
@@ -145,6 +147,7 @@ impl Ledger {
         }
         let mut ledger = Self {
             waiting,
+            choices: Choices::restore(stored)?,
             inheritance,
             heir: records::read(stored, HEIR)?,
             revisions,
@@ -210,14 +213,21 @@ impl Ledger {
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
             return Err(UploadError::Revision { known });
         }
+        let height = source.height(cx).max(cx.height());
         if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
-            return self.restate(descriptor, part);
+            let restated = self.restate(descriptor, part);
+            return restated.inspect(|_| self.choices.note(cx, effects, descriptor, height));
         }
-        if self.heir.is_some() && !self.revisions.is_certified(&key) {
-            return Err(UploadError::NotReady);
-        }
-        if let Some(known) = self.inherited_rival(&key) {
-            return Err(UploadError::Revision { known });
+        // One that has a certificate can be listed whatever we say.
+        if !self.revisions.is_certified(&key) {
+            if self.heir.is_some() {
+                return Err(UploadError::NotReady);
+            }
+            if let Some(known) =
+                (self.inherited_rival(&key)).or(self.choices.made_after(cx, descriptor))
+            {
+                return Err(UploadError::Revision { known });
+            }
         }
         let admitted = match self.waiting.get(profile) {
             Some(waiting) if waiting.digest == descriptor.digest() => {
@@ -231,8 +241,8 @@ impl Ledger {
             _ => self.admit_new(cx, effects, descriptor, probed, source)?,
         };
         if admitted == Admitted::Now {
-            let height = source.height(cx).max(cx.height());
             self.revisions.accept(effects, key, height);
+            self.choices.note(cx, effects, descriptor, height);
             if !source.is_renewal() {
                 let authorship = Authorship::Signed(Bytes::copy_from_slice(descriptor.bytes()));
                 (self.inheritance).keep(effects, key, Accepted { height, authorship }, None);
@@ -451,6 +461,7 @@ impl Ledger {
         self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, held);
         self.revisions.expire(effects, cx.height());
+        self.choices.handle_document(cx, effects);
         self.inheritance.handle_document(cx, effects);
         if let Some(body) = cx.newest_body() {
             self.waiting.handle_document(effects, body);

@@ -11,6 +11,7 @@
 
 mod acceptor;
 mod backing;
+mod choices;
 mod copies;
 mod dropped;
 mod hearsay;

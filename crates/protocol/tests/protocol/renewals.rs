@@ -213,7 +213,7 @@ fn only_a_higher_revision_or_a_later_batch_than_a_dropped_entrys_is_renewed() {
         );
     }
     let afresh = certified(&rig, rig.revision(1, 1));
-    assert!(renews(&mut rig, &afresh) && renews(&mut rig, &higher));
+    assert!(renews(&mut rig, &higher) && renews(&mut rig, &afresh));
 }
 
 #[test]

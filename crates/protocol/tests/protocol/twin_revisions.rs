@@ -12,6 +12,8 @@ use crate::{
     rounds::secs,
 };
 
+mod earlier_choices;
+
 /// Seats 7 and 8 lie. With seat 0, they make a quorum beside seats 1 to 3, and another beside seats 4 to 6.
 const NEAR: &[usize] = &[0, 1, 2, 3, 7, 8];
 
@@ -132,17 +134,52 @@ fn it_does_so_though_the_twin_is_handed_on_too_and_a_higher_revision_hides_it() 
     }
 }
 
+/// All accept more than comes with a catch-up, and nobody can hand that on yet.
+fn pile_up_acceptances(nine: &mut Nine) {
+    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. } | Message::AllAccepted { .. });
+    for relay in 1..150 {
+        nine.post(7, &descriptor(nine, relay << 16, |_| {}));
+    }
+    nine.wait(secs(10));
+}
+
+#[test]
+fn four_that_await_each_others_acceptances_go_on_once_all_have_answered() {
+    let mut nine = after_a_document();
+    pile_up_acceptances(&mut nine);
+    for host in 0..4 {
+        lose_disk(&mut nine, host, ALL);
+    }
+    nine.is_lost = |_, _, _| false;
+    for (side, revision, goes_on) in [(&ALL[..8], 2, false), (ALL, 3, true)] {
+        nine.split(&[side]);
+        nine.pass(1);
+        let next = descriptor(&nine, 0, |it| it.revision = revision);
+        assert_eq!(gets_receipt(&mut nine, side, &next), goes_on);
+    }
+}
+
+#[test]
+fn an_upload_that_found_no_quorum_gets_its_receipt_after_its_acceptors_lost_their_disks() {
+    let mut nine = after_a_document();
+    let [earlier, upload] =
+        [2, 3].map(|revision| descriptor(&nine, 0, |it| it.revision = revision));
+    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. });
+    assert_eq!([&earlier, &upload].map(|it| nine.receipt(0, it)), [None; 2]);
+    nine.is_lost = |_, _, _| false;
+    for host in 0..4 {
+        lose_disk(&mut nine, host, ALL);
+    }
+    assert!(gets_receipt(&mut nine, NEAR, &upload));
+}
+
 #[test]
 fn one_that_has_much_to_inherit_votes_first_and_accepts_once_any_six_have_given_it() {
     let mut nine = after_a_document();
     let [change, farewell] = twins(&nine);
     let batch = batch_of_a_liar(&nine, &change);
     offer(&mut nine, &[0, 4, 5, 6], &batch);
-    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. } | Message::AllAccepted { .. });
-    for relay in 1..150 {
-        nine.post(7, &descriptor(&nine, relay << 16, |_| {}));
-    }
-    nine.wait(secs(10));
+    pile_up_acceptances(&mut nine);
     lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
     nine.restart(0);
     nine.is_lost = |from, _, it| from > 6 && matches!(it, Message::AllAccepted { .. });

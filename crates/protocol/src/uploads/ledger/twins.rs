@@ -1,13 +1,15 @@
 //! What peers are told, and what is taken from them, so that no revision gets two certificates across a loss.
 
-use lanternway_format::{Height, MAX_BATCH_DESCRIPTORS, PublicKey, SignedDescriptor, Timestamp};
+use lanternway_format::{
+    Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, PublicKey, SignedDescriptor, Timestamp,
+};
 
 use super::Ledger;
 use crate::{
     CertificateError,
     context::Context,
     effects::Effects,
-    message::{Accepted, Authorship, Certificate},
+    message::{Accepted, Authorship, Certificate, Date},
     phase::Permit,
     records::HEIR,
     uploads::{
@@ -17,9 +19,13 @@ use crate::{
 };
 
 impl Ledger {
-    /// Returns nothing while we lack acceptances ourselves.
-    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Option<Vec<Accepted>> {
-        (self.heir.is_none()).then(|| self.inheritance.to_hand_on(cx, held))
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Vec<Accepted> {
+        self.inheritance.to_hand_on(cx, held)
+    }
+
+    /// Whether we have all the acceptances of our seat.
+    pub fn is_whole(&self) -> bool {
+        self.heir.is_none()
     }
 
     pub fn await_inheritance(&mut self, cx: &Context, effects: &mut Effects, heir: Heir) {
@@ -43,12 +49,12 @@ impl Ledger {
         cx: &Context,
         effects: &mut Effects,
         from: PublicKey,
-        asked: Timestamp,
+        (asked, is_whole): (Timestamp, bool),
         answer: &[Accepted],
     ) -> Result<(), CertificateError> {
         let counts = |heir: &mut Heir| {
             (cx.committee.seat_of(&from).is_some() || heir.debtors.contains(&from))
-                && heir.count(from, asked)
+                && heir.count(from, asked, is_whole)
         };
         match self.heir.as_mut().is_some_and(counts) {
             true => self.inherit(cx, effects, answer),
@@ -63,11 +69,31 @@ impl Ledger {
         effects: &mut Effects,
         answer: &[Accepted],
     ) -> Result<(), CertificateError> {
-        let outcome = self.inheritance.inherit(cx, effects, answer);
-        for (key, height) in self.inheritance.heights() {
-            self.revisions.recall(key, height);
+        let mut places = 0..;
+        for some in answer.chunks(MAX_BATCH_DESCRIPTORS) {
+            for (descriptor, mut accepted) in self.inheritance.checked(cx, some)? {
+                // A peer's answer counts only once we have its newest document.
+                accepted.height = accepted.height.min(cx.height().after(MAX_BATCH_LEAD));
+                let key = revisions::key(&descriptor);
+                self.revisions.recall(key, accepted.height);
+                self.choices.note(cx, effects, &descriptor, accepted.height);
+                self.inheritance.keep(effects, key, accepted, places.next());
+            }
         }
-        outcome
+        Ok(())
+    }
+
+    /// Takes what a catch-up has recovered, which no peer hands on as an acceptance.
+    pub fn inherit_stamped(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        date: Date,
+        recovered: &[&SignedDescriptor],
+    ) {
+        for descriptor in recovered {
+            (self.choices).note(cx, effects, descriptor, cx.counted_height(date));
+        }
     }
 
     /// Must follow the admission of a renewal, whose descriptor has no signature to keep.

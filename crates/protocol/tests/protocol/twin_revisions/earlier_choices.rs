@@ -1,0 +1,129 @@
+//! An upload with a receipt gives way to no higher revision that its relay had signed before it.
+
+use super::*;
+
+fn revision(nine: &Nine, revision: u32) -> SignedDescriptor {
+    descriptor(nine, 0, |it| it.revision = revision)
+}
+
+fn listed_revision(nine: &Nine) -> u32 {
+    let (newest, relay) = (nine.newest(1), testing::entry(0).id());
+    newest.body().find(relay).unwrap().profile.revision
+}
+
+/// Revision 5 gets a certificate as its origin is cut off. Another machine then gets a receipt for this revision.
+fn outlasts_a_renewal(chosen: u32, meanwhile: fn(&mut Nine)) {
+    let mut nine = after_a_document();
+    nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
+    assert_eq!(nine.receipt(0, &revision(&nine, 5)), None);
+    nine.split(&[&ALL[1..]]);
+    nine.is_lost = |_, _, _| false;
+    nine.pass(14);
+    nine.receipt(1, &revision(&nine, chosen)).unwrap();
+    nine.pass(2);
+    meanwhile(&mut nine);
+    nine.split(&[ALL]);
+    nine.pass(3);
+    assert_eq!(listed_revision(&nine), chosen, "it is displaced");
+    nine.receipt(1, &revision(&nine, 6)).unwrap();
+}
+
+#[test]
+fn a_refused_upload_whose_origin_returns_displaces_no_later_one() {
+    outlasts_a_renewal(2, |_| {});
+}
+
+#[test]
+fn nor_one_that_restates_what_is_listed() {
+    outlasts_a_renewal(1, |_| {});
+}
+
+#[test]
+fn nor_once_the_later_ones_certificate_has_expired_and_all_have_restarted() {
+    outlasts_a_renewal(2, |nine| {
+        nine.pass(14);
+        (0..9).for_each(|host| nine.restart(host));
+    });
+}
+
+/// A known issue: no document says when an entry was signed, and no peer hands that on.
+#[test]
+#[should_panic(expected = "it is displaced")]
+fn a_refused_upload_displaces_no_later_one_after_five_lost_disks() {
+    outlasts_a_renewal(2, |nine| {
+        (1..=5).for_each(|host| lose_disk(nine, host, &ALL[1..]))
+    });
+}
+
+#[test]
+fn a_refused_upload_that_anyone_posts_again_displaces_no_later_one() {
+    for documents in [0, 2] {
+        let mut nine = after_a_document();
+        let refused = revision(&nine, 5);
+        nine.wait(secs(1));
+        let chosen = revision(&nine, 2);
+        assert!(gets_receipt(&mut nine, ALL, &chosen));
+        nine.pass(documents);
+        let refusal = Err(UploadError::Revision { known: 2 });
+        assert_eq!(nine.upload_to(&[1], &refused), [refusal]);
+    }
+}
+
+#[test]
+fn nor_does_it_if_all_lose_their_disks_in_turn_before_the_later_one_is_final() {
+    let mut nine = after_a_document();
+    let refused = revision(&nine, 5);
+    nine.wait(secs(1));
+    nine.receipt(1, &revision(&nine, 2)).unwrap();
+    nine.is_lost = |_, _, it| it.round_claim().is_some();
+    (0..9).for_each(|host| lose_disk(&mut nine, host, ALL));
+    let refusal = Err(UploadError::Revision { known: 2 });
+    assert_eq!(nine.upload_to(&[1], &refused), [refusal]);
+}
+
+#[test]
+fn liars_certify_none_between_a_later_ones_acceptances_and_its_stamps_though_a_disk_is_lost() {
+    let mut nine = after_a_document();
+    let refused = revision(&nine, 5);
+    nine.wait(secs(1));
+    let chosen = batch_of_a_liar(&nine, &revision(&nine, 2));
+    offer(&mut nine, &[0, 4, 5, 6], &chosen);
+    assert!(is_certified(&nine, &chosen));
+    lose_disk(&mut nine, 0, ALL);
+    // Until then acceptances are held back.
+    nine.pass(7);
+    let refused = batch_of_a_liar(&nine, &refused);
+    offer(&mut nine, &ALL[..7], &refused);
+    assert!(!is_certified(&nine, &refused));
+}
+
+#[test]
+fn a_date_from_a_fast_clock_bars_nothing_that_is_signed_after_it_first_came() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let ahead = rig.descriptor(1, |it| {
+        (it.profile.revision, it.published) = (2, it.published + secs(3600))
+    });
+    assert!(rig.accepts(&ahead));
+    let next = rig.revision(1, 3);
+    rig.wait(secs(1));
+    assert!(rig.accepts(&ahead));
+    assert!(rig.accepts(&next));
+}
+
+#[test]
+fn a_date_is_kept_while_its_descriptor_is_listed_or_may_yet_be() {
+    let mut rig = Rig::new();
+    let earlier = [1, 2].map(|relay| rig.revision(relay, 5));
+    rig.wait(secs(1));
+    assert!([1, 2].iter().all(|it| rig.accepts(&rig.relay(*it))));
+    rig.publish(|body| list(body, [1]));
+    for (documents, is_free) in [(11, false), (1, true)] {
+        rig.pass(documents);
+        let kept = rig.records(StoragePlace::Disk, "choice-");
+        assert_eq!(kept, 2 - usize::from(is_free));
+        assert_eq!(
+            earlier.each_ref().map(|it| rig.accepts(it)),
+            [false, is_free]
+        );
+    }
+}
