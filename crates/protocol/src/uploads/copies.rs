@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{Digest, PublicKey};
 
-use crate::context::Context;
+use super::queue::Queued;
+use crate::{Certified, context::Context};
 
 /// What peers have asked us to accept since the newest document.
 #[derive(Default)]
@@ -19,6 +20,8 @@ struct Carriers {
     seats: u32,
     /// When the latest of their first batches ends.
     until: Duration,
+    /// When its certificate came, after that batch.
+    certified: Option<Duration>,
 }
 
 impl Carried {
@@ -30,12 +33,26 @@ impl Carried {
         // A liar may pass it on and give no receipt, so each origin is waited for only once.
         if carriers.seats >> origin.0 & 1 == 0 {
             carriers.seats |= 1 << origin.0;
-            carriers.until = cx.after(cx.timing.upload);
+            (carriers.until, carriers.certified) = (cx.after(cx.timing.upload), None);
         }
     }
 
-    /// Whether another origin may yet give it a receipt.
-    pub(super) fn is_under_way(&self, cx: &Context, descriptor: &Digest) -> bool {
-        (self.0.get(descriptor)).is_some_and(|it| cx.now.monotonic < it.until)
+    pub fn handle_certificate(&mut self, cx: &Context, certified: &Certified) {
+        for descriptor in &certified.descriptors {
+            if let Some(carriers) = self.0.get_mut(&descriptor.digest()) {
+                carriers.certified.get_or_insert(cx.now.monotonic);
+            }
+        }
+    }
+
+    /// Whether another origin may yet give it a receipt. One that was posted after that origin's last step may be a
+    /// repeat, whose relay waits for nobody else.
+    pub(super) fn is_under_way(&self, cx: &Context, copy: &Queued) -> bool {
+        (self.0.get(&copy.descriptor.digest())).is_some_and(|it| {
+            cx.now.monotonic < it.until
+                && it
+                    .certified
+                    .is_none_or(|at| copy.until < at + cx.timing.upload)
+        })
     }
 }

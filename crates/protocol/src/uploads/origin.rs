@@ -328,8 +328,7 @@ impl Origin {
         }
         *last_batch = cx.now.monotonic;
         let are_slow = self.receipts.are_slow(cx);
-        let is_held_back =
-            |it: &Queued| are_slow && self.carried.is_under_way(cx, &it.descriptor.digest());
+        let is_held_back = |it: &Queued| are_slow && self.carried.is_under_way(cx, it);
         let batch = queue.take(room_bytes, is_held_back, |upload| {
             self.tickets.leave_queue(effects, upload)
         });

@@ -135,3 +135,18 @@ fn a_copy_waits_for_another_origin_once_a_batch_has_been_slow() {
         assert_eq!(rig.batches().len(), batches);
     }
 }
+
+#[test]
+fn a_copy_waits_for_no_origin_whose_certificate_it_has_stamped() {
+    let mut rig = unanswered(2);
+    rig.post([&rig.revision(0, 2)]);
+    let (batch, copy) = (rig.batches().remove(0), rig.revision(1, 2));
+    rig.wait(millis(1600));
+    for seat in 1..=5 {
+        rig.hear(seat, rig.accept(seat, &batch, 1)).unwrap();
+    }
+    assert!(rig.accepts(&copy));
+    rig.hold(&rig.certificate(copy.clone())).unwrap().unwrap();
+    rig.post([&copy]);
+    assert_eq!(rig.batches().len(), 1);
+}
