@@ -1,6 +1,6 @@
 //! Upload certificates: checking one, how long it counts, and the form in which it is kept.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternway_format::{
@@ -119,6 +119,11 @@ impl Context {
     pub fn counted_height(&self, batch: Date) -> Height {
         let count = |body: &Body| body.voidings.counted_height(batch.period, batch.height);
         self.newest_body().map_or(batch.height, count)
+    }
+
+    /// A height that the list had reached by this period.
+    pub fn least_height_in(&self, period: Period) -> Height {
+        (self.height()).before(self.newest_period().0.saturating_sub(period.0))
     }
 
     /// Whether the next document would have an upload of this date, had it been listed at once and never run.
@@ -382,6 +387,17 @@ impl Certificate {
         self
     }
 
+    /// The same certificate, with each descriptor that it carries in its signed form, if that is among these.
+    pub(crate) fn with_signatures(mut self, signed: &BTreeMap<Digest, &Bytes>) -> Self {
+        let slots = self.batch.descriptors.iter_mut();
+        for (slot, digest) in slots.zip(&self.batch.header.descriptors) {
+            if let Some(signed) = signed.get(digest).filter(|_| !slot.is_empty()) {
+                slot.clone_from(signed);
+            }
+        }
+        self
+    }
+
     /// Whether one of its keys was revoked too early for it, as far as this parent tells.
     pub(crate) fn has_revoked_key(&self, trust: &Trust, parent: &Basis) -> bool {
         let header = &self.batch.header;
@@ -410,7 +426,7 @@ pub(crate) fn without_signature(descriptor: &Bytes) -> Bytes {
     descriptor.slice(..descriptor.len().saturating_sub(size_of::<Signature>()))
 }
 
-/// The part of a slot that has this digest. Stored certificates of earlier releases also have the
+/// The part of a slot that has this digest. The reserve, renewals and earlier releases' stores may also have the
 /// relay's signature there.
 fn covered_part(slot: &Bytes, digest: Digest) -> Result<Bytes, CertificateError> {
     let mut parts = [slot.clone(), without_signature(slot)].into_iter();

@@ -108,7 +108,8 @@ impl Authority {
         self.witness.note_votes(cx, self.round.vote_claims());
         self.witness.store(cx, effects);
         effects.timed(cx.newest_period(), Work::Adopt, |effects| {
-            self.held.prune(cx, effects, &mut self.reserve);
+            self.held
+                .prune(cx, effects, &mut self.reserve, &self.ledger.signed());
             self.reserve.prune_hearsay(cx, effects, &self.held);
             self.reposter.start_again(cx, &self.held, &self.reserve);
             self.stamper.handle_document(cx, &self.held);

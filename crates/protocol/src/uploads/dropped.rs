@@ -104,9 +104,12 @@ impl Dropped {
 
     /// Asks for the latest document that we have no notes of. The archive may still be fetching it.
     pub fn read_back(&mut self, cx: &Context, effects: &mut Effects) {
+        if cx.is_round_running() {
+            return;
+        }
+        self.history.read_back(cx, effects);
         if self.unread > Period(0)
             && cx.height().since(self.watch.whole_since.height) < DOCUMENTS_KEPT
-            && !cx.is_round_running()
             && effects.every(&mut self.next_load, cx.timing.ping)
         {
             effects.act(Action::Load(self.unread));
@@ -114,7 +117,8 @@ impl Dropped {
     }
 
     /// Follows the parents, so that it skips no document, and takes none that was passed over.
-    pub fn handle_archived(&mut self, effects: &mut Effects, body: &Body) {
+    pub fn handle_archived(&mut self, cx: &Context, effects: &mut Effects, body: &Body) {
+        self.history.handle_archived(cx, effects, body);
         if body.period != self.unread {
             return;
         }

@@ -1,16 +1,20 @@
-//! When keys stopped counting, by the documents that an authority has seen itself.
+//! When keys stopped counting, by the documents that an authority has seen or archived.
 //!
 //! A holder's word counts only if its certificate's keys still did when it got that. The newest document dates this
 //! badly. It gives a hand-over's planned start, which may be long before the true one. Of revocations it gives
 //! only each seat's last, and by height, which says little after an outage.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use lanternway_format::{Digest, Epoch, MAX_BATCH_LEAD, Period, PublicKey, Revoked};
+use lanternway_format::{Body, Digest, Epoch, Height, MAX_BATCH_LEAD, Period, PublicKey, Revoked};
 use serde::{Deserialize, Serialize};
 
+use super::reserve::DOCUMENTS_KEPT;
 use crate::{
-    Certified, Stored,
+    Action, Certified, Stored,
     context::Context,
     effects::Effects,
     records::{self, HISTORY, StartError},
@@ -25,6 +29,10 @@ pub(super) struct History {
     epochs: BTreeMap<Epoch, Period>,
     /// By authority, the serials below which it has revoked, and the period of our first document that said so.
     revocations: BTreeMap<PublicKey, BTreeMap<u32, Period>>,
+    /// The documents to read back, since a child of each showed a revocation earlier than we knew.
+    unread: BTreeSet<(Height, Period)>,
+    #[serde(skip)]
+    next_load: Duration,
 }
 
 impl History {
@@ -35,6 +43,7 @@ impl History {
         for known in history.revocations.values_mut() {
             known.retain(|_, it| !cx.network().is_void(*it));
         }
+        history.unread.retain(|it| !cx.network().is_void(it.1));
         Ok(history)
     }
 
@@ -48,24 +57,57 @@ impl History {
             .filter(|it| it.body().epoch() < newest.epoch());
         self.epochs
             .extend(earlier.map(|it| (it.body().epoch(), it.period())));
-        let committee = cx.trust.committee_at(newest.epoch());
-        for key in &newest.keys {
-            if let Some(member) = committee.and_then(|it| it.member(key.seat)) {
-                let known = self.revocations.entry(member.identity).or_default();
-                // A document with a higher one has been passed over.
-                known.retain(|below, _| *below <= key.revoked_below);
-                if key.revoked_below > 0 {
-                    known.entry(key.revoked_below).or_insert(newest.period);
-                }
-                if known.len() > MAX_REVOCATIONS {
-                    known.pop_first();
-                }
-            }
+        for (identity, below) in revocations_in(cx, newest) {
+            // A document with a higher one has been passed over.
+            (self.revocations.entry(identity).or_default()).retain(|known, _| *known <= below);
         }
         self.revocations.retain(|_, known| !known.is_empty());
+        self.unread
+            .retain(|it| cx.height().since(it.0) < DOCUMENTS_KEPT);
+        self.date_revocations(cx, newest);
         if *self != before {
             effects.store(HISTORY, self);
         }
+    }
+
+    /// Goes back from this document for as long as each tells us something new.
+    fn date_revocations(&mut self, cx: &Context, body: &Body) {
+        let before = self.revocations.clone();
+        for (identity, below) in revocations_in(cx, body).filter(|it| it.1 > 0) {
+            let known = self.revocations.entry(identity).or_default();
+            let since = known.entry(below).or_insert(body.period);
+            *since = body.period.min(*since);
+            if known.len() > MAX_REVOCATIONS {
+                known.pop_first();
+            }
+        }
+        if let Some(parent) = body.parent.filter(|_| self.revocations != before) {
+            match cx.document(parent.digest) {
+                Some(parent) => self.date_revocations(cx, parent.body()),
+                None => _ = self.unread.insert((body.height.before(1), parent.period)),
+            }
+        }
+    }
+
+    pub fn read_back(&mut self, cx: &Context, effects: &mut Effects) {
+        if let Some(&(_, period)) = self.unread.last()
+            && effects.every(&mut self.next_load, cx.timing.ping)
+        {
+            effects.act(Action::Load(period));
+        }
+    }
+
+    pub fn handle_archived(&mut self, cx: &Context, effects: &mut Effects, body: &Body) {
+        if self.unread.remove(&(body.height, body.period)) {
+            self.next_load = Duration::ZERO;
+            self.date_revocations(cx, body);
+            effects.store(HISTORY, self);
+        }
+    }
+
+    /// Whether the archive can date no revocation better.
+    pub fn is_read(&self) -> bool {
+        self.unread.is_empty()
     }
 
     /// Whether a certificate still proved a descriptor to a holder who got it in this period. That holder knew which
@@ -79,8 +121,8 @@ impl History {
     ) -> bool {
         let period = period.max(certified.date.period);
         let is_long_past = |then: Period| then.0.saturating_add(MAX_BATCH_LEAD) < period.0;
-        // The list was at least this high, so no key is taken for revoked too early.
-        let height = (cx.height()).before(cx.newest_period().0.saturating_sub(period.0));
+        // So no key is taken for revoked too early.
+        let height = cx.least_height_in(period);
         let begun = cx.trust.handovers().iter().rfind(|it| {
             let before = self.epochs.range(..it.epoch).next_back();
             is_long_past(it.from) && before.is_none_or(|(_, last)| is_long_past(last.next()))
@@ -102,4 +144,11 @@ impl History {
             });
         counted.count() > cx.committee.liars()
     }
+}
+
+/// Each member, and the serial below which this document says that it has revoked.
+fn revocations_in(cx: &Context, body: &Body) -> impl Iterator<Item = (PublicKey, u32)> {
+    let committee = cx.trust.committee_at(body.epoch());
+    (body.keys.iter())
+        .filter_map(move |key| Some((committee?.member(key.seat)?.identity, key.revoked_below)))
 }

@@ -228,8 +228,14 @@ impl Holdings {
     }
 
     /// Drops what a new document has made needless, and what it has voided or made expire. What was stamped
-    /// goes to the reserve, which keeps it for as long as it is owed.
-    pub fn prune(&mut self, cx: &Context, effects: &mut Effects, reserve: &mut Reserve) {
+    /// goes to the reserve, which keeps it for as long as it is owed, and as its relay `signed` it if we have that.
+    pub fn prune(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        reserve: &mut Reserve,
+        signed: &BTreeMap<Digest, &Bytes>,
+    ) {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
         self.basis = Basis::of(newest);
         let alive = self.proofs.values().filter(|proof| {
@@ -265,7 +271,8 @@ impl Holdings {
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
         let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
         let stamped = unused.values().filter(|it| it.stamped_from.is_some());
-        reserve.add(cx, effects, &self.undone, stamped.map(|it| it.stored()));
+        let stamped = stamped.map(|it| it.stored().with_signatures(signed));
+        reserve.add(cx, effects, &self.undone, stamped);
         for record in unused.into_keys() {
             effects.forget(record);
         }

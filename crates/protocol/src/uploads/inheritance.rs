@@ -8,7 +8,8 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Height, Revoked, SignedDescriptor, Standing, binary};
+use bytes::Bytes;
+use lanternway_format::{Digest, Height, Revoked, SignedDescriptor, Standing, binary};
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,13 @@ impl Inheritance {
 
     pub fn heights(&self) -> impl Iterator<Item = (Key, Height)> {
         (self.0.iter()).map(|(key, kept)| (*key, kept.accepted.height))
+    }
+
+    pub fn signed(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
+        (self.0.iter()).filter_map(|(key, kept)| match &kept.accepted.authorship {
+            Authorship::Signed(bytes) => Some((key.2, bytes)),
+            Authorship::Certified(_) => None,
+        })
     }
 
     /// Keeps what we accept, or what we are handed in this place of an answer.

@@ -152,7 +152,7 @@ impl Ledger {
             heir: records::read(stored, HEIR)?,
             revisions,
             new_revisions: BTreeMap::new(),
-            retirements: Retirements::default(),
+            retirements: Retirements::restore(stored)?,
             restatements: BTreeSet::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
@@ -197,7 +197,7 @@ impl Ledger {
         let is_listed_retired = (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id));
         match profile.standing {
             Standing::Retired if is_listed_retired => return self.restate(descriptor, part),
-            Standing::Retired => return self.retire(cx, descriptor, source),
+            Standing::Retired => return self.retire(cx, effects, descriptor, source),
             _ if self.is_retired(cx, id) => {
                 return Err(UploadError::Retired);
             }
@@ -430,6 +430,7 @@ impl Ledger {
     fn retire(
         &mut self,
         cx: &Context,
+        effects: &mut Effects,
         descriptor: &SignedDescriptor,
         source: Source,
     ) -> Result<Admitted, UploadError> {
@@ -441,6 +442,9 @@ impl Ledger {
         {
             return Err(UploadError::Full);
         }
+        if !source.is_renewal() {
+            (self.retirements).keep_signed(effects, descriptor, source.height(cx));
+        }
         Ok(Admitted::Now)
     }
 
@@ -448,6 +452,11 @@ impl Ledger {
     pub fn is_rationed_by_key(&self, profile: &Profile) -> bool {
         profile.standing == Standing::Retired
             || (self.waiting.get(profile)).is_some_and(|it| it.charge.allowance_bytes > 0)
+    }
+
+    /// What we have accepted lately, as its relay signed it.
+    pub fn signed(&self) -> BTreeMap<Digest, &Bytes> {
+        (self.inheritance.signed().chain(self.retirements.signed())).collect()
     }
 
     pub fn rules(&self) -> &Rules {
@@ -459,7 +468,7 @@ impl Ledger {
         self.restatements.clear();
         self.new_revisions.clear();
         self.turns.handle_document(cx.height());
-        self.retirements.handle_document(cx, held);
+        self.retirements.handle_document(cx, effects, held);
         self.revisions.expire(effects, cx.height());
         self.choices.handle_document(cx, effects);
         self.inheritance.handle_document(cx, effects);

@@ -1,6 +1,7 @@
 //! Judges a holder's request to [renew](super::reposter) a certificate.
 //!
-//! Nobody keeps a relay's signature. So a late upload is proven once more seats speak for it than there are liars, each
+//! Only a holder that accepted an upload has its relay's signature.
+//! Without that, a late upload is proven once more seats speak for it than there are liars, each
 //! under a key that counts today. A seat speaks by its acceptance in the old certificate, or by its *word* as a holder,
 //! which it signs with each request. An honest one gives no word for [hearsay](super::hearsay). But it may not yet
 //! know that it was deceived while cut off, so its word says when it got the certificate, and receivers judge that too.
@@ -17,7 +18,7 @@ use crate::{
     certified::Date,
     context::Context,
     effects::Effects,
-    message::Renewal,
+    message::{Certificate, Renewal},
     offence::{Offence, require},
 };
 
@@ -52,7 +53,7 @@ impl Renewals {
     ) -> Result<Vec<Proven>, Offence> {
         let old = Certified::unchecked(&renewal.old, cx.committee.quorum())?;
         old.verify_as_seated(&cx.trust, Revoked::Ignored)?;
-        let holder = holder(cx, renewal)?;
+        let (holder, history) = (holder(cx, renewal)?, &dropped.history);
         let (mut proven, mut gone) = (Vec::new(), Vec::new());
         for (bit, digest) in renewal.header.descriptors.iter().enumerate() {
             let descriptor = old.descriptors.iter().find(|it| it.digest() == *digest);
@@ -65,16 +66,16 @@ impl Renewals {
             {
                 let speakers = self.0.entry(subject(descriptor)).or_default();
                 let holder = holder.filter(|_| {
-                    dropped
-                        .history
-                        .proved(cx, &old, *digest, renewal.held_since)
+                    history.is_read() && history.proved(cx, &old, *digest, renewal.held_since)
                 });
                 let seats = || old.speakers(cx, *digest).chain(holder);
                 speakers.of_upload.extend(seats());
                 if first_probe_serves(cx, descriptor, old.date) {
                     speakers.of_probe.extend(seats());
                 }
-                if speakers.of_upload.len() > cx.committee.liars() {
+                if speakers.of_upload.len() > cx.committee.liars()
+                    || speaks_for_itself(cx, dropped, &renewal.old, *digest)
+                {
                     proven.push(Proven {
                         bit,
                         descriptor: descriptor.clone(),
@@ -99,6 +100,35 @@ fn holder(cx: &Context, renewal: &Renewal) -> Result<Option<Seat>, Offence> {
     (cx.trust).check(header.epoch, Revoked::Ignored, [(statement, word)])?;
     let counts = cx.key_counts(&cx.identity_of(word.seat), &word.certificate);
     Ok(counts.then_some(word.seat))
+}
+
+/// Whether a certificate has a descriptor with its relay's signature, and no entry of it can have been dropped. The
+/// certificate's date may be false, so this takes the earliest that the descriptor's own allows.
+fn speaks_for_itself(cx: &Context, dropped: &Dropped, old: &Certificate, digest: Digest) -> bool {
+    let mut slots = old
+        .batch
+        .header
+        .descriptors
+        .iter()
+        .zip(&old.batch.descriptors);
+    let slot = slots.find(|(named, slot)| **named == digest && !slot.is_empty());
+    let signed = slot.and_then(|(_, slot)| SignedDescriptor::parse(slot.clone()).ok());
+    signed.is_some_and(|signed| {
+        let (profile, claimed) = (signed.profile(), Date::of(&old.batch.header));
+        let first_upload = signed.descriptor().published - MAX_DATE_ERROR;
+        let period = claimed
+            .period
+            .min(cx.network().schedule().round_at(first_upload));
+        let earliest = Date {
+            period,
+            height: cx.least_height_in(period),
+            ..claimed
+        };
+        signed.digest() == digest
+            && dropped.can_judge(cx, profile, earliest)
+            && !dropped.has(cx, profile.identity.id(), profile.rank(), earliest)
+            && signed.verify(cx.network()).is_ok()
+    })
 }
 
 /// What a seat speaks for. All retirements of a key say the same, and its holders may each have kept another.

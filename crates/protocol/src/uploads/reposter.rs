@@ -54,6 +54,8 @@ pub(super) struct Missing {
 }
 
 struct Post {
+    /// With any signatures of its relays.
+    stored: Certificate,
     certified: Certified,
     owed: Vec<SignedDescriptor>,
     held_since: Period,
@@ -80,12 +82,12 @@ impl Reposter {
         let named = highest_ranks(held.stamped_ranks(cx));
         // An earlier upload could be listed before the one that replaces it. But we may be the only holder of the
         // later one, so that stands in only while our votes name it or its certificate proves it.
-        let proven = missing.iter().flat_map(|(certified, owed)| {
+        let proven = missing.iter().flat_map(|(_, certified, owed)| {
             let proven = owed.iter().filter(|it| certified.proves(cx, it.digest()));
             proven.map(relay_and_rank)
         });
         let best = highest_ranks(proven.chain(named.clone()));
-        for (place, (certified, mut owed)) in missing.into_iter().enumerate() {
+        for (place, (stored, certified, mut owed)) in missing.into_iter().enumerate() {
             self.note_to_hand_on(cx, held, &certified, &owed);
             owed.retain(|it| {
                 let (relay, rank) = relay_and_rank(it);
@@ -98,6 +100,7 @@ impl Reposter {
             let since = (owed.iter()).map(|it| reserve.hearsay.held_since(certified.dated(it)));
             if let Some(held_since) = since.max() {
                 self.queue.push(Post {
+                    stored,
                     certified,
                     owed,
                     held_since,
@@ -174,6 +177,7 @@ impl Reposter {
         effects.wake_at(self.next_turn);
 
         let Post {
+            stored,
             certified,
             owed,
             held_since,
@@ -202,7 +206,7 @@ impl Reposter {
             height,
             descriptors: owed.iter().map(SignedDescriptor::digest).collect(),
         };
-        let old = certificate.carrying(header.descriptors.iter().copied().collect());
+        let old = stored.carrying(header.descriptors.iter().copied().collect());
         let old = old.seated_by(&certified.handovers);
         let (signer, _) = cx.signer(period).expect("it has a heading");
         let statement = Renewal::statement(cx.network(), &header, &old, held_since);
@@ -257,11 +261,15 @@ impl Post {
 
 impl Missing {
     /// Returns nothing if there is nothing that peers could take.
-    fn open(&self, cx: &Context, undone: &Undone) -> Option<(Certified, Vec<SignedDescriptor>)> {
+    fn open(
+        self,
+        cx: &Context,
+        undone: &Undone,
+    ) -> Option<(Certificate, Certified, Vec<SignedDescriptor>)> {
         let certified = undone.read(cx, &self.certificate)?;
         let mut owed = certified.descriptors.clone();
         owed.retain(|it| self.uploads.contains(&relay_and_rank(it)));
-        (!owed.is_empty()).then_some((certified, owed))
+        (!owed.is_empty()).then_some((self.certificate, certified, owed))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Holders' words stand in for acceptances whose keys no longer count. Seats 5 and 6 are the liars.
 
-use lanternway_protocol::message::Past;
+use lanternway_format::Document;
+use lanternway_protocol::{Action, Input, message::Past};
 
 use super::*;
 
@@ -325,26 +326,111 @@ fn the_word_of_a_holder_that_had_missed_four_handovers_is_no_third() {
     }
 }
 
-#[test]
-fn neither_an_outage_nor_a_second_revocation_hides_when_keys_were_revoked() {
-    for (missed, serials) in [(40, 2..2), (0, 3..4)] {
-        let mut rig = Rig::new();
-        let revoke = |rig: &mut Rig, serial| {
-            for seat in 1..=4 {
+/// Four keys are revoked, and then certify a retirement. Their seats revoke up to this serial, and periods are missed.
+/// Returns the forgery, and each document.
+fn forged_long_ago(serial: u32, missed: u32) -> (Rig, Old, Vec<Document>) {
+    let (mut rig, mut archive) = (Rig::new(), Vec::new());
+    let mut pass = |rig: &mut Rig, serial| {
+        for seat in 1..=24 {
+            if let Some(serial) = Option::filter(serial, |_| seat <= 4) {
                 rig.net.signers[usize::from(seat)] = rig.revoking_key(seat, serial);
                 rig.publish_revocation(seat);
+            } else {
+                rig.pass(1);
             }
-        };
-        let mut stolen = rig.net.signers.clone();
-        revoke(&mut rig, 2);
-        rig.pass(20);
-        std::mem::swap(&mut rig.net.signers, &mut stolen);
-        let forged = with_standing(&rig, 1, Standing::Retired);
-        rig.net.signers = stolen;
-        serials.for_each(|serial| revoke(&mut rig, serial));
-        rig.wait(missed * PERIOD);
-        rig.pass(20);
+            archive.push(rig.newest().clone());
+        }
+    };
+    let mut stolen = rig.net.signers.clone();
+    pass(&mut rig, Some(2));
+    std::mem::swap(&mut rig.net.signers, &mut stolen);
+    let forged = with_standing(&rig, 1, Standing::Retired);
+    rig.net.signers = stolen;
+    rig.wait(missed * PERIOD);
+    pass(&mut rig, (serial > 2).then_some(serial));
+    (rig, forged, archive)
+}
+
+#[test]
+fn neither_an_outage_nor_a_second_revocation_hides_when_keys_were_revoked() {
+    for (serial, missed) in [(2, 40), (3, 0)] {
+        let (mut rig, forged, _) = forged_long_ago(serial, missed);
         rig.restart();
         assert_eq!(asked_by(&mut rig, [7], &forged), [false]);
+    }
+}
+
+/// It starts without its dates, as after an upgrade from release 0.5, and its archive has so many documents.
+fn dates_revocations_from_an_archive_of(documents: usize) {
+    for (serial, missed) in [(2, 40), (3, 0)] {
+        let (mut rig, forged, archive) = forged_long_ago(serial, missed);
+        rig.stored.remove(&(Disk, "history".into())).unwrap();
+        rig.forget();
+        rig.restart();
+        rig.wait(PING);
+        for document in archive.into_iter().rev().take(documents) {
+            if count!(&rig.actions, Action::Load(period) if *period == document.period()) > 0 {
+                rig.give(Input::Archived(document)).unwrap();
+            }
+        }
+        for documents in [0, 168] {
+            rig.pass(documents);
+            assert_eq!(
+                asked_by(&mut rig, [7], &forged),
+                [false],
+                "it takes a forgery after {documents}"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_that_missed_when_keys_were_revoked_reads_that_from_its_archive() {
+    dates_revocations_from_an_archive_of(168);
+}
+
+/// A known issue: it stops waiting once no archive has the document any more.
+#[test]
+#[should_panic(expected = "it takes a forgery after 168")]
+fn one_whose_archive_lacks_when_keys_were_revoked_takes_no_forgery() {
+    dates_revocations_from_an_archive_of(20);
+}
+
+/// The same, with the signature that this key gives its descriptor.
+fn signed_by(rig: &Rig, mut old: Old, key: &str) -> Old {
+    let signed =
+        (old.descriptor.descriptor().clone()).sign(&rig.net.network, &testing::key(key, 1));
+    old.certificate.batch.descriptors[0] = signed.bytes().clone();
+    old
+}
+
+#[test]
+fn only_its_relays_own_signature_stands_in_for_three_words() {
+    for (key, is_good) in [("relay", true), ("liar", false)] {
+        let mut rig = Rig::new();
+        let old = expiring_retirement(&mut rig, 6);
+        let old = signed_by(&rig, old, key);
+        rig.pass(13);
+        assert_eq!(asked_by(&mut rig, [5], &old), [is_good]);
+    }
+}
+
+#[test]
+fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() {
+    for (is_dropped, reachable) in [(false, true), (true, true), (false, false)] {
+        let mut rig = Rig::new();
+        rig.pass(130);
+        let descriptor = rig.revision(1, 1);
+        if is_dropped {
+            drop_relay(&mut rig, 1);
+        }
+        let redated = expiring(&mut rig, 4, descriptor);
+        let redated = signed_by(&rig, redated, "relay");
+        rig.pass(13);
+        rig.reachable = Some(reachable);
+        assert_eq!(
+            asked_by(&mut rig, [5], &redated),
+            [reachable && !is_dropped]
+        );
     }
 }
