@@ -96,7 +96,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        (permit, memory): (&Permit, &Memory),
+        (permit, memory): (&Permit, &mut Memory),
         from: PublicKey,
         offer: Offer<'_>,
     ) -> Result<(), Offence> {
@@ -259,7 +259,13 @@ impl Acceptor {
         self.renewals = Renewals::default();
     }
 
-    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit, memory: &Memory) {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        permit: &Permit,
+        memory: &mut Memory,
+    ) {
         self.open.retain(|_, open| {
             let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
             // The origin is told even of none, so that a batch which fails frees its place.
@@ -301,10 +307,11 @@ impl Open {
         &self,
         cx: &Context,
         effects: &mut Effects,
-        (permit, memory): (&Permit, &Memory),
+        (permit, memory): (&Permit, &mut Memory),
         seconding: &mut Seconding,
     ) {
         let Unsigned { origin, period, .. } = self.acceptance;
+        memory.accepted(cx, effects);
         // Nobody has accepted our own batch before we did.
         match origin != cx.identity && !self.keys.is_empty() && memory.may_predate_a_loss(period) {
             true => seconding.hold_back(cx, self.acceptance, self.keys.clone()),

@@ -2,7 +2,7 @@
 
 use lanternway_format::{Epoch, Handover, Seat, SignedDescriptor, Standing, testing};
 use lanternway_protocol::{
-    Input, Message, PeerVersion, StoragePlace, UploadError,
+    Action, Event, Input, Message, PeerVersion, StoragePlace, UploadError,
     message::{Accepted, Authorship, Batch},
 };
 
@@ -87,6 +87,52 @@ fn three_acceptors_that_lose_their_disks_in_turn_still_refuse_a_twin() {
     assert_eq!(nine.upload_to(&[1], &farewell), [refusal]);
     let next = descriptor(&nine, 0, |it| it.revision = 3);
     assert!(nine.receipt(6, &next).is_some());
+}
+
+/// Puts back a data folder from before something happens. Returns whether the authority finds that it is lost.
+fn misses(reboots: bool, happening: fn(&mut Rig)) -> bool {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let mut backup = rig.stored.clone();
+    backup.retain(|(place, _), _| *place == StoragePlace::Disk);
+    happening(&mut rig);
+    rig.stored
+        .retain(|(place, _), _| *place != StoragePlace::Disk);
+    rig.stored.append(&mut backup);
+    rig.restart_without(&[StoragePlace::Journal][..reboots.into()]);
+    count!(&rig.actions, Action::Event(Event::Lost(_))) > 0
+}
+
+#[test]
+fn a_backup_that_lacks_only_an_acceptance_or_word_of_a_loss_is_noticed() {
+    for reboots in [false, true] {
+        assert!(!misses(reboots, |rig| rig.wait(RESEND)));
+        assert!(misses(reboots, |rig| assert!(
+            rig.accepts(&rig.revision(1, 2))
+        )));
+        assert!(misses(reboots, |rig| assert!(rig.accepts(&rig.relay(1)))));
+        assert!(misses(reboots, |rig| assert!(rig.accepts(&rig.relay(2)))));
+        assert!(misses(reboots, answer_a_lost_peer));
+    }
+}
+
+#[test]
+fn an_acceptance_leaves_only_after_the_marker_that_counts_it() {
+    for relay in [1, 2] {
+        let mut rig = Rig::with(|body| list(body, [1]));
+        assert!(rig.accepts(&rig.revision(relay, 2)));
+        let is_marker = |it: &Action| {
+            matches!(
+                it,
+                Action::Store {
+                    place: StoragePlace::Keys,
+                    ..
+                }
+            )
+        };
+        rig.actions
+            .truncate(rig.actions.iter().position(is_marker).unwrap());
+        assert_eq!(count!(rig.sent(1), Message::Accept { .. }), 0);
+    }
 }
 
 #[test]
@@ -299,8 +345,7 @@ fn a_signature_is_kept_only_until_its_revision_is_final() {
     assert_eq!(rig.records(StoragePlace::Disk, "authorship-"), 0);
 }
 
-/// It has answered a lost peer, and holds its acceptance of a batch back. Returns that, and its question.
-fn holding_back(rig: &mut Rig) -> (Batch, Message) {
+fn answer_a_lost_peer(rig: &mut Rig) {
     let (nonce, tenure, is_lost) = (7, None, true);
     let question = Message::CatchUp {
         nonce,
@@ -308,6 +353,11 @@ fn holding_back(rig: &mut Rig) -> (Batch, Message) {
         is_lost,
     };
     rig.hear(2, question).unwrap();
+}
+
+/// It has answered a lost peer, and holds its acceptance of a batch back. Returns that, and its question.
+fn holding_back(rig: &mut Rig) -> (Batch, Message) {
+    answer_a_lost_peer(rig);
     rig.script(1..=8, |peer| peer.accepts = false);
     let batch = rig.batch(&rig.relays(1..=2));
     assert_eq!(rig.offer(&batch), Ok(0));
