@@ -65,7 +65,7 @@ This is from reading each signature and each answer that an authority gives.
 
 None of this was run.
 
-- A descriptor that is certified and never stamped may still be listed. If another machine later signs a *lower* revision with the same key, and gets a receipt, the higher one displaces it. Revisions are the relay's own order of its choices.
+- A descriptor that is certified and never stamped may still be listed. If another machine later signs a *lower* revision with the same key, and gets a receipt, the higher one displaces it. [A later fix](a-refused-upload-displaced-a-later-one.md) refuses it.
 - A renewal that rests only on holders' words has no proof to hand on, so its acceptance is still forgotten.
 - Liars can hand on any number of throwaway keys. An heir passes on 1 MiB of unlisted keys, taking its peers in turn. Several further losses within 15 documents could push out a true newcomer's.
 - A founder that loses its key folder too, before any document, doesn't know that it is lost. A leaver's key in the liars' hands is a third liar for the old committee's batches.
