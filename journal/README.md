@@ -725,15 +725,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
-- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
-- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
-- [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
-- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
-- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
-- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
-- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
-- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
-- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
+- [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
 - [A bad exit was rejected for its address's next tenant](a-bad-exit-was-rejected-for-a-tenant.md).
 - [A broken circuit passed for the end of the data](a-broken-circuit-passed-for-the-end.md).
 - [A browser confirmed writes that then failed](a-browser-confirmed-writes-that-then-failed.md).
@@ -743,8 +735,11 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [After its fast clock was corrected, an authority refused every upload](a-corrected-clock-stopped-all-receipts.md).
 - [A client that was up to date fetched its list again from a mirror](a-current-client-fetched-its-list-again.md).
 - [A damaged index was believed, or kept](a-damaged-index-was-believed-or-kept.md).
+- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
+- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A failed read passed for a folder without guards](a-failed-read-passed-for-no-guards.md).
 - [A forked child crashed in its parent's table of threads](a-forked-child-crashed-in-its-parents-table.md).
+- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [A full quota made a browser save for ever](a-full-quota-made-a-browser-save-for-ever.md).
 - [A hang-up ended servers](a-hang-up-ended-servers.md).
 - [A key folder's parents were closed to the services](a-key-folders-parents-were-closed.md).
@@ -759,10 +754,16 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A mirror went on serving void lists](a-mirror-served-void-lists.md).
 - [A mirror started new clients from a void list](a-mirror-started-from-a-void-list.md).
 - [A client gave up at a mirror's first odd reply](a-mirrors-first-reply.md).
+- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
 - [A mounted file was only "busy"](a-mounted-file-was-only-busy.md).
 - [A new host brought back an old policy](a-new-host-brought-back-an-old-policy.md).
 - [A passed-over list blocked a mirror's last list](a-passed-over-list-at-a-mirror.md).
 - [A pin was used before it was stored](a-pin-was-used-before-it-was-stored.md).
+- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
+- [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
+- [A refused upload displaced a later one](a-refused-upload-displaced-a-later-one.md).
+- [A repeat waited for an origin that had finished](a-repeat-waited-for-a-finished-origin.md).
+- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
 - [A bad exit shed its sanction by returning as a cache](a-sanction-was-shed-as-a-cache.md).
 - [A save's thread took the host's signal](a-saves-thread-took-the-hosts-signal.md).
 - [A second client dropped guards that had no addresses yet](a-second-client-dropped-guards-without-addresses.md).
@@ -770,6 +771,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A second mirror's newer list was ignored](a-second-mirrors-newer-list.md).
 - [A second `--save` spoilt the first](a-second-save-spoilt-the-first.md).
 - [A server could flood an operator's terminal](a-server-could-flood-a-terminal.md).
+- [A relay's signature outlives the accepting keys](a-signature-outlives-the-accepting-keys.md).
 - [A silent server held up each list of an audit](a-silent-server-held-up-each-list-of-an-audit.md).
 - [A slow clock followed old lists at a mirror](a-slow-clock-at-a-mirror.md).
 - [A slow clock kept an expired list in use](a-slow-clock-kept-an-expired-list-in-use.md).
@@ -778,6 +780,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A slow lookup was held against the server](a-slow-lookup-was-held-against-the-server.md).
 - [A stalled disk hung a cache](a-stalled-disk-hung-a-cache.md).
 - [A stalled disk hung Node, and any client's first refresh](a-stalled-disk-hung-node-and-a-first-refresh.md).
+- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
 - [A stored delta was never tried](a-stored-delta-was-never-tried.md).
 - [A try that began before the deadline left no time for the witnesses](a-try-across-the-deadline.md).
 - [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
@@ -801,6 +804,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Early requests froze a mirror behind a proxy](early-requests-froze-a-mirror.md).
 - [`explain` gave another relay, and another reason](explain-gave-another-relay-and-another-reason.md).
 - [Four fuzz targets were wrong](four-fuzz-targets-were-wrong.md).
+- [Four heirs waited for each other](four-heirs-waited-for-each-other.md).
 - [Guards depended too much on the file of their addresses](guards-depended-on-the-file-of-addresses.md).
 - [Half a lookup dropped an address](half-a-lookup-dropped-an-address.md).
 - [Health checks passed wrong clocks](health-passed-wrong-clocks.md).
@@ -823,6 +827,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
 - [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
+- [Revocations are dated from the archive](revocations-are-dated-from-the-archive.md).
 - [Rewriting the guards emptied the pins](rewriting-the-guards-emptied-the-pins.md).
 - [A file of roots with a byte-order mark was refused](roots-with-a-byte-order-mark.md).
 - [Signers threw away a late list's votes](signers-threw-away-a-late-lists-votes.md).
@@ -834,6 +839,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [`status` blamed one authority when none had voted](status-blamed-its-own-authority.md).
 - [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
 - [Swamped fallbacks kept clients from their guards](swamped-fallbacks-kept-clients-from-their-guards.md).
+- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
 - [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
 - [The only line on offer was never joined](the-only-line-was-never-joined.md).
