@@ -726,6 +726,17 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
 - [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
+- [`status` passed a cache that served no list](status-passed-a-cache-that-served-nothing.md).
+- [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
+- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
+- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
+- [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
+- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
+- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
+- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
+- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
+- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
+- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A bad exit was rejected for its address's next tenant](a-bad-exit-was-rejected-for-a-tenant.md).
 - [A broken circuit passed for the end of the data](a-broken-circuit-passed-for-the-end.md).
 - [A browser confirmed writes that then failed](a-browser-confirmed-writes-that-then-failed.md).

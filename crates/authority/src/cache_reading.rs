@@ -17,6 +17,9 @@ pub struct CacheReading {
     /// Whether its newest list was of a round that is yet to open, and later than the reporter's.
     #[serde(default)]
     pub is_in_the_future: bool,
+    /// Whether it told clients that it had no list, though it held one that is in use.
+    #[serde(default)]
+    pub withholds: bool,
     /// What its newest list was worth to clients.
     pub list: Option<Freshness>,
 }
@@ -67,13 +70,23 @@ impl CacheReading {
             periods_behind: newest.map(|it| own.0.saturating_sub(it.0)),
             is_in_the_future: newest
                 .is_some_and(|it| it > own && is_in_the_future(schedule, it, now)),
+            withholds: false,
             list: newest.map(|it| Freshness::of(schedule, it, now)),
+        }
+    }
+
+    /// The same, for a cache that has no list for clients. One that has expired is rightly kept from them.
+    pub(crate) fn serving_nothing(self) -> Self {
+        Self {
+            withholds: self.list.is_some_and(|it| it != Freshness::Expired),
+            list: self.list.map(|_| Freshness::Expired),
+            ..self
         }
     }
 
     /// Whether it had all that the reporter had. During an outage that isn't a current list.
     pub fn keeps_up(&self) -> bool {
-        self.periods_behind == Some(0) && !self.is_in_the_future
+        self.periods_behind == Some(0) && !self.is_in_the_future && !self.withholds
     }
 }
 
@@ -84,6 +97,7 @@ impl fmt::Display for CacheReading {
             _ if self.is_in_the_future => {
                 f.pad("holds a list of the future, and needs the network file that voids it")
             }
+            _ if self.withholds => f.pad("gives clients no list; check its clock"),
             Some(0) => f.pad("keeps up"),
             Some(1) => f.pad("1 period behind"),
             Some(periods) => f.pad(&format!("{periods} periods behind")),

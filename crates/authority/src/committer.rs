@@ -60,6 +60,8 @@ enum News {
     Failed,
     ProtocolEnded,
     WriterEnded,
+    /// No record has been written for a while.
+    Idle,
 }
 
 pub fn queue() -> (Outlet, Turns) {
@@ -162,6 +164,9 @@ impl Dispatcher<'_> {
                     News::Durable(writes) => order.handle_durable(writes),
                     News::Failed => order.handle_failure(),
                     News::ProtocolEnded => has_ended = true,
+                    News::Idle => self
+                        .writing
+                        .check_present(self.journal.table.missing_file())?,
                     News::WriterEnded => return Err(Closed),
                 }
             }

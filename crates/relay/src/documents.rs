@@ -16,7 +16,10 @@ use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use crate::RelayError;
-use crate::proofs::Prover;
+use crate::proofs::{Prover, warn_of_unsaved};
+
+/// Far more than making and saving a proof takes.
+const SLOW_PROOF: std::time::Duration = std::time::Duration::from_secs(10);
 
 const SET_IT_RIGHT: &str = "set it right, since authorities refuse a date that is two hours off";
 
@@ -191,7 +194,16 @@ impl Documents {
                 prover
             };
             // A large list takes long enough to delay the answers to probes.
-            prover = match tokio::task::spawn_blocking(update).await {
+            let mut update = tokio::task::spawn_blocking(update);
+            let patience = self.client.network().schedule().length;
+            let updated = match tokio::time::timeout(patience.min(SLOW_PROOF), &mut update).await {
+                Ok(updated) => updated,
+                Err(_) => {
+                    warn_of_unsaved("the disk has not finished the write");
+                    update.await
+                }
+            };
+            prover = match updated {
                 Ok(prover) => prover,
                 Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
                 Err(_) => std::future::pending().await, // The runtime is shutting down.

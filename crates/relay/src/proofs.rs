@@ -74,9 +74,7 @@ impl Prover {
         (self.proofs.lock()).retain(|period, _| kept.contains(period));
         self.seen.retain(|period, _| kept.contains(period));
         if let Err(error) = self.write() {
-            warn!(
-                "a key proof is not saved, so a router that reads the folder gets no circuits: {error}"
-            );
+            warn_of_unsaved(error);
         }
     }
 
@@ -121,6 +119,10 @@ impl Prover {
         }
         removed.map_err(in_folder)
     }
+}
+
+pub(crate) fn warn_of_unsaved(cause: impl std::fmt::Display) {
+    warn!("a key proof is not saved, so a router that reads the folder gets no circuits: {cause}");
 }
 
 fn files(dir: &Path) -> impl Iterator<Item = (Period, PathBuf)> {

@@ -47,6 +47,9 @@ pub enum Publication {
     Event(Event),
 }
 
+/// Without uploads the next write is at the cut, too late to learn that it can't be made.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Writing<'_> {
     pub fn keep_records(
         &self,
@@ -54,7 +57,16 @@ impl Writing<'_> {
         turns: &Receiver<Vec<Change>>,
         drafts: &Sender<(NextMarker, usize)>,
     ) -> Result<(), Closed> {
-        while let Ok(first) = turns.recv() {
+        loop {
+            let first = match turns.recv_timeout(LOOK_INTERVAL) {
+                Ok(first) => first,
+                Err(RecvTimeoutError::Disconnected) => break,
+                Err(RecvTimeoutError::Timeout) => {
+                    self.check_present(records.table.missing_file())?;
+                    self.tell(News::Idle)?;
+                    continue;
+                }
+            };
             let changes: Vec<_> = iter::once(first)
                 .chain(turns.try_iter())
                 .flatten()
@@ -169,16 +181,22 @@ impl Writing<'_> {
                 return Ok(outcome);
             }
             self.tell(News::Failed)?;
-            let gone = self.folders.missing().or(missing(part));
-            if let Some(path) = gone.or(self.committer.archive.missing_folder()) {
-                error!("{} is gone; start the authority again", path.display());
-                return Err(Closed);
-            }
+            self.check_present(missing(part))?;
             if self.committer.stop.is_cancelled() {
                 return Err(Closed);
             }
             std::thread::sleep(RETRY_INTERVAL);
         }
+    }
+
+    /// Fails if a folder is gone, or a writer's `missing` file is. Only a start mends that.
+    pub fn check_present(&self, missing: Option<&Path>) -> Result<(), Closed> {
+        let gone = self.folders.missing().or(missing);
+        if let Some(path) = gone.or(self.committer.archive.missing_folder()) {
+            error!("{} is gone; start the authority again", path.display());
+            return Err(Closed);
+        }
+        Ok(())
     }
 
     fn watched<T>(&self, write: impl FnOnce() -> T) -> T {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use lanternway_format::{Body, Network, Period, admission};
+use lanternway_format::{Body, Network, Period, Schedule, Timestamp, admission};
 use lanternway_net::wire::NOW_QUERY;
 use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
@@ -28,10 +28,9 @@ pub(crate) async fn watch(state: Arc<State>) {
         let sample = known(&state.network, &list).into_iter();
         let sample = sample.choose_multiple(&mut rand::rng(), MAX_ASKED);
         let now = state.clock.now();
-        let asked = sample.into_iter().map(async |(address, nickname)| {
-            let newest = newest_at(&address).await;
-            CacheReading::new((address, nickname), (list.period, newest), &schedule, now)
-        });
+        let asked = sample
+            .into_iter()
+            .map(|cache| read(cache, list.period, &schedule, now));
         let mut readings = join_all(asked).await;
         readings.sort_by(|a, b| (a.keeps_up(), &a.address).cmp(&(b.keeps_up(), &b.address)));
         let mut record = state.record();
@@ -55,8 +54,31 @@ fn known(network: &Network, list: &Body) -> BTreeMap<String, Option<String>> {
     fallbacks.chain(listed).collect()
 }
 
-async fn newest_at(address: &str) -> Option<Period> {
-    newest_period(&address.parse().ok()?).await
+async fn read(
+    cache: (String, Option<String>),
+    own: Period,
+    schedule: &Schedule,
+    now: Timestamp,
+) -> CacheReading {
+    let Ok(server) = cache.0.parse::<Endpoint>() else {
+        return CacheReading::new(cache, (own, None), schedule, now);
+    };
+    // What a cache holds and what it serves differ if its clock is wrong.
+    let mut request = http::get(wire::DOCUMENT_PATH);
+    *request.method_mut() = ::http::Method::HEAD;
+    let served = http::within(&Tcp, &server, TIMEOUT, http::send(&Tcp, &server, request));
+    let newest = newest_period(&server).await;
+    let reading = CacheReading::new(cache, (own, newest), schedule, now);
+    match newest {
+        Some(_)
+            if served
+                .await
+                .is_ok_and(|it| it.is_ok_and(|it| it.status() == 404)) =>
+        {
+            reading.serving_nothing()
+        }
+        _ => reading,
+    }
 }
 
 /// The newest period that a cache or an authority says it holds. The reply has no body.
@@ -67,4 +89,40 @@ pub async fn newest_period(server: &Endpoint) -> Option<Period> {
         .ok()?
         .ok()?;
     wire::number(reply.headers(), &wire::PERIOD).map(Period)
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_cache_that_holds_the_list_and_gives_clients_none_does_not_keep_up() {
+    use std::io::{BufRead as _, BufReader, Write as _};
+
+    let net = lanternway_format::testing::TestNetwork::new(
+        lanternway_net::system_time(),
+        Duration::from_secs(60),
+    );
+    let schedule = net.network.schedule();
+    // By period 20 the list has expired, and no cache gives it.
+    for (status, period, keeps_up) in [(200, 9, true), (404, 9, false), (404, 20, true)] {
+        let cache = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = cache.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            for mut stream in cache.incoming().flatten().take(2) {
+                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                let head = String::from_iter(lines.take_while(|it| !it.is_empty()));
+                let status = if head.starts_with("HEAD") {
+                    status
+                } else {
+                    204
+                };
+                let reply = format!("HTTP/1.1 {status} \r\n{}: 9\r\n\r\n", wire::PERIOD);
+                stream.write_all(reply.as_bytes()).unwrap();
+            }
+        });
+        let now = schedule.valid_after(Period(period));
+        let reading = read((address, None), Period(9), schedule, now).await;
+        assert_eq!(
+            (reading.periods_behind, reading.keeps_up()),
+            (Some(0), keeps_up)
+        );
+    }
 }

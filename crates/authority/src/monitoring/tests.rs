@@ -308,6 +308,7 @@ fn all_is_not_well_while_caches_have_no_current_list() {
         nickname: None,
         periods_behind: Some(0),
         is_in_the_future: false,
+        withholds: false,
         list: Some(Freshness::Stale),
     }];
     scene.assert_alert(
@@ -391,6 +392,7 @@ fn what_others_say_stays_text() {
         nickname: Some(hostile()),
         periods_behind: None,
         is_in_the_future: false,
+        withholds: false,
         list: None,
     }];
     status.refusals = vec![Refusal {
