@@ -5,7 +5,7 @@ import sys
 from base64 import b64decode
 
 from .test_operators import configure
-from .test_upgrade import LAST_RELEASE, needs_0_4, release, upgrade
+from .test_upgrade import RELEASE_0_4, needs_0_4, release, upgrade
 from .test_verifiers import VERIFIER
 from .testnet import Testnet, lanternway, lines, wait_for
 
@@ -28,10 +28,10 @@ def order_merge_version_4(net: Testnet) -> None:
 @needs_0_4
 def test_a_client_keeps_the_guards_of_0_4_while_key_proofs_go_on_and_off(bare: Testnet) -> None:
     net = bare
-    with release(LAST_RELEASE):
+    with release(RELEASE_0_4):
         net.up("--period", "4s", "--relays", "200", "--caches", "1", "--clients", "0")
     wait_for("guards", lambda: net.caches[0].document().count(b"Guard,") > 32)
-    with release(LAST_RELEASE):
+    with release(RELEASE_0_4):
         first = net.fetch("upgraded")["file"]
 
     def guards() -> list[bytes]:
@@ -43,7 +43,7 @@ def test_a_client_keeps_the_guards_of_0_4_while_key_proofs_go_on_and_off(bare: T
     def await_form(form: str) -> bytes:
         wait_for(f"a {form}", lambda: net.fetch("upgraded", "--map")["form"] == form)
         assert net.fetch("whole")["form"] == "list"
-        with release(LAST_RELEASE):
+        with release(RELEASE_0_4):
             file: bytes = net.fetch("old")["file"]
         verify = [VERIFIER / "verify.py", "--network", net.network_file, net.folder / "upgraded.txt"]
         subprocess.run([sys.executable, *map(str, verify)], check=True)

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from .record_release import period_of, succeed
 from .test_operators import configure
-from .test_upgrade import LAST_RELEASE, needs_0_4, release, upgrade
+from .test_upgrade import RELEASE_0_4, needs_0_4, release, upgrade
 from .test_verifiers import VERIFIER
 from .testnet import Testnet, lines, sleep_until, wait_for
 
@@ -32,7 +32,7 @@ def fetch_by_each_release_from_each(net: Testnet, via: str) -> bytes:
     sleep_until(net.network.valid_after_ms(period_of(file)))
     for server in net.caches[0], net.authorities[0]:
         options = "--from", server.url, "--annex"
-        with release(LAST_RELEASE):
+        with release(RELEASE_0_4):
             old = net.fetch(f"old-{server.name}", *options)
         for answer in old, net.fetch(f"new-{server.name}", *options):
             assert answer["via"] == via
@@ -52,7 +52,7 @@ def verify_in_python(net: Testnet, period: int) -> None:
 @needs_0_4
 def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Testnet) -> None:
     net = bare
-    with release(LAST_RELEASE):
+    with release(RELEASE_0_4):
         net.up("--period", "6s", "--relays", "1", "--caches", "1")
     early, late = net.authorities[:5], net.authorities[5:]
     for node in early:
@@ -72,7 +72,7 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
         node.kill()
         upgrade(net, node)
     wait_for("the parameters", lambda: lines(net.caches[0].document(), "int-param"), seconds=90)
-    assert net.caches[0].command[0] == LAST_RELEASE
+    assert net.caches[0].command[0] == RELEASE_0_4
     file = fetch_by_each_release_from_each(net, "snapshot")
     shown = net.run("show", net.folder / f"new-{net.caches[0].name}.txt")
     assert shown["int_params"] == {"bias": -5, "floor": 0}
@@ -100,7 +100,7 @@ def test_release_0_4_follows_the_parts_line_from_an_empty_list_to_the_first_rela
 
     def relays_by_0_4(via: str) -> int:
         sleep_until(net.network.valid_after_ms(period_of(net.published(net.authorities[0]))))
-        with release(LAST_RELEASE):
+        with release(RELEASE_0_4):
             answer = net.fetch("old")
         assert answer["via"] == via and lines(answer["file"], "parts")
         return len(lines(answer["file"], "relay"))
@@ -117,7 +117,7 @@ def test_release_0_4_gives_a_map_client_its_list_and_gets_lists_beside_maps(bare
     old, new = net.caches
     old.kill()
     shutil.rmtree(old.data_dir)
-    old.command[0] = LAST_RELEASE
+    old.command[0] = RELEASE_0_4
     net.restart(old)
     wait_for("maps", lambda: all(["key-proofs", "1"] in lines(it.document(), "param") for it in net.caches))
 
@@ -126,6 +126,6 @@ def test_release_0_4_gives_a_map_client_its_list_and_gets_lists_beside_maps(bare
         answers = [net.fetch(f"map-{cache.name}", "--map", "--from", cache.url) for cache in (old, new)]
         assert [answer["via"] for answer in answers] == ["snapshot", via]
         assert answers[0]["wire_bytes"] > answers[1]["wire_bytes"]
-        with release(LAST_RELEASE):
+        with release(RELEASE_0_4):
             answer = net.fetch("list", "--from", new.url)
         assert answer["via"] == via and lines(answer["file"], "parts")

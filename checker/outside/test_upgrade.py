@@ -1,7 +1,8 @@
 """Networks that earlier releases made go on under this one.
 
-`LANTERNWAY_0_4` names the binary built from commit a16ab9a. The older releases aren't run: `record_release.py`
-has packed a network of each, which is resumed with clocks set back to its end.
+`LANTERNWAY_0_4` and `LANTERNWAY_0_5` name the binaries built from commits a16ab9a and a07eff9a. The older
+releases aren't run: `record_release.py` has packed a network of each, which is resumed with clocks set back
+to its end.
 """
 
 import base64
@@ -24,8 +25,16 @@ from . import testnet
 from .record_release import await_handovers, newest, period_of, succeed
 from .testnet import Node, Testnet, lines, sleep_until, wait_for
 
-LAST_RELEASE = os.environ.get("LANTERNWAY_0_4", "")
-needs_0_4 = pytest.mark.skipif(not LAST_RELEASE, reason="LANTERNWAY_0_4 is not set")
+RELEASE_0_4 = os.environ.get("LANTERNWAY_0_4", "")
+needs_0_4 = pytest.mark.skipif(not RELEASE_0_4, reason="LANTERNWAY_0_4 is not set")
+RELEASES = {"0.4": RELEASE_0_4, "0.5": os.environ.get("LANTERNWAY_0_5", "")}
+each_release = pytest.mark.parametrize(
+    "earlier",
+    [
+        pytest.param(name, marks=pytest.mark.skipif(not path, reason=f"no {name}"))
+        for name, path in RELEASES.items()
+    ],
+)
 FIXTURES = Path(__file__).parents[2] / "crates/authority/tests/fixtures"
 FENCE = ".this-authority-needs-release-0.5-or-later.pledge"
 
@@ -155,10 +164,12 @@ def flags_of(net: Testnet, file: bytes, nickname: str) -> str:
     return " ".join(next((words for words in lines(file, "relay") if relay in words), []))
 
 
-@needs_0_4
-def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(bare: Testnet) -> None:
+@each_release
+def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
+    bare: Testnet, earlier: str
+) -> None:
     net = bare
-    with release(LAST_RELEASE):
+    with release(RELEASES[earlier]):
         net.up("--period", "8s", "--relays", "300", "--caches", "2")
         start_agent(net, "veteran")
         revoker = net.authorities[1].home
@@ -174,7 +185,7 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
     for seat, node in enumerate(net.authorities):
         period = period_of(last)
         # Acknowledged after the last vote, so only the stored certificates have them.
-        with release(LAST_RELEASE):
+        with release(RELEASES[earlier]):
             origins = (node, net.authorities[seat - 1])
             receipts = [net.upload(f"relay-{period}-{origin.name}", origin) for origin in origins]
         assert [receipt["listed_from"] for receipt in receipts] == [period + 1] * 2
@@ -184,7 +195,7 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
         first = net.on_time(period + 1, net.authorities)
         assert lines(first, "parent") == [[str(period), net.verified(last).digest]]
         assert len(lines(first, "signature")) == 9
-        assert lines(first, "merge") == [["4"]]
+        assert lines(first, "merge") == [[{"0.4": "4", "0.5": "5"}[earlier]]]
         assert lines(first, "key") == lines(last, "key")
         assert acknowledged | ids(last) <= ids(first)
         assert ids(last, "cache") <= ids(first, "cache")
@@ -200,8 +211,8 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
 
     sleep_until(net.network.valid_after_ms(period))
     cache = net.caches[0]
-    assert os.path.samefile(cache.command[0], LAST_RELEASE)
-    with release(LAST_RELEASE):
+    assert os.path.samefile(cache.command[0], RELEASES[earlier])
+    with release(RELEASES[earlier]):
         succeed("audit", "receipt", "--network", net.network_file, next(net.folder.glob("relay-*")))
         fetched = {"old-client": net.fetch("old-client")}
         fetched["old-cold"] = net.fetch("old-cold", "--from", net.authorities[0].url)
@@ -218,10 +229,10 @@ def test_release_0_4_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(ba
     succeed("audit", "chain", "--network", net.network_file)
 
 
-@needs_0_4
+@each_release
 @pytest.mark.parametrize("older", ["servers", "clients"])
-def test_clients_and_servers_of_0_4_and_this_release_work_together(bare: Testnet, older: str) -> None:
-    net, binaries = bare, (LAST_RELEASE, testnet.PRODUCT)
+def test_clients_and_servers_of_two_releases_work_together(bare: Testnet, earlier: str, older: str) -> None:
+    net, binaries = bare, (RELEASES[earlier], testnet.PRODUCT)
     servers, clients = binaries if older == "servers" else binaries[::-1]
     with release(servers):
         net.up("--period", "6s", "--relays", "3000", "--caches", "4")
@@ -251,7 +262,7 @@ def test_clients_and_servers_of_0_4_and_this_release_work_together(bare: Testnet
 @needs_0_4
 def test_the_upgrade_notices_each_restored_backup_of_0_4_and_nothing_else(bare: Testnet) -> None:
     net = bare
-    with release(LAST_RELEASE):
+    with release(RELEASE_0_4):
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
         net.on_time(net.next_round(), net.authorities)
     # No vote follows the backups, so peers can't expose them.
@@ -286,7 +297,7 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
     net.up("--period", "4s", "--relays", "20", "--caches", "1")
 
     def refusal(node: Node) -> str:
-        with release(LAST_RELEASE):
+        with release(RELEASE_0_4):
             result = testnet.lanternway(*node.command[1:])
         assert result.returncode == 1
         return result.stderr
@@ -315,12 +326,13 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
     assert not list(net.folder.rglob("*.damaged"))
 
 
-@needs_0_4
-def test_a_lost_authority_catches_up_among_peers_of_0_4_and_sends_them_nothing_unreadable(
+@each_release
+def test_a_lost_authority_catches_up_among_older_peers_and_sends_them_nothing_unreadable(
     bare: Testnet,
+    earlier: str,
 ) -> None:
     net = bare
-    with release(LAST_RELEASE):
+    with release(RELEASES[earlier]):
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
     node = net.authorities[0]
     net.published(node)

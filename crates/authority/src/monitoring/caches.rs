@@ -97,7 +97,7 @@ async fn a_cache_that_holds_the_list_and_gives_clients_none_does_not_keep_up() {
     use std::io::{BufRead as _, BufReader, Write as _};
 
     let net = lanternway_format::testing::TestNetwork::new(
-        lanternway_net::system_time(),
+        lanternway_net::Clock::system().now(),
         Duration::from_secs(60),
     );
     let schedule = net.network.schedule();
