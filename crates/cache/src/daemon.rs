@@ -13,7 +13,7 @@ use lanternway_announce::{
     AddressError, Addresses, Agent, Description, Event, describe, probe::Responder,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
-use lanternway_files::{create_private_dir, keyring::Keyring};
+use lanternway_files::{create_dir, create_private_dir, keyring::Keyring, lock_dir};
 use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint, wire};
@@ -56,6 +56,12 @@ pub enum CacheError {
 /// Runs a cache until the future is dropped.
 pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
+    // Opening the archive clears away drafts, which would cancel a running cache's write.
+    create_dir(&config.data_dir).map_err(|error| FileError::new(&config.data_dir, error))?;
+    let _lock = lock_dir(
+        &config.data_dir,
+        "another server is using this folder; each needs its own data_dir",
+    )?;
     create_private_dir(&config.keys)?;
     for name in [KEY_FILE, lanternway_files::keyring::SEALING_KEY_FILE] {
         if let Some(damage) = set_aside_damaged_key(&config.keys.join(name))? {

@@ -335,6 +335,25 @@ async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each()
 }
 
 #[tokio::test]
+async fn a_second_cache_is_refused_the_folder_and_cancels_no_write() {
+    let (folder, test) = (TempDir::new().unwrap(), network(1, free_address(), &[]));
+    let start = || lanternway_cache::run(configure(&folder, &test, free_address()));
+    let mut first = Box::pin(start());
+    assert!(
+        tokio::time::timeout(Duration::ZERO, &mut first)
+            .await
+            .is_err()
+    );
+    let draft = lanternway_files::Draft::write(&folder.path().join("data/1.snapshot"), b"half");
+    let second = tokio::time::timeout(PATIENCE, start())
+        .await
+        .expect("both run");
+    let refusal = second.unwrap_err().to_string();
+    assert!(refusal.contains("another server is using"), "{refusal}");
+    assert!(!draft.unwrap().is_cancelled());
+}
+
+#[tokio::test]
 async fn a_port_in_use_is_named() {
     let taken = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (folder, address) = (TempDir::new().unwrap(), taken.local_addr().unwrap());

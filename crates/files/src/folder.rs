@@ -1,13 +1,13 @@
-//! Making folders. A synced file is still lost in a power cut if its folder's own name wasn't synced.
+//! Making and locking folders. A synced file is still lost in a power cut if its folder's own name wasn't synced.
 
 use std::{
-    fs::{DirBuilder, File},
+    fs::{DirBuilder, File, TryLockError},
     io,
     os::unix::fs::DirBuilderExt as _,
     path::Path,
 };
 
-use crate::config::FileError;
+use crate::{config::FileError, take_over};
 
 /// Durably makes a folder, and any above it that are missing.
 pub fn create_dir(dir: &Path) -> io::Result<()> {
@@ -17,6 +17,19 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
 /// As [`create_dir`], for a folder that only its owner can enter. Those above it may hold other users' folders too.
 pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
     create(dir, 0o700).map_err(|error| FileError::new(dir, error))
+}
+
+/// Locks a folder for as long as the returned file is open. The error is `if_taken` if another process keeps it.
+pub fn lock_dir(dir: &Path, if_taken: &str) -> Result<File, FileError> {
+    let lock = File::open(dir).map_err(|error| FileError::new(dir, error))?;
+    match take_over(
+        || lock.try_lock(),
+        |it| matches!(it, TryLockError::WouldBlock),
+    ) {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(FileError::new(dir, if_taken)),
+        Err(TryLockError::Error(error)) => Err(FileError::new(dir, error)),
+    }
 }
 
 fn create(dir: &Path, mode: u32) -> io::Result<()> {

@@ -28,6 +28,6 @@ mod takeover;
 pub use config::read_network;
 pub use draft::Draft;
 #[cfg(unix)]
-pub use folder::{create_dir, create_private_dir};
+pub use folder::{create_dir, create_private_dir, lock_dir};
 pub use lock::Lock;
 pub use takeover::take_over;

@@ -7,7 +7,7 @@ use curve25519_dalek::MontgomeryPoint;
 use lanternway_announce::Acknowledgement;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::create_private_dir;
-use lanternway_files::{Draft, checked, take_over};
+use lanternway_files::{Draft, checked, lock_dir};
 use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
 
 use crate::evidence;
@@ -23,10 +23,7 @@ pub(crate) struct Folder {
 impl Folder {
     pub fn open(dir: &Path) -> Result<Self, FileError> {
         create_private_dir(dir)?;
-        let lock = File::open(dir).map_err(|error| FileError::new(dir, error))?;
-        take_over(|| lock.try_lock(), |_| true).map_err(|_| {
-            FileError::new(dir, "another relay is using this folder; stop it first")
-        })?;
+        let lock = lock_dir(dir, "another relay is using this folder; stop it first")?;
         Draft::remove_all(dir);
         Ok(Self {
             dir: dir.into(),

@@ -2,14 +2,14 @@
 
 use std::{
     ffi::OsStr,
-    fs::{self, File, TryLockError},
+    fs::{self, File},
     io,
     os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
 };
 
 use lanternway_files::config::FileError;
-use lanternway_files::take_over;
+use lanternway_files::lock_dir;
 use lanternway_format::{Digest, PublicKey};
 use rustix::{fs::Access, io::Errno};
 
@@ -30,20 +30,11 @@ fn runtime_parent(list: &OsStr) -> PathBuf {
 
 /// Creates the folder if need be, and locks it for as long as the returned file is open.
 pub fn claim(folder: &Path) -> Result<File, FileError> {
-    let named = |error: io::Error| FileError::new(folder, error);
     lanternway_files::create_private_dir(folder)?;
-    let lock = File::open(folder).map_err(named)?;
-    match take_over(
-        || lock.try_lock(),
-        |error| matches!(error, TryLockError::WouldBlock),
-    ) {
-        Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => Err(FileError::new(
-            folder,
-            "another authority is using this folder; each needs its own keys, data_dir and runtime_dir",
-        )),
-        Err(TryLockError::Error(error)) => Err(named(error)),
-    }
+    lock_dir(
+        folder,
+        "another authority is using this folder; each needs its own keys, data_dir and runtime_dir",
+    )
 }
 
 /// Refuses a folder in which another user could have put an old journal.
