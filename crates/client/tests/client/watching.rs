@@ -34,6 +34,8 @@ enum Conduct {
     Dying,
     /// Gives a place in a line of this many seconds, whose turn never comes.
     Swamped(u64),
+    /// The same once it has the list, and then it keeps its word.
+    Lined(u64),
     Silent,
 }
 
@@ -90,6 +92,13 @@ impl Socket {
         match conduct {
             Silent => return,
             Swamped(seconds) => return self.line_up(request, Duration::from_secs(seconds)),
+            Lined(seconds) if Instant::now() >= servers.published => {
+                let wait = Duration::from_secs(seconds);
+                if let Some(Incoming::Join { question, .. }) = Incoming::parse(request) {
+                    self.answer_at(question, true, Instant::now() + wait);
+                }
+                return self.line_up(request, wait);
+            }
             _ => {}
         }
         let now = Instant::now();
@@ -150,7 +159,11 @@ impl Socket {
     }
 
     fn answer(&self, question: &[u8; QUESTION_BYTES], has_list: bool) {
-        let (servers, now) = (&self.servers, Instant::now());
+        self.answer_at(question, has_list, Instant::now());
+    }
+
+    fn answer_at(&self, question: &[u8; QUESTION_BYTES], has_list: bool, now: Instant) {
+        let servers = &self.servers;
         servers.asked.lock().unwrap().push(self.number);
         let (period, length, wait_ms) = (101, servers.delta.len() as u32, 0);
         let (kind, body) = match has_list {
@@ -330,4 +343,20 @@ async fn swamped_fallbacks_keep_no_client_from_its_guards() {
         delays.push(wait_beside([Honest; 4], fallbacks, 40).await.delay);
     }
     assert!(delays.iter().all(|it| *it < POLL + SECOND), "{delays:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_line_at_the_only_guard_with_the_list_is_waited_out() {
+    let guards = [Lined(10), Lulling, Lulling, Silent];
+    let wait = tokio::time::timeout(HOUR * 3, wait_beside(guards, Lulling, 4));
+    let delay = wait.await.expect("no poll kept its place").delay;
+    assert!(delay < 35 * SECOND, "{delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_line_at_a_guard_keeps_no_client_from_the_others() {
+    let delay = wait_at([Swamped(30), Lulling, Release04, Release04])
+        .await
+        .delay;
+    assert!(delay < 4 * POLL + SECOND, "{delay:?}");
 }

@@ -17,7 +17,7 @@ use lanternway_net::pull::Token;
 use lanternway_net::{Datagrams, Endpoint};
 
 use super::datagram::send_unless_full;
-use crate::{Guards, Job, Outcome, Policy, Report};
+use crate::{Guards, Job, Offence, Outcome, Policy, Report};
 
 /// More than any reply to a watch has.
 const REPLY_BYTES: usize = 32;
@@ -39,6 +39,8 @@ struct State {
     call: Option<Call>,
     callers: Vec<Endpoint>,
     was_denied: bool,
+    /// The servers whose line a poll has left before its turn, and whether a later poll has stayed.
+    left_lines: Vec<(Endpoint, bool)>,
 }
 
 struct Watch {
@@ -93,6 +95,14 @@ impl Watches {
         self.state().was_denied
     }
 
+    /// The servers whose lines this poll believes, though others deny the list. Each gets that once for a list,
+    /// and only when no witness is due, so a false line keeps the client from little.
+    pub(crate) fn lines_to_wait_out(&self, job: &Job<'_>) -> Vec<Endpoint> {
+        let state = self.state();
+        let due = (state.left_lines.iter()).filter(|it| !it.1 && job.witnesses.count == 0);
+        due.map(|it| it.0.clone()).collect()
+    }
+
     pub(super) fn begin(&self, job: &Job<'_>) {
         let (mut state, quest) = (self.state(), (job.base, job.wanted));
         if state.quest != quest {
@@ -131,10 +141,20 @@ impl Watches {
             callers,
             call,
             was_denied,
+            left_lines,
             ..
         } = &mut *self.state();
         open.retain(|it| polled.contains(&&it.guard) && !callers.contains(&it.guard));
         *call = None;
+        (left_lines.iter_mut()).for_each(|it| it.1 |= job.witnesses.count == 0);
+        let faults = || report.faults.iter();
+        for busy in faults().filter(|it| matches!(it.offence, Offence::Busy)) {
+            if faults().any(|it| it.cache == busy.cache && matches!(it.offence, Offence::Slow(_)))
+                && left_lines.iter().all(|it| it.0 != busy.cache)
+            {
+                left_lines.push((busy.cache.clone(), false));
+            }
+        }
         // Witnesses are first asked when the list is due.
         *was_denied = report.stale_answers() > 0 && (*was_denied || job.witnesses.count > 0);
     }

@@ -56,7 +56,7 @@ impl Questions {
             let slack = session.inflow.queue_time()
                 + session.patience() * 4 * u32::from(is_far)
                 + self.back_off(index, session);
-            let wait = question.wait(is_believed);
+            let wait = question.wait(is_believed || session.roster.waits_out(question.source));
             let start = question.promised.map_or(question.asked, |_| question.since);
             if session.is_past(start + wait + session.job.policy.silence_limit) {
                 self.abandon(index, session);
@@ -303,10 +303,10 @@ impl Questions {
     }
 
     /// The polls go on while witnesses are awaited. In an outage all clients swamp those few, and the list
-    /// may meanwhile have reached guards that are idle.
+    /// may meanwhile have reached guards that are idle. They also go on while a doubtful line is waited out.
     fn poll_if_due(&mut self, session: &mut Session) {
-        let awaits_witness = |it: &Question| it.is_awaited() && !session.roster[it.source].is_guard;
-        if self.open.iter().any(awaits_witness)
+        let may_be_long = |id| !session.roster[id].is_guard || session.roster.waits_out(id);
+        if (self.open.iter()).any(|it| it.is_awaited() && may_be_long(it.source))
             && let Some(interval) = session.job.caches.schedule().map(pace::poll_interval)
             && let Some(last) = session.roster.last_poll()
             && session.is_past(last + interval.max(2 * session.patience()))

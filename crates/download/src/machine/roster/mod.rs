@@ -63,6 +63,7 @@ pub(super) struct Roster<'a> {
     least_denials: usize,
     /// Whether the last poll heard that the list is late.
     pub was_denied: bool,
+    lines_to_wait_out: Vec<Endpoint>,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
@@ -75,9 +76,16 @@ impl<'a> Roster<'a> {
         }
         let mut unseen_guards = guards.active(job.caches, job.newest, &mut rng);
         unseen_guards.reverse();
-        // A guard that calls is asked first. The others are heard too, or liars could take all the turns.
+        // A guard that calls, or whose line was left, is asked first. The others are heard too, or
+        // liars could take all the turns.
         let caller = job.watches.and_then(Watches::caller);
-        unseen_guards.sort_by_key(|guard| Some(guard) == caller.as_ref());
+        let lines_to_wait_out = job
+            .watches
+            .map_or(Vec::new(), |it| it.lines_to_wait_out(job));
+        unseen_guards.sort_by_key(|guard| {
+            Some(guard) == caller.as_ref() || lines_to_wait_out.contains(guard)
+        });
+        let is_led = caller.is_some() || !lines_to_wait_out.is_empty();
         Self {
             guards,
             rng,
@@ -90,7 +98,8 @@ impl<'a> Roster<'a> {
                 .base
                 .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
             witnesses: job.witnesses,
-            least_denials: caller.map_or(1, |_| POLLED_GUARDS),
+            least_denials: if is_led { POLLED_GUARDS } else { 1 },
+            lines_to_wait_out,
             is_crowded: job.time_to_top.is_some(),
             was_denied: job.watches.is_some_and(Watches::was_denied),
             last_was_hint_or_retry: false,
@@ -158,6 +167,11 @@ impl<'a> Roster<'a> {
                 let guard = self.unseen_guards.pop()?;
                 Some(self.add_known(&guard, true))
             })
+    }
+
+    /// Whether an earlier poll left this source's line before its turn, and this one is to stay.
+    pub fn waits_out(&self, id: SourceId) -> bool {
+        self.lines_to_wait_out.contains(&self[id].server.endpoint)
     }
 
     /// When a guard was last asked.
