@@ -1,5 +1,7 @@
-use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::net::{SocketAddr, TcpStream};
+use std::os::linux::net::SocketAddrExt as _;
+use std::os::unix::net::{SocketAddr as UnixAddress, UnixDatagram};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,11 +51,21 @@ pub fn server_key() -> SealingKey {
     SealingKey::from_secret([7; 32])
 }
 
+/// An address that stays this process's own, though nothing is bound to it.
+///
+/// The kernel hands out no port this low, and other runs of tests see the claim: a socket that is named after it.
 pub fn free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
+    static CLAIMS: Mutex<Vec<UnixDatagram>> = Mutex::new(Vec::new());
+    let claim = |port: u16| {
+        let name = UnixAddress::from_abstract_name(format!("lanternway-test-port-{port}"));
+        let claim = UnixDatagram::bind_addr(&name.unwrap()).ok()?;
+        let address = SocketAddr::from(([127, 0, 0, 1], port));
+        // Binding would also tell, but a child that is forked meanwhile would hold the port for a moment.
+        TcpStream::connect(address).err()?;
+        CLAIMS.lock().unwrap().push(claim);
+        Some(address)
+    };
+    (2000..7000).find_map(claim).expect("a free port")
 }
 
 /// A server that echoes what is posted to it, as an authority stands in for these tests.
