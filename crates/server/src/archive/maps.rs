@@ -3,6 +3,7 @@
 //! The signed header decides, so every server answers alike. A network that proves no keys builds nothing here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lanternway_codec::encode_map;
 use lanternway_format::parts::Map;
@@ -10,6 +11,9 @@ use lanternway_format::{Document, Period, STALE_PERIODS, UnverifiedLean};
 
 use super::shared::{DOCUMENTS_IN_MEMORY, Shared};
 use super::{Archive, Form, Item};
+
+/// No list is usable that is more periods behind the newest.
+const MAX_AGE: usize = DOCUMENTS_IN_MEMORY + STALE_PERIODS as usize;
 
 /// The periods whose maps are served, each with its map while that is in memory.
 #[derive(Default)]
@@ -24,7 +28,7 @@ impl Maps {
         self.0.retain(|period, map| {
             let age = document.period().0.saturating_sub(period.0) as usize;
             map.take_if(|_| age >= DOCUMENTS_IN_MEMORY);
-            age <= DOCUMENTS_IN_MEMORY + STALE_PERIODS as usize
+            age <= MAX_AGE
         });
     }
 
@@ -46,6 +50,18 @@ impl Form {
 }
 
 impl Archive {
+    /// A start keeps only the newest documents in memory, though downloads of older maps may be under way.
+    pub(super) fn note_older_maps(&self) {
+        let newest = self.newest().map_or(0, |it| it.period().0);
+        let is_usable = |it: &Period| it.0 + MAX_AGE as u64 >= newest && !self.is_in_memory(*it);
+        for period in self.periods().into_iter().filter(is_usable) {
+            let stored = self.shared.disk.read(period);
+            if let Ok(Ok(document)) = stored.map(|it| self.trust().verify(it)) {
+                self.shared.index().maps.add(&document);
+            }
+        }
+    }
+
     pub(crate) fn has_map(&self, period: Period) -> bool {
         self.shared.index().maps.has(period)
     }
@@ -64,7 +80,11 @@ impl Archive {
 
 impl Shared {
     /// The delta of `target`'s map from that of `base`, or without one its snapshot.
-    pub(super) fn build_map(&self, base: Option<Period>, target: Period) -> Option<Vec<u8>> {
+    pub(super) fn build_map(
+        self: &Arc<Self>,
+        base: Option<Period>,
+        target: Period,
+    ) -> Option<Vec<u8>> {
         let map = self.map(target)?;
         let Some(base) = base else {
             return Some(encode_map(None, &map));
@@ -73,11 +93,11 @@ impl Shared {
         Some(encode_map(Some((&Map::of(&list), digest)), &map))
     }
 
-    fn map(&self, period: Period) -> Option<UnverifiedLean> {
+    fn map(self: &Arc<Self>, period: Period) -> Option<UnverifiedLean> {
         if let Some(map) = self.index().maps.0.get(&period)? {
             return Some(map.clone());
         }
-        let map = self.read(period).ok()??.to_lean().to_map();
+        let map = self.read(period)?.to_lean().to_map();
         match map {
             Some(_) => self.index().maps.0.insert(period, map.clone()),
             // Its `parts` line is false, so clients that ask again get the list.

@@ -11,12 +11,13 @@ mod hints;
 mod maps;
 mod padded;
 mod past;
+mod reading;
 mod replies;
 mod shared;
 mod split;
 mod storing;
 mod text;
-mod writer;
+mod waiter;
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
@@ -38,7 +39,7 @@ pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
 pub(crate) use storing::log_failure;
 pub(crate) use text::Text;
-use writer::Writer;
+use waiter::Waiter;
 
 /// How many documents are kept: a week, at hourly periods.
 pub const HISTORY_DOCUMENTS: usize = 168;
@@ -70,8 +71,9 @@ pub enum ArchiveError {
 impl Archive {
     /// Opens or creates the archive in `folder`. A damaged or unreadable document is logged and left out.
     pub fn open(folder: &Path, network: &Network, clock: Clock) -> Result<Self, ArchiveError> {
-        let writer = Writer::spawn().map_err(|error| FileError::new(folder, error))?;
-        let (archive, worker) = Self::open_with(folder, network, clock, writer)?;
+        let spawn = |name| Waiter::spawn(name).map_err(|error| FileError::new(folder, error));
+        let waiters = [spawn("archive-reader")?, spawn("archive-writer")?];
+        let (archive, worker) = Self::open_with(folder, network, clock, waiters)?;
         std::thread::Builder::new()
             .name("archive".into())
             .spawn(move || worker.work_until_dropped())
@@ -85,18 +87,19 @@ impl Archive {
         network: &Network,
         clock: Clock,
     ) -> Result<(Self, Worker), ArchiveError> {
-        Self::open_with(folder, network, clock, Writer::default())
+        Self::open_with(folder, network, clock, Default::default())
     }
 
     fn open_with(
         folder: &Path,
         network: &Network,
         clock: Clock,
-        writer: Writer,
+        [reader, writer]: [Waiter; 2],
     ) -> Result<(Self, Worker), ArchiveError> {
         let (disk, index) = Disk::open(folder, network)?;
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
+            reader,
             writer,
             spent_files: Arc::default(),
             clock,
@@ -122,6 +125,7 @@ impl Archive {
                 break;
             }
         }
+        archive.note_older_maps();
         shared
             .newest
             .send_replace(archive.newest().map(|newest| newest.period()));
@@ -140,14 +144,12 @@ impl Archive {
 
     /// The document of this period, if it is held. Blocks while an older one is read.
     pub fn load(&self, period: Period) -> Result<Option<Document>, ArchiveError> {
-        let Some(document) = self.shared.read(period)? else {
-            return Ok(None);
-        };
-        let verified = self.shared.trust.verify(document);
-        verified.map(Some).map_err(|error| {
-            self.shared
-                .forget(period, self.shared.disk.damaged(period, error))
-        })
+        self.shared.load(period)
+    }
+
+    /// The same for the archive's own thread, which goes on without a document that the disk doesn't give.
+    pub(crate) fn load_unless_stalled(&self, period: Period) -> Option<Document> {
+        (self.shared).unless_stalled(period, move |shared| shared.load(period))
     }
 
     /// Whether its latest write failed. It then serves only the documents that are still in memory, beside older ones.
@@ -216,7 +218,9 @@ impl Archive {
             .in_use(current)
             .filter(|in_use| held < *in_use)
             .or_else(after)?;
-        let form = index.base(held).map_or(Form::Snapshot, Form::DeltaFrom);
+        let form =
+            self.shared
+                .delta_or(&index, target, held, Form::DeltaFrom(held), Form::Snapshot);
         Some(Item { target, form })
     }
 
@@ -227,9 +231,10 @@ impl Archive {
             .recent
             .last_key_value()
             .filter(|(newest, _)| held < **newest)?;
+        let [delta, whole] = [Some(held), None].map(Form::WholeFrom);
         Some(Item {
             target: newest,
-            form: Form::WholeFrom(index.base(held)),
+            form: self.shared.delta_or(&index, newest, held, delta, whole),
         })
     }
 
@@ -249,7 +254,8 @@ impl Archive {
     /// The annex of a document that is in memory, for one who holds that of `held`.
     pub(crate) fn annex(&self, target: Period, held: Period) -> Option<Item> {
         let index = self.shared.index();
-        let form = Form::AnnexFrom(index.base(held));
+        let [delta, whole] = [Some(held), None].map(Form::AnnexFrom);
+        let form = self.shared.delta_or(&index, target, held, delta, whole);
         index
             .recent
             .contains_key(&target)
@@ -355,7 +361,7 @@ impl Archive {
 
     /// Builds the text of a document that isn't in memory, and doesn't keep it. Blocks.
     pub(crate) fn old_text(&self, item: Item) -> Option<Arc<Finished>> {
-        let document = self.load(item.target).ok()??;
+        let document = self.load_unless_stalled(item.target)?;
         Some(self.shared.text(item, &document))
     }
 

@@ -157,6 +157,10 @@ impl Replies {
         Some(finished)
     }
 
+    pub(super) fn is_built(&self, item: Item) -> bool {
+        (self.slots.get(&item)).is_some_and(|slot| slot.borrow().is_some())
+    }
+
     /// Has `item` built when nothing is requested, unless it is known already.
     pub(super) fn expect(&mut self, item: Item) {
         self.slots.entry(item).or_insert_with(|| {

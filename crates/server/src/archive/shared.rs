@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use lanternway_codec::{encode_annex, encode_from, encode_with_lean};
-use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
+use lanternway_format::{Document, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
 
@@ -16,8 +16,8 @@ use super::maps::Maps;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
 use super::text::SpentFiles;
-use super::writer::{STALL, Writer};
-use super::{ArchiveError, Hints, Text};
+use super::waiter::{STALL, Waiter};
+use super::{Hints, Text};
 
 /// The one in use and the next.
 pub(super) const DOCUMENTS_IN_MEMORY: usize = 2;
@@ -26,7 +26,9 @@ pub(super) type Job = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Shared {
     pub(super) disk: Arc<Disk>,
-    pub(super) writer: Writer,
+    /// Apart from the writer, since a disk whose writes hang mostly still reads.
+    pub(super) reader: Waiter,
+    pub(super) writer: Waiter,
     pub(super) spent_files: Arc<SpentFiles>,
     pub(super) clock: Clock,
     pub(super) trust: Trust,
@@ -90,7 +92,7 @@ impl Shared {
 
     /// Takes all waiting jobs and one build in turn, so that neither can starve the other. A job whose
     /// caller has gone costs nothing, so strangers who hang up can't put builds before the follower's.
-    fn work_until_idle(&self, first: Option<Job>, queue: &Receiver<Option<Job>>) {
+    fn work_until_idle(self: &Arc<Self>, first: Option<Job>, queue: &Receiver<Option<Job>>) {
         let mut jobs = Vec::from_iter(first);
         loop {
             jobs.into_iter().for_each(|job| job());
@@ -133,8 +135,8 @@ impl Shared {
         });
     }
 
-    pub(super) fn build(&self, item: Item) {
-        let read = |period| self.read(period).ok().flatten();
+    pub(super) fn build(self: &Arc<Self>, item: Item) {
+        let read = |period| self.read(period);
         let whole = |base: Option<Period>| match base {
             Some(base) => read(base).map(Some),
             None => Some(None),
@@ -160,7 +162,11 @@ impl Shared {
         self.finish(item, finished());
     }
 
-    fn build_list(&self, base: Option<Period>, target: &UnverifiedDocument) -> Option<Vec<u8>> {
+    fn build_list(
+        self: &Arc<Self>,
+        base: Option<Period>,
+        target: &UnverifiedDocument,
+    ) -> Option<Vec<u8>> {
         let (lean, _) = self.read_lean(target.period())?;
         let base = match base {
             Some(base) => Some(self.read_lean(base)?),
@@ -196,80 +202,6 @@ impl Shared {
             let _sent_by_copying_if_this_fails = finished.keep_copy();
         }
     }
-
-    /// What a client holds of a document, and its digest. Only the first call for a period is slow.
-    pub(super) fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
-        if let Some(known) = self.past().get(period) {
-            return Some(known);
-        }
-        let in_memory = self.index().in_memory(period);
-        let (body, digest) = match in_memory {
-            Some(whole) => (whole.lean_body(), whole.digest()),
-            None => {
-                let lean = self.read_stored(period, Disk::read_lean).ok()??;
-                (lean.unverified_body().clone(), lean.digest())
-            }
-        };
-        self.past().add(body.clone(), digest);
-        Some((body, digest))
-    }
-
-    pub(super) fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
-        if let Some(document) = self.index().in_memory(period) {
-            return Ok(Some(document));
-        }
-        let document = self.read_stored(period, Disk::read)?;
-        self.index().last_old.clone_from(&document);
-        Ok(document)
-    }
-
-    /// Comes when a period leaves the archive, and before it is stored again, since it may then have another document.
-    pub(super) fn forget_past(&self, period: Period) {
-        self.past().forget(period);
-    }
-
-    fn past(&self) -> MutexGuard<'_, Past> {
-        self.past.lock().expect("no panic under the lock")
-    }
-
-    fn read_stored<D>(
-        &self,
-        period: Period,
-        read: fn(&Disk, Period) -> Result<D, ArchiveError>,
-    ) -> Result<Option<D>, ArchiveError> {
-        let is_held = self.index().parents.contains_key(&period);
-        let document = is_held.then(|| read(&self.disk, period)).transpose();
-        document.map_err(|error| self.forget(period, error))
-    }
-
-    /// Finds files that were deleted under it, before a client does.
-    pub(super) fn forget_missing(&self) {
-        let index = self.index();
-        let periods = index.parents.keys().copied();
-        let on_disk = Vec::from_iter(periods.filter(|it| !index.recent.contains_key(it)));
-        drop(index);
-        for period in on_disk {
-            if let Err(error) = self.disk.check_exists(period) {
-                self.forget(period, error);
-            }
-        }
-    }
-
-    /// Stops offering a document that can't be read, so that it can be fetched again.
-    pub(super) fn forget(&self, period: Period, error: ArchiveError) -> ArchiveError {
-        tracing::warn!("{error}");
-        if matches!(error, ArchiveError::Damaged { .. }) {
-            self.disk.set_aside(period);
-        }
-        let mut index = self.index();
-        index.parents.remove(&period);
-        match error {
-            ArchiveError::File(_) => index.unreadable = index.unreadable.max(Some(period)),
-            ArchiveError::Damaged { .. } => index.damaged = index.damaged.max(Some(period)),
-            _ => {}
-        }
-        error
-    }
 }
 
 impl Index {
@@ -293,7 +225,7 @@ impl Index {
         }
     }
 
-    fn in_memory(&self, period: Period) -> Option<UnverifiedDocument> {
+    pub(super) fn in_memory(&self, period: Period) -> Option<UnverifiedDocument> {
         let is_it = |old: &&UnverifiedDocument| self.base(old.period()) == Some(period);
         let recent = self.recent.get(&period).map(|document| &**document);
         recent.or(self.last_old.as_ref().filter(is_it)).cloned()

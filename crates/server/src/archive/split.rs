@@ -3,7 +3,7 @@
 use lanternway_files::config;
 use lanternway_format::Document;
 
-use super::writer::STALL;
+use super::waiter::STALL;
 use super::{Archive, Form, Item};
 
 /// The text of the last such document. A chain is mended backwards, so that is where the two parted.
@@ -12,7 +12,8 @@ const FILE: &str = "split";
 impl Archive {
     /// Whether it has replaced a twin, and still has that one's text.
     pub fn has_seen_split(&self) -> bool {
-        self.shared.disk.folder.join(FILE).exists()
+        // The thread that serves asks this, and must not wait for the disk.
+        !self.has_stalled() && self.shared.disk.folder.join(FILE).exists()
     }
 
     /// Stops serving the document of the period of `child`'s parent, if it is not that parent. No client
@@ -21,7 +22,7 @@ impl Archive {
         let Some(parent) = child.body().parent else {
             return;
         };
-        let held = self.shared.read(parent.period).ok().flatten();
+        let held = self.shared.read(parent.period);
         let Some(twin) = held.filter(|it| it.digest() != parent.digest) else {
             return;
         };

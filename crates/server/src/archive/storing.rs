@@ -10,7 +10,7 @@ use std::time::Duration;
 use lanternway_format::{Document, Period};
 
 use super::shared::DOCUMENTS_IN_MEMORY;
-use super::writer::STALL;
+use super::waiter::STALL;
 use super::{Archive, ArchiveError, HISTORY_DOCUMENTS, parent_period};
 
 /// How long the write of a document that is served already may hold up the building of replies.
@@ -53,9 +53,9 @@ impl Archive {
         written.map(|()| true)
     }
 
-    /// Whether a follower's write has been under way for over five seconds.
+    /// Whether a read, or a follower's write, has been under way for over five seconds.
     pub fn has_stalled(&self) -> bool {
-        self.shared.writer.behind() >= Some(STALL)
+        self.shared.reader.has_stalled() || self.shared.writer.has_stalled()
     }
 
     /// Adds a document that another server has, and returns whether it is new and served. Blocks, but not for long.

@@ -97,7 +97,10 @@ impl Follower {
     async fn fill(&self, depth: usize) -> Filled {
         let mut order = self.sources().search(&mut rand::rng());
         while let Some(child) = self.archive.orphan(depth) {
-            let Ok(Some(child)) = self.archive.work(move |archive| archive.load(child)).await
+            let Some(child) = self
+                .archive
+                .work(move |it| it.load_unless_stalled(child))
+                .await
             else {
                 return Filled::Failed;
             };

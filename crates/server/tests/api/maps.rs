@@ -12,8 +12,8 @@ use lanternway_format::{Body, Document, Form, Period, Role, Trust, UnverifiedLea
 use lanternway_net::http::post;
 use lanternway_net::pull::Pull;
 use lanternway_net::seal::{Ask, Extent, Outline, Question};
-use lanternway_net::{Tcp, wire};
-use lanternway_server::Limits;
+use lanternway_net::{Clock, Tcp, wire};
+use lanternway_server::{Archive, Limits, Server, text_reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -245,4 +245,24 @@ fn release_0_4_reads_a_maps_pull_as_one_for_a_period_that_it_lacks() {
     let datagram = [pull.to_bytes(), vec![0; 9]].concat();
     let as_before: Pull = lanternway_format::binary::peek(&datagram).unwrap();
     assert_eq!((as_before.period, Pull::parse(&datagram)), (0, Some(pull)));
+}
+
+#[tokio::test]
+async fn a_restarted_server_has_the_map_of_each_list_that_it_serves() {
+    let world = World::new(NOW, testing::prove_keys);
+    let archive = Archive::open(
+        world.host.folder.path(),
+        &world.test.network,
+        Clock::system(),
+    );
+    let server = Server::bind(free_address(), archive.unwrap(), Limits::default()).unwrap();
+    let address = server.local_addr();
+    server.gate().open();
+    tokio::spawn(server.serve(async |_| text_reply(StatusCode::NOT_FOUND, "no such path")));
+    for period in NOW - 3..=NOW {
+        for path in ["snapshot", "map/snapshot"] {
+            let reply = fetch(address, &format!("/v1/{path}/{period}")).await;
+            assert_eq!(reply.status(), StatusCode::OK, "{path} of {period}");
+        }
+    }
 }

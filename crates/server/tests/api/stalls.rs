@@ -80,7 +80,6 @@ async fn an_authority_serves_no_document_while_its_write_lasts() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a read holds up what is in memory")]
 async fn a_read_that_stalls_holds_up_no_other_reply() {
     let test = network_at(4, |_| {});
     let host = Host::open(&test, &chain(&test, 1..=4, relays(3)), Limits::default());
@@ -94,4 +93,30 @@ async fn a_read_that_stalls_holds_up_no_other_reply() {
     eventually("the read begins", async || !file_of(&host, 1).exists()).await;
     let newest = timeout(Duration::from_secs(7), fetch(host.address, "/v1/document"));
     newest.await.expect("a read holds up what is in memory");
+}
+
+#[tokio::test]
+async fn a_cache_whose_read_stalls_follows_names_the_disk_and_sends_snapshots_for_deltas() {
+    let address = free_address();
+    let test = network_at(6, |file| authorities_at(address, file));
+    let documents = chain(&test, 1..=6, relays(3));
+    let source = Host::closed(address, &test, &documents, Limits::default());
+    source.gate.open();
+    let cache = Host::open(&test, &documents[..5], Limits::default());
+    fs::remove_file(file_of(&cache, 1)).unwrap();
+    let stall = Stall::at(&cache, 1);
+    let old = fetch(cache.address, "/v1/document/1").await;
+    assert_eq!(old.status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert!(cache.archive.has_stalled());
+
+    let _follower = follow(&test, &cache);
+    let has_it = async || cache.archive.newest().as_ref() == documents.last();
+    eventually("the cache follows", has_it).await;
+    let update = async |held| fetch(cache.address, &format!("/v1/update/{held}")).await;
+    assert_rebuilds(&update(5).await, Some(&documents[4]), &documents[5]);
+    assert_rebuilds(&update(2).await, None, &documents[5]);
+
+    drop(stall);
+    eventually("the disk is back", async || !cache.archive.has_stalled()).await;
+    assert_rebuilds(&update(2).await, Some(&documents[1]), &documents[5]);
 }

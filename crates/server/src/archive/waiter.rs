@@ -1,4 +1,4 @@
-//! The thread that waits for the disk's writes, so that the archive's own thread can give up on one.
+//! A thread that waits for the disk, so that the archive's own thread can give up.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use super::shared::Job;
 
-/// A disk that takes this long over one write has stalled.
+/// A disk that takes this long over one read or write has stalled.
 pub(super) const STALL: Duration = Duration::from_secs(5);
 
-/// Does writes in the order given. The default has no thread, and does each at once.
+/// Does jobs in the order given. The default has no thread, and does each at once.
 #[derive(Default)]
-pub(super) struct Writer {
+pub(super) struct Waiter {
     jobs: Option<Sender<Job>>,
     unfinished: Arc<Unfinished>,
 }
@@ -22,11 +22,11 @@ pub(super) struct Writer {
 #[derive(Default)]
 struct Unfinished(Mutex<VecDeque<Instant>>);
 
-impl Writer {
-    pub(super) fn spawn() -> io::Result<Self> {
+impl Waiter {
+    pub(super) fn spawn(name: &str) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel::<Job>();
         std::thread::Builder::new()
-            .name("archive-writer".into())
+            .name(name.into())
             .spawn(move || queue.into_iter().for_each(|job| job()))?;
         Ok(Self {
             jobs: Some(jobs),
@@ -34,28 +34,32 @@ impl Writer {
         })
     }
 
-    /// `None` once the disk is further behind than `patience`. The write is then still to come.
+    /// `None` once the disk is further behind than `patience`. The work is then still to come.
     pub(super) fn run<T: Send + 'static>(
         &self,
         patience: Duration,
-        write: impl FnOnce() -> T + Send + 'static,
+        work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let Some(jobs) = &self.jobs else {
-            return Some(write());
+            return Some(work());
         };
         let (unfinished, (sender, result)) = (self.unfinished.clone(), mpsc::channel());
         unfinished.times().push_back(Instant::now());
         let job = move || {
-            let outcome = write();
+            let outcome = work();
             unfinished.times().pop_front();
             let _given_up_meanwhile = sender.send(outcome);
         };
-        jobs.send(Box::new(job)).expect("the writer doesn't panic");
+        jobs.send(Box::new(job)).expect("its thread doesn't panic");
         let left = patience.saturating_sub(self.behind().unwrap_or_default());
         result.recv_timeout(left).ok()
     }
 
-    /// The age of the oldest write that hasn't ended.
+    pub(super) fn has_stalled(&self) -> bool {
+        self.behind() >= Some(STALL)
+    }
+
+    /// The age of the oldest job that hasn't ended.
     pub(super) fn behind(&self) -> Option<Duration> {
         self.unfinished.times().front().map(Instant::elapsed)
     }
