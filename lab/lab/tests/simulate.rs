@@ -469,21 +469,36 @@ fn one_lost_fragment_costs_a_distant_client_one_round_trip() {
     );
 }
 
-/// The caches have about five sixths of the processor time that these clients need.
+/// How many of 45,000 clients give up, if each cache has this share of a core.
+fn give_up_in_a_lasting_overload(cpu: f64) -> f64 {
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"))
+        .args([
+            "simulate",
+            "--json",
+            "--seed",
+            "1",
+            "--set",
+            &format!("caches.cpu={cpu}"),
+        ])
+        .arg("../../scenarios/herd/lasting-overload.toml")
+        .output()
+        .unwrap();
+    warm(
+        &serde_json::from_slice(&output.stdout).unwrap(),
+        0,
+        "unfinished",
+    )
+}
+
 #[test]
-#[should_panic(expected = "service collapsed")]
 fn caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd() {
-    let scenario = "../../scenarios/herd/lasting-overload.toml";
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"));
-    command.args([
-        "simulate",
-        "--json",
-        "--seed",
-        "1",
-        "--set",
-        "caches.cpu=0.06",
-    ]);
-    let report = serde_json::from_slice(&command.arg(scenario).output().unwrap().stdout);
-    let gave_up = warm(&report.unwrap(), 0, "unfinished");
+    let gave_up = give_up_in_a_lasting_overload(0.06);
     assert!(gave_up < 22_500.0, "service collapsed: {gave_up} gave up");
+}
+
+#[test]
+#[should_panic(expected = "too many gave up")]
+fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
+    let gave_up = give_up_in_a_lasting_overload(0.1);
+    assert!(gave_up < 4_500.0, "too many gave up: {gave_up}");
 }

@@ -381,6 +381,11 @@ impl Archive {
         result.await.expect("the worker doesn't panic")
     }
 
+    /// Passes on a panic of its thread, without which a server would stay up and build no reply.
+    pub(crate) fn assert_working(&self) {
+        self.send(None);
+    }
+
     fn send(&self, job: Option<Job>) {
         self.jobs.send(job).expect("the worker doesn't panic");
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -52,7 +52,12 @@ impl Waiter {
         };
         jobs.send(Box::new(job)).expect("its thread doesn't panic");
         let left = patience.saturating_sub(self.behind().unwrap_or_default());
-        result.recv_timeout(left).ok()
+        match result.recv_timeout(left) {
+            Err(RecvTimeoutError::Disconnected) => {
+                panic!("the thread that waits for the disk has panicked")
+            }
+            outcome => outcome.ok(),
+        }
     }
 
     pub(super) fn has_stalled(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -33,7 +33,7 @@ pub trait Carrier: Send + Sync {
 
 /// What a server has bound, before any runtime knows of it.
 pub(super) enum Bound {
-    Kernel(socket2::Socket, DatagramSockets),
+    Kernel([socket2::Socket; 2], DatagramSockets),
     Carried(Arc<dyn Carrier>),
 }
 
@@ -49,15 +49,20 @@ pub(super) enum Accepted {
 }
 
 impl Bound {
-    pub(super) fn start(self) -> (Listener, DatagramPort) {
+    /// The clients' listener, the [other servers'](super::doors) if there is one, and the port.
+    pub(super) fn start(self) -> (Listener, Option<Listener>, DatagramPort) {
         match self {
-            Self::Kernel(listener, datagrams) => {
-                let listener =
-                    TcpStream::from_std(listener.into()).expect("the runtime takes a socket");
-                (Listener::Kernel(listener), DatagramPort::Kernel(datagrams))
+            Self::Kernel(listeners, datagrams) => {
+                let [clients, servers] = listeners.map(|it| {
+                    Listener::Kernel(
+                        TcpStream::from_std(it.into()).expect("the runtime takes a socket"),
+                    )
+                });
+                (clients, Some(servers), DatagramPort::Kernel(datagrams))
             }
             Self::Carried(carrier) => (
                 Listener::Carried(carrier.clone()),
+                None,
                 DatagramPort::Carried(carrier),
             ),
         }
@@ -65,6 +70,15 @@ impl Bound {
 }
 
 impl Listener {
+    /// Says whose connections wait apart from clients'.
+    pub(super) fn reserve_for(&self, servers: &[IpAddr]) {
+        if let Self::Kernel(listener) = self
+            && let Err(error) = super::doors::reserve(&SockRef::from(listener), servers)
+        {
+            tracing::debug!("the kernel won't keep servers' connections apart: {error}");
+        }
+    }
+
     pub(super) async fn accept(&self) -> io::Result<(Accepted, SocketAddr)> {
         match self {
             Self::Kernel(listener) => {

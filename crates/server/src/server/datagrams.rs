@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
@@ -93,7 +94,10 @@ pub(super) async fn serve(
         advance(&mut flights);
         advance(&mut transfers);
         advance(&mut watches);
+        let is_behind = &downloads.are_datagrams_behind;
+        is_behind.store(!batch.was_last() || uplink.has_turn(), Relaxed);
         tokio::task::yield_now().await;
+        is_behind.store(false, Relaxed);
         if is_slice {
             uplink.end_slice(began.elapsed());
         } else {

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
@@ -48,6 +49,8 @@ pub(super) struct Downloads {
     pub(super) roll: Roll,
     /// For choices that change what clients do, so that a simulation can seed them.
     pub(super) rng: Mutex<StdRng>,
+    /// Whether datagrams lie unread, or replies wait only for the processor.
+    pub(super) are_datagrams_behind: AtomicBool,
     old_texts: OldTexts,
 }
 
@@ -76,6 +79,7 @@ impl Downloads {
             metrics: Arc::new(Metrics::new()),
             roll: Roll::default(),
             rng: StdRng::from_rng(&mut rand::rng()).into(),
+            are_datagrams_behind: false.into(),
             old_texts: OldTexts::new(),
         }
     }
@@ -351,7 +355,8 @@ impl Downloads {
         } else {
             bytes.len()
         };
-        let (party, class) = precedence::of_body(item, sent_bytes, request.head, request.party);
+        let (party, class) =
+            precedence::of_body(item, sent_bytes, request.head, request.party, &self.roll);
         let admitted = match party {
             // Its share bounds it, and no crowd of listed caches may take its place.
             Party::Fallback(..) => Ok(self.uplink.join(party, class)),

@@ -4,6 +4,7 @@ mod body;
 mod carrier;
 mod conditions;
 mod datagrams;
+mod doors;
 mod downloads;
 mod old_texts;
 mod origins;
@@ -168,14 +169,18 @@ impl Server {
 
         let uplink = Uplink::new(limits.capacity_kb_s);
         let (listener, datagrams) = port::bind(address)?;
-        // Accepted sockets inherit these three. The last cuts a peer that takes none of a reply.
-        listener.set_tcp_nodelay(true)?;
-        listener.set_tcp_notsent_lowat(u32::try_from(uplink.chunk_bytes()).unwrap_or(u32::MAX))?;
-        listener.set_tcp_user_timeout(Some(limits.patience))?;
-        listener.listen(BACKLOG)?;
+        let listeners = doors::pair(listener, address)?;
+        for listener in &listeners {
+            // Accepted sockets inherit these three. The last cuts a peer that takes none of a reply.
+            listener.set_tcp_nodelay(true)?;
+            listener
+                .set_tcp_notsent_lowat(u32::try_from(uplink.chunk_bytes()).unwrap_or(u32::MAX))?;
+            listener.set_tcp_user_timeout(Some(limits.patience))?;
+            listener.listen(BACKLOG)?;
+        }
         Ok(Self {
-            address: listener.local_addr()?.as_socket().unwrap_or(address),
-            bound: Bound::Kernel(listener, datagrams),
+            address: listeners[0].local_addr()?.as_socket().unwrap_or(address),
+            bound: Bound::Kernel(listeners, datagrams),
             key: SealingKey::generate(),
             introduce: Box::new(|| None),
             downloads: Downloads::new(archive, uplink),
@@ -268,12 +273,14 @@ impl Server {
             limits: self.limits,
             http,
         });
-        let (listener, port) = self.bound.start();
+        let (clients, servers, port) = self.bound.start();
+        clients.reserve_for(&[]);
+        let Downloads { roll, archive, .. } = &service.downloads;
         let port = Arc::new(port);
         tokio::select! {
             biased;
-            never = only_when_woken(service.downloads.roll.keep(&service.downloads.archive)) => never,
-            never = only_when_woken(service.accept(&listener)) => never,
+            never = only_when_woken(roll.keep(archive, |it| clients.reserve_for(it))) => never,
+            never = only_when_woken(service.accept(&clients, servers.as_ref())) => never,
             never = datagrams::serve(&port, &service.downloads, &service.key) => never,
         }
     }
@@ -284,7 +291,11 @@ where
     R: Fn(Request<Bytes>) -> F + Send + Sync + 'static,
     F: Future<Output = Response<Bytes>> + Send + 'static,
 {
-    async fn accept(self: &Arc<Self>, listener: &Listener) -> Infallible {
+    async fn accept(
+        self: &Arc<Self>,
+        clients: &Listener,
+        servers: Option<&Listener>,
+    ) -> Infallible {
         let metrics = &self.downloads.metrics;
         let room = Room {
             max_connections: self.limits.max_connections,
@@ -304,9 +315,28 @@ where
         let report = |report: Report| {
             metrics.timed_out.inc_by(report.timed_out as u64);
             metrics.evicted.inc_by(report.evicted as u64);
+            self.downloads.archive.assert_working();
             self.update_gauges(report.open);
         };
-        accept::run(room, || listener.accept(), serve, report).await
+        let next_client = &|| async {
+            // A client whose datagram lies unread opens a stream. If those were accepted by the dozen, yet
+            // more would lie unread. See `journal/connections-starved-the-line.md`.
+            if self.downloads.are_datagrams_behind.load(Ordering::Relaxed) {
+                tokio::task::yield_now().await;
+            }
+            clients.accept().await
+        };
+        let accept = || async {
+            match servers {
+                // Neither goes first, so that a listed cache's flood keeps no client out.
+                Some(servers) => tokio::select! {
+                    accepted = servers.accept() => accepted,
+                    accepted = next_client() => accepted,
+                },
+                None => next_client().await,
+            }
+        };
+        accept::run(room, accept, serve, report).await
     }
 
     async fn converse(

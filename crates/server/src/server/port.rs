@@ -43,20 +43,21 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)>
         .unwrap_or_else(|| Err(io::ErrorKind::AddrInUse.into()))
 }
 
+pub(super) fn open(address: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
+    if address.is_ipv6() {
+        // `[::]` then means IPv4 too, whatever the system's default.
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
 fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
-    let open = |kind: Type| {
-        let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
-        if address.is_ipv6() {
-            // `[::]` then means IPv4 too, whatever the system's default.
-            socket.set_only_v6(false)?;
-        }
-        io::Result::Ok(socket)
-    };
-    let stream = open(Type::STREAM)?;
+    let stream = open(address, Type::STREAM)?;
     stream.set_reuse_address(true)?;
     stream.bind(&address.into())?;
     let bind_datagrams = |index| {
-        let socket = open(Type::DGRAM)?;
+        let socket = open(address, Type::DGRAM)?;
         // The first is shared only once it is bound, so that it fails if another server has the port.
         socket.set_reuse_port(index > 0)?;
         socket.bind(&stream.local_addr()?)?;

@@ -8,6 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use http::request::Parts;
 use lanternway_net::wire;
 
+use super::roll::Roll;
 use super::routes::Download;
 use super::scheduler::{Class, Party};
 use crate::archive::{Form, Item};
@@ -32,13 +33,18 @@ pub(super) fn of_body(
     sent_bytes: usize,
     request: &Parts,
     party: Party,
+    roll: &Roll,
 ) -> (Party, Class) {
     // A busy cache that failed this test would lose its weight, and its clients would swamp the next.
     let claims_test = request.headers.contains_key(wire::PROBER);
     let party = match party {
         // A proxy hides who asks, so all who claim this through one share what one server may have.
+        // Those for whom it vouches have a second such share, and no more, since it may pass on a forgery.
         Party::Client(address) if claims_test && is_own_host(address) => {
-            Party::Fallback(address, 1)
+            match forwarded_for(request).map(|it| roll.party(it)) {
+                Some(Party::Fallback(..)) => Party::Fallback(Ipv4Addr::UNSPECIFIED.into(), 1),
+                _ => Party::Fallback(address, 1),
+            }
         }
         party => party,
     };
@@ -61,6 +67,16 @@ pub(super) fn of_body(
         (_, Party::Cache(address) | Party::Fallback(address, _)) => (Party::Client(address), class),
         _ => (party, class),
     }
+}
+
+/// Whom the nearest proxy says that it asks for. It puts that after whatever it was sent.
+fn forwarded_for(request: &Parts) -> Option<IpAddr> {
+    let value = request
+        .headers
+        .get_all("x-forwarded-for")
+        .iter()
+        .next_back()?;
+    value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
 }
 
 fn is_server(party: Party) -> bool {

@@ -38,15 +38,18 @@ impl Roll {
         }
     }
 
-    /// Reads the addresses again whenever there is a new document.
-    pub(super) async fn keep(&self, archive: &Archive) -> Infallible {
+    /// Reads the addresses again whenever there is a new document, and tells them, the network file's first.
+    pub(super) async fn keep(&self, archive: &Archive, tell: impl Fn(&[IpAddr])) -> Infallible {
         let mut newest = archive.subscribe();
         loop {
             // A document that was doubted may have had other hand-overs than this one.
             let mut trust = archive.trust().clone();
+            let mut caches = Vec::new();
             if let Some(document) = archive.newest() {
                 trust.learn(&document);
-                *self.caches.lock().expect("no panic under the lock") = tested_caches(&document);
+                caches = tested_caches(&document);
+                *self.caches.lock().expect("no panic under the lock") =
+                    caches.iter().copied().map(host).collect();
             }
             let members = trust.committee().members().iter().map(|member| &member.url);
             let urls = trust.network().fallbacks().iter().chain(members);
@@ -54,26 +57,28 @@ impl Roll {
             let look_up = |name| timeout(LOOKUP_TIMEOUT, Endpoint::addresses(name));
             let found = join_all(names.iter().map(look_up)).await;
             let addresses = found.into_iter().flatten().flatten().flatten();
+            let addresses = Vec::from_iter(addresses.map(|it| it.ip()));
             let mut hosts = HashMap::new();
-            for address in addresses {
-                let count: &mut u8 = hosts.entry(host(address.ip())).or_default();
+            for address in &addresses {
+                let count: &mut u8 = hosts.entry(host(*address)).or_default();
                 *count = count.saturating_add(1);
             }
             *self.fallbacks.lock().expect("no panic under the lock") = hosts;
+            tell(&[addresses, caches].concat());
             let _never_closed = newest.changed().await;
         }
     }
 }
 
 /// Authorities give no weight to a cache that fails its test download.
-fn tested_caches(document: &Document) -> HashSet<Prefix> {
+fn tested_caches(document: &Document) -> Vec<IpAddr> {
     let caches = document.body().caches();
     let tested = caches.filter(|cache| cache.is_usable() && cache.weight > 0);
     let addresses = tested.flat_map(|cache| {
         let confirmed = 1 + usize::from(cache.second_confirmed);
         cache.profile.addresses().take(confirmed)
     });
-    addresses.map(|address| host(address.ip())).collect()
+    addresses.map(|address| address.ip()).collect()
 }
 
 fn host(address: IpAddr) -> Prefix {

@@ -16,17 +16,6 @@ use socket2::Socket;
 /// Of the `count` sockets that share this one's port, joins and pulls get the first half and all else the
 /// second. Within a half, the sender's port chooses.
 pub(super) fn attach(socket: &Socket, count: usize) -> io::Result<()> {
-    let step = |code: u32, k| sock_filter {
-        code: code as u16,
-        jt: 0,
-        jf: 0,
-        k,
-    };
-    let skip_if = |test, k, steps| sock_filter {
-        jt: steps,
-        ..step(BPF_JMP | test, k)
-    };
-    let load_from_ip = |size, offset| step(BPF_LD | size | BPF_ABS, (SKF_NET_OFF + offset) as u32);
     let (half, [join, pull]) = (count as u32 / 2, CONTINUING_KINDS.map(u32::from));
     let mut steps = [
         // X is the first socket of the half.
@@ -45,9 +34,34 @@ pub(super) fn attach(socket: &Socket, count: usize) -> io::Result<()> {
         step(BPF_ALU | BPF_ADD | BPF_X, 0),
         step(BPF_RET | BPF_A, 0),
     ];
+    steer(socket, &mut steps)
+}
+
+/// Has the result of these steps choose among the sockets that share this one's port.
+pub(super) fn steer(socket: &Socket, steps: &mut [sock_filter]) -> io::Result<()> {
     let program = sock_fprog {
         len: steps.len() as u16,
         filter: steps.as_mut_ptr(),
     };
     Ok(setsockopt(socket, AttachReusePortCbpf, &program)?)
+}
+
+pub(super) fn step(code: u32, k: u32) -> sock_filter {
+    sock_filter {
+        code: code as u16,
+        jt: 0,
+        jf: 0,
+        k,
+    }
+}
+
+pub(super) fn skip_if(test: u32, k: u32, steps: u8) -> sock_filter {
+    sock_filter {
+        jt: steps,
+        ..step(BPF_JMP | test, k)
+    }
+}
+
+pub(super) fn load_from_ip(size: u32, offset: i32) -> sock_filter {
+    step(BPF_LD | size | BPF_ABS, (SKF_NET_OFF + offset) as u32)
 }

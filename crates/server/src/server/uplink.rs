@@ -98,13 +98,18 @@ impl Uplink {
 
     /// Waits until the link has room for a reply that waits.
     pub(super) async fn due(&self) {
-        while !self.scheduler().has_turn(self.started.elapsed()) {
+        while !self.has_turn() {
             if self.scheduler().is_idle() {
                 self.queued.notified().await;
             } else {
                 tokio::time::sleep(TICK).await;
             }
         }
+    }
+
+    /// Whether it has room for one now.
+    pub(super) fn has_turn(&self) -> bool {
+        self.scheduler().has_turn(self.started.elapsed())
     }
 
     /// Whether a slice goes before more requests are read.

@@ -418,6 +418,16 @@ async fn a_request_that_is_not_http_is_refused_with_a_date() {
 
 #[tokio::test]
 async fn a_slow_reader_is_not_cut_off_while_the_kernel_still_has_bytes_for_it() {
+    read_slowly(40, Duration::from_millis(50)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was cut off")]
+async fn a_reader_whose_window_stays_shut_is_not_cut_off() {
+    read_slowly(1, Duration::from_secs(10)).await;
+}
+
+async fn read_slowly(pauses: usize, pause: Duration) {
     let (host, documents) = host(Limits {
         capacity_kb_s: 125_000,
         patience: Duration::from_secs(1),
@@ -429,10 +439,13 @@ async fn a_slow_reader_is_not_cut_off_while_the_kernel_still_has_bytes_for_it() 
     let mut stream = socket.connect(host.address).await.unwrap();
     stream.write_all(request).await.unwrap();
     let mut reply = Vec::new();
-    for _ in 0..40 {
+    for _ in 0..pauses {
         (&mut stream).take(2048).read_buf(&mut reply).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(50)).await;
+        tokio::time::sleep(pause).await;
     }
-    stream.read_to_end(&mut reply).await.unwrap();
+    stream
+        .read_to_end(&mut reply)
+        .await
+        .expect("it was cut off");
     assert!(reply.ends_with(documents[1].text()), "{}", reply.len());
 }

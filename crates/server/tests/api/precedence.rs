@@ -11,6 +11,7 @@ use lanternway_format::{Flags, Role};
 use lanternway_net::http::{get, send_on};
 use lanternway_net::{Clock, Stream, wire};
 use lanternway_server::{Archive, Carrier, Limits, Server};
+use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -208,7 +209,10 @@ async fn eight_servers_at_one_address_have_up_to_eight_shares() {
     );
 }
 
-async fn passes_tests_behind_a_proxy_beside(request: fn() -> Request<Bytes>) {
+async fn passes_tests_behind_a_proxy_beside(
+    request: fn() -> Request<Bytes>,
+    test: fn() -> Request<Bytes>,
+) {
     let port = Port::idle();
     for _ in 0..200 {
         let port = port.clone();
@@ -222,7 +226,7 @@ async fn passes_tests_behind_a_proxy_beside(request: fn() -> Request<Bytes>) {
     sleep(10 * SECOND).await;
     for _ in 0..10 {
         assert!(
-            port.serves_within(2 * SECOND, PROXY, test_download()).await,
+            port.serves_within(2 * SECOND, PROXY, test()).await,
             "a test download failed"
         );
         sleep(SECOND).await;
@@ -231,11 +235,53 @@ async fn passes_tests_behind_a_proxy_beside(request: fn() -> Request<Bytes>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_busy_cache_behind_a_proxy_passes_its_test_downloads() {
-    passes_tests_behind_a_proxy_beside(|| get(&wire::update_path(NOW - 1))).await;
+    passes_tests_behind_a_proxy_beside(|| get(&wire::update_path(NOW - 1)), test_download).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a test download failed")]
 async fn a_cache_behind_a_proxy_passes_its_test_downloads_though_strangers_claim_them() {
-    passes_tests_behind_a_proxy_beside(test_download).await;
+    passes_tests_behind_a_proxy_beside(test_download, test_download).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn strangers_cost_a_cache_no_test_download_if_its_proxy_says_who_asks() {
+    fn forwarded(hosts: &str) -> Request<Bytes> {
+        let mut request = test_download();
+        (request.headers_mut()).insert("x-forwarded-for", hosts.parse().unwrap());
+        request
+    }
+    let forged = || forwarded("127.0.0.1, 127.3.0.1");
+    passes_tests_behind_a_proxy_beside(forged, || forwarded("127.0.0.1")).await;
+}
+
+/// On real sockets, since the queue is the kernel's. The server can't run until all have connected.
+#[tokio::test]
+async fn an_authoritys_connection_passes_those_that_wait_to_be_accepted() {
+    let (test, folder) = (network_at(1, |_| {}), TempDir::new().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let address = server.local_addr();
+    let (note, mut askers) = mpsc::unbounded_channel();
+    tokio::spawn(server.serve(move |request: Request<Bytes>| {
+        note.send(request.extensions().get::<SocketAddr>().unwrap().ip())
+            .unwrap();
+        async { Response::new(Bytes::new()) }
+    }));
+    fetch(address, "/").await;
+    askers.recv().await;
+
+    let ask = |host| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((host, 0)).into()).unwrap();
+        socket.connect(&address.into()).unwrap();
+        socket.send(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+        socket
+    };
+    let _sockets = ([STRANGER; 120].map(ask), ask(AUTHORITY));
+    let mut ahead = 0;
+    while askers.recv().await.unwrap() != IpAddr::from(AUTHORITY) {
+        ahead += 1;
+    }
+    assert!(ahead < 100, "{ahead} went first");
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_format::Period;
-use lanternway_server::Limits;
+use lanternway_net::Clock;
+use lanternway_server::{Archive, Limits, Server};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::time::{sleep, timeout};
 
@@ -119,4 +120,15 @@ async fn a_cache_whose_read_stalls_follows_names_the_disk_and_sends_snapshots_fo
     drop(stall);
     eventually("the disk is back", async || !cache.archive.has_stalled()).await;
     assert_rebuilds(&update(2).await, Some(&documents[1]), &documents[5]);
+}
+
+#[tokio::test]
+async fn a_server_ends_when_its_archives_thread_has_panicked() {
+    let (test, folder) = (network_at(1, |_| {}), tempfile::tempdir().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(free_address(), archive.clone(), Limits::default()).unwrap();
+    let serving = tokio::spawn(server.serve(async |_| http::Response::default()));
+    tokio::spawn(async move { archive.work(|_| -> () { panic!("a bug") }).await });
+    let ended = timeout(PATIENCE, serving).await.expect("nothing noticed");
+    assert!(ended.unwrap_err().is_panic());
 }

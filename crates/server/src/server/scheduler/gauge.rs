@@ -27,6 +27,8 @@ const MAX_WITNESSES: usize = 60;
 const CARRIED_SPANS: usize = 5;
 /// What witnesses take is averaged over this time. With more, they could rest and then flood what they had left.
 const TAKEN_S: f64 = 0.25;
+/// A cut to less than this share is put to the test. A milder one costs less than the test's losses may.
+const DEEP_CUT: f64 = 0.5;
 
 pub(super) struct Gauge {
     stated_bytes_per_s: f64,
@@ -35,6 +37,8 @@ pub(super) struct Gauge {
     /// What each of the spans before those carried.
     carried_bytes: [f64; CARRIED_SPANS],
     cut: Option<Cut>,
+    /// No cut is put to the test before this time.
+    next_test_s: f64,
 }
 
 #[derive(Default)]
@@ -70,6 +74,7 @@ impl Gauge {
             spans: VecDeque::new(),
             carried_bytes: [0.0; _],
             cut: None,
+            next_test_s: 0.0,
         }
     }
 
@@ -86,7 +91,18 @@ impl Gauge {
             let found = cut.arrived_bytes_per_s?.max(cut.carried_bytes_per_s);
             Some(found.clamp(left * self.stated_bytes_per_s, self.stated_bytes_per_s))
         });
-        lowered.unwrap_or(self.stated_bytes_per_s)
+        let bytes_per_s = lowered.unwrap_or(self.stated_bytes_per_s);
+        // Only sending more tells an outage at the start of a rush from a narrow link, whose losses bring the
+        // cut back. By this time, any that outlasted the cut have been reported.
+        let is_doubtful =
+            bytes_per_s < DEEP_CUT * self.stated_bytes_per_s && now_s >= self.next_test_s;
+        if (self.cut)
+            .take_if(|cut| is_doubtful && now_s > cut.began_s + 2.0 * REPORTED_S)
+            .is_some()
+        {
+            self.next_test_s = now_s + HELD_S * MAX_WITNESSES as f64;
+        }
+        bytes_per_s
     }
 
     /// Notes bytes of any kind that have left.

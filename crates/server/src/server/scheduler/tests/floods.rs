@@ -312,6 +312,18 @@ fn heads_go_first_again_as_soon_as_a_flood_is_over() {
 
 #[test]
 fn four_pulls_that_claim_slow_lines_cost_a_stream_only_a_few_times_their_length() {
+    let took_s = stream_beside_pulls_that_claim(0);
+    assert!(took_s < 4.5, "{took_s}");
+}
+
+#[test]
+#[should_panic(expected = "the lie gained")]
+fn pulls_gain_nothing_by_claiming_slow_lines() {
+    let [slow_s, fast_s] = [0, !0].map(stream_beside_pulls_that_claim);
+    assert!(slow_s <= fast_s, "the lie gained {} s", slow_s - fast_s);
+}
+
+fn stream_beside_pulls_that_claim(rate: u32) -> f64 {
     const GROWN_BYTES: usize = 3_000_000;
     let (mut link, mut pulls, mut stream) = (Link::new(), [None; 4], 0);
     link.now = Duration::from_secs(60);
@@ -320,7 +332,7 @@ fn four_pulls_that_claim_slow_lines_cost_a_stream_only_a_few_times_their_length(
             if pull.is_none_or(|it| link.took_s(it).is_finite()) {
                 let party = link.stranger();
                 let mut ticket = link.scheduler.admit(link.now, party, Class::Large).unwrap();
-                ticket.start_early(GROWN_BYTES, 0);
+                ticket.start_early(GROWN_BYTES, rate);
                 *pull = Some(link.enter(ticket, GROWN_BYTES));
             }
         }
@@ -330,5 +342,5 @@ fn four_pulls_that_claim_slow_lines_cost_a_stream_only_a_few_times_their_length(
                 .unwrap();
         }
     });
-    assert!(link.took_s(stream) < 4.5, "{}", link.took_s(stream));
+    link.took_s(stream)
 }

@@ -77,18 +77,28 @@ fn liars_idle_no_more_than_their_shares_and_nothing_while_they_use_those() {
     assert!(pull(&mut lied_to(), 1500, mixed, |_, _| 0.0) > 0.99);
 }
 
-#[test]
-fn a_moments_outage_does_not_slow_a_link_that_has_just_carried_more() {
-    for (sound_ms, out_ms) in [(3000, 100), (3000, 250), (3000, 700), (600, 250)] {
+/// The pace must be whole again so many `ms` after each outage began.
+fn assert_recovers_in(ms: usize, outages: [(usize, usize); 4]) {
+    for (sound_ms, out_ms) in outages {
         let (mut link, now) = (Link::new(), Cell::new(0));
         let everyone = |tick| {
             now.set(tick);
             tick % 40
         };
         let loss = |_, _| f64::from((sound_ms..sound_ms + out_ms).contains(&now.get()));
-        let pace = pull(&mut link, sound_ms + 1200, everyone, loss);
+        let pace = pull(&mut link, sound_ms + ms, everyone, loss);
         assert!(pace > 0.95, "{pace} after {out_ms} ms");
     }
+}
+
+#[test]
+fn a_moments_outage_does_not_slow_a_link_that_has_just_carried_more() {
+    assert_recovers_in(1200, [(3000, 100), (3000, 250), (3000, 700), (600, 250)]);
+}
+
+#[test]
+fn an_outage_at_the_start_of_a_rush_slows_a_link_for_only_a_moment() {
+    assert_recovers_in(2500, [(0, 250), (200, 250), (0, 1100), (0, 1500)]);
 }
 
 /// A host's burst is most of a span, and on most lines a packet is lost now and then.
