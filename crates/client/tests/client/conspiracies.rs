@@ -24,7 +24,11 @@ fn assert_within(most_s: u32, held: Option<u64>, by: By, first: Conduct, others:
         (net.authorities, net.policy.datagrams) = (Some(Honest), by == By::Datagrams);
         let run = net.download(held, seed);
         assert_eq!(run.report.outcome, Outcome::Current);
-        assert!(run.took < most_s * SECOND, "seed {seed}: {:?}", run.took);
+        assert!(
+            run.took < most_s * SECOND,
+            "seed {seed}: they held it for {:?}",
+            run.took
+        );
     }
 }
 
@@ -53,4 +57,23 @@ fn an_honest_source_is_found_among_tricklers_that_have_begun_its_block() {
 #[test]
 fn caches_that_were_caught_lying_do_not_keep_a_cold_client_from_more_witnesses() {
     assert_within(12, None, By::Streams, Overdue(60 * SECOND), Endless);
+}
+
+#[test]
+#[should_panic(expected = "they held it")]
+fn false_promises_hold_a_client_without_datagrams_for_under_half_a_minute() {
+    let luring = Luring(6 * SECOND);
+    assert_within(30, Some(99), By::Streams, luring, luring);
+}
+
+#[test]
+#[should_panic(expected = "they held it")]
+fn tricklers_among_false_promises_hold_a_cold_client_for_under_half_a_minute() {
+    assert_within(
+        30,
+        None,
+        By::Datagrams,
+        Trickling(5000),
+        Luring(30 * SECOND),
+    );
 }

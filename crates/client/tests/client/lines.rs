@@ -68,7 +68,7 @@ fn the_longest_line_costs_one_place_one_padded_question_and_no_stream() {
 fn false_lines_at_the_guards_cost_seconds_whatever_they_promise() {
     // A line of release 0.4 had at most 2 s, which cost 3 s at each liar after the first. Four
     // guards can cost as much by silence.
-    for (liars, most) in [(1, 1), (2, 4), (3, 8), (4, 13)] {
+    for (liars, most) in [(1, 1), (2, 4), (3, 7), (4, 12)] {
         for wait_ms in (0..=30_000).step_by(250) {
             let mut conducts = [Honest; 5];
             conducts[..liars].fill(FalselyLined(SECOND * wait_ms / 1000));
@@ -120,15 +120,6 @@ fn the_only_line_on_offer_is_joined_though_the_poll_may_ask_no_other_witness() {
     ]);
     (net.fallbacks, net.witnesses) = ((4..7).collect(), Witnesses { skip: 0, count: 1 });
     assert_eq!(net.warm(0).report.outcome, Outcome::Current);
-}
-
-#[test]
-#[should_panic(expected = "no poll kept its place")]
-fn a_long_line_at_the_only_guard_with_the_list_serves_some_poll() {
-    let mut net = Net::of(&[Lined(10 * SECOND), Frozen(99), Frozen(99), Frozen(99)]);
-    net.witnesses = Witnesses::NONE;
-    let is_served = (0..15).any(|seed| net.warm(seed).report.outcome == Outcome::Current);
-    assert!(is_served, "no poll kept its place");
 }
 
 #[test]

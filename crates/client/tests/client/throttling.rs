@@ -23,22 +23,25 @@ fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
     }
 }
 
+fn streams_on_a_slow_link(conduct: Conduct) -> u64 {
+    let mut net = Net::of(&[conduct; 12]);
+    net.downlink = 125_000;
+    let run = net.cold(1);
+    assert!(run.report.held.is_some());
+    run.streamed_ranges as u64
+}
+
 #[test]
 fn a_slow_link_costs_one_stream_and_a_queue_none() {
-    for (conduct, streams) in [
-        (Conduct::Honest, 1),
-        (Conduct::Queued(Duration::from_millis(50)), 0),
-    ] {
-        let run = Net {
-            downlink: 125_000,
-            ..Net::of(&[conduct; 12])
-        }
-        .cold(1);
-        assert_eq!(
-            (run.report.held.is_some(), run.streamed_ranges),
-            (true, streams)
-        );
-    }
+    let conducts = [Conduct::Honest, Conduct::Queued(Duration::from_millis(50))];
+    assert_eq!(conducts.map(streams_on_a_slow_link), [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "a queue cost streams")]
+fn a_queue_of_half_a_second_costs_no_stream() {
+    let queued = Conduct::Queued(Duration::from_millis(500));
+    assert_eq!(streams_on_a_slow_link(queued), 0, "a queue cost streams");
 }
 
 #[test]

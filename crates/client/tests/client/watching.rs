@@ -89,6 +89,11 @@ impl Socket {
     fn handle(&self, request: &[u8]) {
         let servers = &self.servers;
         let conduct = *(servers.guards.get(usize::from(self.number))).unwrap_or(&servers.fallbacks);
+        // Only one witness is to have such a line, or their number would vouch for it.
+        let conduct = match conduct {
+            Lined(_) if self.number > FALLBACK => Lulling,
+            other => other,
+        };
         match conduct {
             Silent => return,
             Swamped(seconds) => return self.line_up(request, Duration::from_secs(seconds)),
@@ -351,6 +356,14 @@ async fn a_long_line_at_the_only_guard_with_the_list_is_waited_out() {
     let wait = tokio::time::timeout(HOUR * 3, wait_beside(guards, Lulling, 4));
     let delay = wait.await.expect("no poll kept its place").delay;
     assert!(delay < 35 * SECOND, "{delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_line_at_the_only_fallback_is_waited_out_if_no_guard_has_the_list() {
+    let wait = tokio::time::timeout(HOUR * 3, wait_beside([Lulling; 4], Lined(10), 1));
+    let delay = wait.await.expect("no poll kept its place").delay;
+    // Witnesses are asked once a period.
+    assert!(delay < PERIOD + 35 * SECOND, "{delay:?}");
 }
 
 #[tokio::test(start_paused = true)]

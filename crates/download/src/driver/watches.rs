@@ -39,8 +39,8 @@ struct State {
     call: Option<Call>,
     callers: Vec<Endpoint>,
     was_denied: bool,
-    /// The servers whose line a poll has left before its turn, and whether a later poll has stayed.
-    left_lines: Vec<(Endpoint, bool)>,
+    /// The servers whose line a poll has left before its turn, since a poll last stayed.
+    left_lines: Vec<Endpoint>,
 }
 
 struct Watch {
@@ -95,19 +95,28 @@ impl Watches {
         self.state().was_denied
     }
 
-    /// The servers whose lines this poll believes, though others deny the list. Each gets that once for a list,
-    /// and only when no witness is due, so a false line keeps the client from little.
+    /// The servers whose lines this poll believes, though others deny the list. It is one in which no witness
+    /// is due, so that a false line doesn't keep the client from those.
     pub(crate) fn lines_to_wait_out(&self, job: &Job<'_>) -> Vec<Endpoint> {
-        let state = self.state();
-        let due = (state.left_lines.iter()).filter(|it| !it.1 && job.witnesses.count == 0);
-        due.map(|it| it.0.clone()).collect()
+        match job.witnesses.count {
+            0 => self.state().left_lines.clone(),
+            _ => Vec::new(),
+        }
     }
 
     pub(super) fn begin(&self, job: &Job<'_>) {
         let (mut state, quest) = (self.state(), (job.base, job.wanted));
         if state.quest != quest {
+            // A line that was left just before the top is for a list that is still missing after it.
+            let is_same_base = state.quest.0 == job.base;
+            let left_lines = state
+                .left_lines
+                .drain(..)
+                .filter(|_| is_same_base)
+                .collect();
             *state = State {
                 quest,
+                left_lines,
                 ..State::default()
             };
         }
@@ -134,6 +143,7 @@ impl Watches {
 
     /// Drops all but the watches at guards that would be polled, so that no other server sees more of the client.
     pub(super) fn finish(&self, job: &Job<'_>, guards: &Guards, report: &Report) {
+        let has_stayed = !self.lines_to_wait_out(job).is_empty();
         let is_late = report.outcome != Outcome::Current;
         let polled = Vec::from_iter(guards.polled(job.caches).filter(|_| is_late));
         let State {
@@ -146,14 +156,17 @@ impl Watches {
         } = &mut *self.state();
         open.retain(|it| polled.contains(&&it.guard) && !callers.contains(&it.guard));
         *call = None;
-        (left_lines.iter_mut()).for_each(|it| it.1 |= job.witnesses.count == 0);
         let faults = || report.faults.iter();
         for busy in faults().filter(|it| matches!(it.offence, Offence::Busy)) {
             if faults().any(|it| it.cache == busy.cache && matches!(it.offence, Offence::Slow(_)))
-                && left_lines.iter().all(|it| it.0 != busy.cache)
+                && !left_lines.contains(&busy.cache)
             {
-                left_lines.push((busy.cache.clone(), false));
+                left_lines.push(busy.cache.clone());
             }
+        }
+        // Calls are heard only between polls, so no two in a row stay.
+        if has_stayed {
+            left_lines.clear();
         }
         // Witnesses are first asked when the list is due.
         *was_denied = report.stale_answers() > 0 && (*was_denied || job.witnesses.count > 0);

@@ -123,6 +123,12 @@ impl<'a> Roster<'a> {
         if absent >= guards_needed.max(least_denials) {
             self.unseen_guards.clear();
         }
+        // After the guards, since only those that have denied the list are polled meanwhile.
+        if !self.has_unasked_guard()
+            && let Some(id) = self.next_left_witness()
+        {
+            return Some(self.mark_asked(id, now));
+        }
         if absent > 0 && self.witnesses.count == 0 && self.unseen_guards.is_empty() {
             return None;
         }
@@ -172,6 +178,17 @@ impl<'a> Roster<'a> {
     /// Whether an earlier poll left this source's line before its turn, and this one is to stay.
     pub fn waits_out(&self, id: SourceId) -> bool {
         self.lines_to_wait_out.contains(&self[id].server.endpoint)
+    }
+
+    /// A witness whose line is to be waited out. Its own turn comes only once a period.
+    fn next_left_witness(&mut self) -> Option<SourceId> {
+        let is_due = |it: &&Endpoint| {
+            self.caches.is_witness(it)
+                && !self.unseen_guards.contains(it)
+                && self.find(|source| source.server.endpoint == **it).is_none()
+        };
+        let witness = self.lines_to_wait_out.iter().find(is_due)?.clone();
+        Some(self.add_known(&witness, false))
     }
 
     /// When a guard was last asked.
