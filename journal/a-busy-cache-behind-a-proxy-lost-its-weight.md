@@ -4,5 +4,8 @@ A model that tested release 0.5 kept a cache busy behind the manual's nginx. Eig
 
 A request from the cache's own host that has the prober's header now counts as a test. All of those share what one server may have. Existing proxies need no change. The test is `a_busy_cache_behind_a_proxy_passes_its_test_downloads`.
 
-**What remains.** Anyone can send that header through the proxy, and so take that share and crowd out the true tests. A forwarded address is no cure by default, since a proxy that doesn't set it passes on a forged one. Authorities would have to sign their tests.
+**Imitations.** Anyone can send that header through the proxy, and so take that share. Requests whose last forwarded address is an authority's or a fallback's now have a second share. A proxy that doesn't set the address passes on a forged one, so they all have that one share, and a forger gains no more.
+The manual's nginx now sets it. The test is `strangers_cost_a_cache_no_test_download_if_its_proxy_says_who_asks`.
+
+**What remains.** Through a proxy that forwards no address, an imitation has the very bytes of a test, so no rule at the cache can help. Authorities would have to sign their tests, which wasn't tried.
 `a_cache_behind_a_proxy_passes_its_test_downloads_though_strangers_claim_them` is expected to fail.

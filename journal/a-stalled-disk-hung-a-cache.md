@@ -11,4 +11,4 @@ Texts stay in memory meanwhile. The page and `archive_write_failed` show a write
 
 **Test.** `a_cache_follows_and_serves_through_a_stall_and_then_stores_what_it_missed`. A named pipe plays the disk.
 
-**What remains.** Old documents are still read, and damaged ones set aside, on the archive's thread. A disk that hangs there holds everything up, and isn't named. `a_read_that_stalls_holds_up_no_other_reply` is expected to fail.
+[Reads that hang](a-stalled-read-hung-a-cache.md) were fixed later.

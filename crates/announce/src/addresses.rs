@@ -55,6 +55,16 @@ impl Addresses {
         Ok(addresses)
     }
 
+    /// Looks names up again that have just failed, until they give addresses that may be announced.
+    pub async fn await_usable(network: Arc<Network>, endpoints: Vec<Endpoint>) -> Self {
+        loop {
+            await_next_lookup(&network).await;
+            if let Ok(found) = Self::resolve(network.clone(), endpoints.clone()).await {
+                return found;
+            }
+        }
+    }
+
     /// The addresses, IPv4 first.
     pub fn current(&self) -> &[SocketAddr] {
         &self.current
@@ -72,7 +82,7 @@ impl Addresses {
     ) -> Infallible {
         let mut is_failing = false;
         loop {
-            tokio::time::sleep((self.network.schedule().length / 4).min(MAX_LOOKUP_INTERVAL)).await;
+            await_next_lookup(&self.network).await;
             let looked_up = self.look_up(&lookup).await;
             let found = self.joined();
             if let Some(found) = found.as_ref().ok().filter(|found| **found != self.current) {
@@ -121,6 +131,10 @@ impl Addresses {
             None => Ok(chosen),
         }
     }
+}
+
+async fn await_next_lookup(network: &Network) {
+    tokio::time::sleep((network.schedule().length / 4).min(MAX_LOOKUP_INTERVAL)).await;
 }
 
 /// One address of each IP version, of those that a name has.

@@ -1,7 +1,7 @@
 //! The cache: an archive, a server, a follower and an announcer, run together.
 
 use std::convert::Infallible;
-use std::future::{pending, ready};
+use std::future::ready;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::{
-    AddressError, Addresses, Agent, Description, Event, describe, probe::Responder,
+    AddressError, Addresses, Agent, Description, Event, describe, probe::Responder, set_addresses,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::{create_dir, create_private_dir, keyring::Keyring, lock_dir};
@@ -27,6 +27,7 @@ use crate::Config;
 use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
+const ASKING: &str = "it is asking to be listed";
 const DEFAULT_NICKNAME: &str = "cache";
 /// So many fill a gigabit link with deltas, and each thread costs memory.
 const USEFUL_CORES: usize = 4;
@@ -95,6 +96,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let addresses = public_addresses(&network, &config).await?;
     let nickname = config
         .nickname
+        .clone()
         .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
     let current = addresses.as_ref().map_or(&[][..], Addresses::current);
     let capacity = limits.capacity_kb_s;
@@ -109,15 +111,28 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         checkup: Checkup::new(server.metrics()),
         parts: Default::default(),
         listing: Mutex::new(Listing::Untold(match &addresses {
-            Ok(_) => Finding::good("it is asking to be listed"),
+            Ok(_) => Finding::good(ASKING),
             Err(finding) => finding.clone(),
         })),
     });
+    if listen.ip().is_loopback()
+        && config.address.is_some()
+        && !current.contains(&server.local_addr())
+    {
+        status.checkup.expect_proxy();
+    }
     let agent = Agent::new(network.clone(), key, description.clone());
     let probes = agent.responder();
     let announce = async {
-        let Ok(addresses) = addresses.inspect_err(Finding::log) else {
-            return pending().await;
+        let addresses = match addresses.inspect_err(Finding::log) {
+            Ok(addresses) => addresses,
+            Err(_) => {
+                let found = Addresses::await_usable(network.clone(), endpoints(&config)).await;
+                description.edit(|it| set_addresses(&mut it.profile, found.current()));
+                *status.listing.lock().expect("no panic under the lock") =
+                    Listing::Untold(Finding::good(ASKING));
+                found
+            }
         };
         let report = |event: Event<'_>| {
             event.log();
@@ -181,14 +196,16 @@ async fn check_up(network: &Network, status: &Status) -> Infallible {
     status.checkup.run(announced).await
 }
 
+fn endpoints(config: &Config) -> Vec<Endpoint> {
+    (config.address.clone()).unwrap_or_else(|| vec![config.listen.clone()])
+}
+
 /// The inner error is for a cache that can serve, but not be listed.
 async fn public_addresses(
     network: &Arc<Network>,
     config: &Config,
 ) -> Result<Result<Addresses, Finding>, CacheError> {
-    let endpoints = config.address.clone();
-    let endpoints = endpoints.unwrap_or_else(|| vec![config.listen.clone()]);
-    match Addresses::resolve(network.clone(), endpoints).await {
+    match Addresses::resolve(network.clone(), endpoints(config)).await {
         Ok(addresses) => Ok(Ok(addresses)),
         Err(AddressError::Refused(cause)) => Ok(Err(Finding::bad(format!(
             "not asking to be listed: set `address` to where clients reach this cache ({cause})"

@@ -467,6 +467,23 @@ async fn a_cache_says_which_of_its_ways_in_fail() {
 }
 
 #[tokio::test]
+async fn a_cache_behind_a_proxy_misses_no_datagrams() {
+    let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
+    let proxy = tokio::net::TcpListener::bind(free_address()).await.unwrap();
+    let (public, own) = (proxy.local_addr().unwrap(), free_address());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = proxy.accept().await {
+            let mut far = tokio::net::TcpStream::connect(own).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let announce = |config: &mut Config| config.address = Some(vec![public.into()]);
+    let cache = Cache::start_at(own, &test, &[], announce);
+    let page = cache.says(&format!("ok: {public} answers over TCP")).await;
+    assert!(!page.contains("UDP"), "{page}");
+}
+
+#[tokio::test]
 async fn a_fallback_says_if_it_lacks_the_key_that_the_network_file_gives_for_it() {
     let (address, key) = (free_address(), server_key().public());
     let test = network_at(1, |file| {

@@ -56,6 +56,7 @@ pub struct Checkup {
 
 struct State {
     ways: Vec<Finding>,
+    is_proxied: bool,
     /// One from each check within the window, oldest first.
     tallies: VecDeque<Tally>,
     /// Its own questions, which must not pass for clients'.
@@ -119,6 +120,7 @@ impl Checkup {
     pub fn new(metrics: Arc<Metrics>) -> Arc<Self> {
         let mut state = State {
             ways: Vec::new(),
+            is_proxied: false,
             tallies: VecDeque::new(),
             own_streams: 0,
             own_datagrams: 0,
@@ -126,6 +128,11 @@ impl Checkup {
         state.tallies.push_back(state.tally(&metrics));
         let state = Mutex::new(state);
         Arc::new(Self { metrics, state })
+    }
+
+    /// Only a proxy can reach it. That passes no datagrams, so none are missed while streams get through.
+    pub fn expect_proxy(&self) {
+        self.state().is_proxied = true;
     }
 
     /// How each announced address answered, over TCP and over UDP, and when. Empty until the first check.
@@ -137,7 +144,8 @@ impl Checkup {
 
     fn ways(&self) -> Vec<Finding> {
         let recent = self.recent();
-        let is_blocked = recent.streams >= TELLING_STREAMS && recent.datagrams == 0;
+        let is_blocked =
+            recent.streams >= TELLING_STREAMS && recent.datagrams == 0 && !self.state().is_proxied;
         let text = "clients come over TCP, and none over UDP; check that the firewall passes UDP";
         let blocked = is_blocked.then(|| Finding::bad(text));
         self.state().ways.iter().cloned().chain(blocked).collect()
@@ -171,7 +179,9 @@ impl Checkup {
                 }
             }
             ways.extend(views[0].judge(&checked.0));
-            ways.extend(views[1].judge(&checked.1));
+            if !(self.state().is_proxied && ways.iter().all(|it| it.is_good)) {
+                ways.extend(views[1].judge(&checked.1));
+            }
             ways.sort_by(|one, other| one.text.cmp(&other.text));
             ways.dedup();
             {

@@ -23,12 +23,12 @@ fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
     }
 }
 
-fn streams_on_a_slow_link(conduct: Conduct) -> u64 {
+fn streams_on_a_slow_link(conduct: Conduct) -> usize {
     let mut net = Net::of(&[conduct; 12]);
     net.downlink = 125_000;
     let run = net.cold(1);
     assert!(run.report.held.is_some());
-    run.streamed_ranges as u64
+    run.streamed_ranges
 }
 
 #[test]

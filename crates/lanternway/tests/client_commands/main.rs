@@ -395,10 +395,8 @@ fn fetch_adds_the_annex_when_asked_and_show_then_has_nicknames() {
 fn a_cache_and_a_client_follow_what_they_do_not_know_by_deltas_to_the_exact_bytes() {
     let site = Site::new(HOUR);
     let dir = site.folder.path();
-    let listen = std::net::TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let mut ports = lanternway_testnet::Ports::default();
+    let listen = ports.free().unwrap();
     let settings = format!(
         "network = 'network.toml'\nkeys = 'keys'\ndata_dir = 'data'\nlisten = '{listen}'\n"
     );

@@ -1,7 +1,5 @@
-use std::net::{SocketAddr, TcpStream};
-use std::os::linux::net::SocketAddrExt as _;
-use std::os::unix::net::{SocketAddr as UnixAddress, UnixDatagram};
-use std::sync::{Arc, Mutex};
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +10,7 @@ use lanternway_net::http::{exchange, get};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::{Clock, Tcp};
 use lanternway_server::{Archive, Gate, Limits, Metrics, Server, text_reply};
+use lanternway_testnet::Ports;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -52,20 +51,9 @@ pub fn server_key() -> SealingKey {
 }
 
 /// An address that stays this process's own, though nothing is bound to it.
-///
-/// The kernel hands out no port this low, and other runs of tests see the claim: a socket that is named after it.
 pub fn free_address() -> SocketAddr {
-    static CLAIMS: Mutex<Vec<UnixDatagram>> = Mutex::new(Vec::new());
-    let claim = |port: u16| {
-        let name = UnixAddress::from_abstract_name(format!("lanternway-test-port-{port}"));
-        let claim = UnixDatagram::bind_addr(&name.unwrap()).ok()?;
-        let address = SocketAddr::from(([127, 0, 0, 1], port));
-        // Binding would also tell, but a child that is forked meanwhile would hold the port for a moment.
-        TcpStream::connect(address).err()?;
-        CLAIMS.lock().unwrap().push(claim);
-        Some(address)
-    };
-    (2000..7000).find_map(claim).expect("a free port")
+    static PORTS: LazyLock<Mutex<Ports>> = LazyLock::new(Mutex::default);
+    PORTS.lock().unwrap().free().unwrap()
 }
 
 /// A server that echoes what is posted to it, as an authority stands in for these tests.
