@@ -726,6 +726,15 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
 - [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
+- [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
+- [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
+- [A restart forgot usable maps](a-restart-forgot-usable-maps.md).
+- [A stalled read hung a cache](a-stalled-read-hung-a-cache.md).
+- [A test's free port was taken](a-tests-free-port-was-taken.md).
+- [An outage at the start of a rush passed for a narrow link](an-outage-passed-for-a-narrow-link.md).
+- [Connections starved the line](connections-starved-the-line.md).
+- [No poll kept its place in a long line](no-poll-kept-its-place.md).
+- [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
 - [`status` passed a cache that served no list](status-passed-a-cache-that-served-nothing.md).
 - [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
 - [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
@@ -851,6 +860,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
 - [Swamped fallbacks kept clients from their guards](swamped-fallbacks-kept-clients-from-their-guards.md).
 - [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
+- [The archive's thread could die unnoticed](the-archives-thread-died-unnoticed.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
 - [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
 - [The only line on offer was never joined](the-only-line-was-never-joined.md).
@@ -858,9 +868,11 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Three false alarms of the checker](three-false-alarms-of-the-checker.md).
 - [Three ways in which the npm package did not open](three-ways-in-which-the-package-did-not-open.md).
 - [TLS ignored the corrected clock](tls-ignored-the-corrected-clock.md).
+- [Two caches shared a folder](two-caches-shared-a-folder.md).
 - [Two damaged files of an archive were lost for good](two-damaged-files-were-lost.md).
 - [Two kinds of line in a bandwidth file were misread](two-lines-of-the-bandwidth-file.md).
 - [Two proxies gave a false time](two-proxies-gave-a-false-time.md).
 - [Two tests that drew lots](two-tests-that-drew-lots.md).
 - [Uploads on thin links cost the list](uploads-on-thin-links-cost-the-list.md).
+- [Waits of downloads that stay, and limits of tests that had moved](waits-of-downloads-that-stay.md).
 - [Why three mutants survived](why-three-mutants-survived.md).
