@@ -96,7 +96,6 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let addresses = public_addresses(&network, &config).await?;
     let nickname = config
         .nickname
-        .clone()
         .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
     let current = addresses.as_ref().map_or(&[][..], Addresses::current);
     let capacity = limits.capacity_kb_s;
