@@ -211,10 +211,10 @@ impl Claim {
     /// Whether an honest authority could not sign both.
     pub fn contradicts(&self, other: &Self) -> bool {
         // Only the steps of a round are judged. A confirmation's or a release's period doesn't name
-        // a round, so two of them are not two answers in one.
+        // a round, so two of them are not two answers in one. A parting is signed anew after a voiding.
         !matches!(
             self.topic,
-            Topic::Confirmation | Topic::Reconfirmation | Topic::Release | Topic::Vouch(_)
+            Topic::Confirmation | Topic::Reconfirmation | Topic::Release | Topic::Vouch(_) | Topic::ViewChange(View::FIRST)
         ) && self.subject != other.subject
             && (self.topic, self.epoch, self.period) == (other.topic, other.epoch, other.period)
     }

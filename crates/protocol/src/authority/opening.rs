@@ -94,15 +94,15 @@ impl Authority {
         }
         // Only the journal can tell that we haven't committed.
         let (period, epoch) = (self.round.period(), self.round.epoch());
-        let is_uncommitted = is_journal_sure
+        let is_known = is_journal_sure
             && self.first_round.is_some_and(|first| first <= period)
             && self.entered <= period
             && epoch == self.seating.learned().committee().epoch()
-            && !self.round.is_published(&self.cx)
-            && !self.round.has_committed();
+            && !self.round.is_published(&self.cx);
         let standing = Standing {
             unused,
-            uncommitted: is_uncommitted.then_some(period),
+            uncommitted: (is_known && !self.round.has_committed()).then_some(period),
+            committed: self.round.committed_on().filter(|_| is_known).cloned(),
             voters: self.round.voters(),
             stalled: self.round.stalled_for(&self.cx),
         };
@@ -129,7 +129,11 @@ impl Authority {
             return;
         }
         self.witness.note_votes(&self.cx, self.round.vote_claims());
-        mem::replace(&mut self.round, Round::new(period, epoch)).close(&mut self.effects);
+        let next = match period == self.round.period() {
+            true => self.round.start_again(epoch),
+            false => Round::new(period, epoch),
+        };
+        mem::replace(&mut self.round, next).close(&mut self.effects);
         self.coded = Coded::default();
         // Peers whose clocks are a little ahead of ours have sent this round's messages already.
         let early: Vec<_> = self

@@ -31,6 +31,7 @@ impl Authority {
             && epoch == self.cx.committee.epoch()
             && !self.cx.network().is_void(period)
             && self.seating.allows(epoch, period)
+            && !self.seating.has_parted(&self.cx, epoch, period)
     }
 
     /// Whether it may vote in the open round, and if not, the reason to give its operator.
@@ -84,7 +85,12 @@ impl Authority {
         // A stamp promises that all our votes from this period on have the upload. So it must be past
         // every round in which we have voted, or may have before a reboot.
         let after = self.entered.max(self.cx.newest_period()).next();
-        Some(self.first_round?.max(after).max(self.round.period()))
+        // An inherited document was merged before any of this committee stamped.
+        let open = match self.round.may_inherit(&self.cx) {
+            true => self.round.period().next(),
+            false => self.round.period(),
+        };
+        Some(self.first_round?.max(after).max(open))
     }
 
     /// What it needs to vote, to accept and to stamp.

@@ -27,7 +27,8 @@ impl Round {
         let justification = self.progress.new_view.clone();
         // Six authorities prepared this document in an earlier view, so somebody may have decided
         // and signed it. Proposing any other could give the period two documents (promise 1).
-        let choice = match justification.as_ref().and_then(NewView::locked) {
+        let locked = justification.as_ref().and_then(NewView::locked);
+        let choice = match locked.or(self.inherited.documents.get(&cx.identity).copied()) {
             Some(digest) => Some((digest, Vec::new())),
             None => self.choose_document(cx, effects),
         };
@@ -91,6 +92,8 @@ impl Round {
                 subject == locked && proposal.votes.is_empty(),
                 Offence::ProposalIgnoresLock(locked),
             )?,
+            // Its partings may be on their way. We prepare only once they have come.
+            None if proposal.votes.is_empty() && self.may_inherit(cx) => {}
             None => self.check_vote_claims(cx, effects, from, &proposal.votes)?,
         }
         if let Some(new_view) = checked.filter(|_| view > self.progress.view) {
@@ -139,7 +142,15 @@ impl Round {
         );
         let mut has_merged = false;
         // A proposal without votes repeats what six have prepared, so honest authorities have checked it.
-        if !proposal.votes.is_empty() {
+        if proposal.votes.is_empty() {
+            let is_locked = self.progress.view > View::FIRST
+                && (proposal.justification.as_ref()).is_some_and(|it| it.locked().is_some());
+            if !is_locked && self.inherited.documents.get(&leader) != Some(&digest) {
+                return;
+            }
+        } else if self.inherited.is_binding {
+            return;
+        } else {
             // We prepare a fresh document only if an honest merge of the votes gives it. So a leader
             // can put nothing in the list that the votes don't.
             let votes = proposal.votes.clone();
@@ -188,7 +199,7 @@ impl Round {
         digest: Digest,
     ) -> bool {
         let is_held = self.bodies.contains_key(&digest);
-        for peer in cx.peers().into_iter().filter(|_| !is_held) {
+        for peer in self.peers_and_leaver(cx).into_iter().filter(|_| !is_held) {
             fetcher.want_at_once(cx, effects, Item::Body(digest), peer);
         }
         is_held
@@ -229,9 +240,10 @@ impl Round {
             digest: commits.claim.subject,
         });
         self.progress.decided = Some(commits.clone());
+        self.leaving_since = Some(cx.now.monotonic);
         effects.store(ROUND, &self.progress);
         // Liars may have sent their commits to us alone. The others need all six to sign.
-        effects.send_to(&cx.peers(), Message::Decided(commits));
+        effects.send_to(&self.peers_and_leaver(cx), Message::Decided(commits));
         self.resend = cx.after(cx.timing.resend);
     }
 

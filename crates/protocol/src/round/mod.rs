@@ -14,6 +14,7 @@
 
 mod agreement;
 mod claims;
+mod inherited;
 mod kept_evidence;
 mod merging;
 mod parents;
@@ -49,6 +50,7 @@ use crate::{
     uploads::{Holdings, Proof, Spreader},
 };
 use claims::Claims;
+pub(crate) use inherited::Inherited;
 use tally::Votes;
 pub(crate) use votes::Carried;
 
@@ -89,12 +91,14 @@ pub(crate) struct Round {
     view_since: Option<Duration>,
     /// Whether its messages to a quorum have queued for longer than the bound on a round allows.
     has_thin_links: bool,
-    /// When we first asked to leave the view that we are in.
+    /// When we first asked to leave the view that we are in, or when the round was decided.
     leaving_since: Option<Duration>,
     /// The view that we have asked for and that doesn't begin, and when we give it up.
     stalled: Option<(View, Duration)>,
     signatures_since: Option<Duration>,
     signature: Option<Signed>,
+    inherited: Inherited,
+    leavers_signature: Option<Checked<Signed>>,
     resend: Duration,
 }
 
@@ -149,6 +153,8 @@ impl Round {
             stalled: None,
             signatures_since: None,
             signature: None,
+            inherited: Inherited::default(),
+            leavers_signature: None,
             resend: Duration::ZERO,
         }
     }
@@ -202,6 +208,11 @@ impl Round {
     /// Whether a commit of ours may help to decide this round, or it is decided.
     pub fn has_committed(&self) -> bool {
         self.progress.commit.is_some() || self.is_decided()
+    }
+
+    /// The prepares on which we last committed, or else the commits that have decided the round.
+    pub fn committed_on(&self) -> Option<&Quorum> {
+        (self.progress.prepared.as_ref()).or(self.progress.decided.as_ref())
     }
 
     pub fn is_decided(&self) -> bool {
@@ -334,7 +345,7 @@ impl Round {
         self.sign(cx, effects, signed);
         // Messages may be lost. Repeating them lets a round finish once a partition heals.
         if effects.every(&mut self.resend, cx.timing.resend) {
-            self.repeat(cx, effects, &cx.peers(), false);
+            self.repeat(cx, effects, &self.peers_and_leaver(cx), false);
         }
         self.assemble(cx, effects, fetcher)
     }
@@ -492,15 +503,16 @@ impl Round {
     /// Signs a claim in this round, unless no key is good for it.
     fn claim(&self, cx: &Context, topic: Topic, subject: Digest) -> Option<Signed> {
         let (signer, seat) = cx.signer(self.period())?;
-        Some(
-            Claim {
-                topic,
-                epoch: self.epoch(),
-                period: self.period(),
-                subject,
-            }
-            .sign(cx.network(), signer, seat),
-        )
+        Some((self.unsigned(topic, subject)).sign(cx.network(), signer, seat))
+    }
+
+    fn unsigned(&self, topic: Topic, subject: Digest) -> Claim {
+        Claim {
+            topic,
+            epoch: self.epoch(),
+            period: self.period(),
+            subject,
+        }
     }
 
     /// Journals our progress, and only then sends the message. The other way round, a crash between

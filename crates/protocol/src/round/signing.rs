@@ -4,7 +4,7 @@ use lanternway_format::{DocumentId, UnverifiedDocument};
 
 use super::Round;
 use crate::{
-    Event, Message, Step, Topic, context::Context, effects::Effects, fetch::Fetcher,
+    Event, Message, context::Context, effects::Effects, fetch::Fetcher,
     records::SIGNED,
 };
 
@@ -40,7 +40,7 @@ impl Round {
         if signed.is_some_and(|before| before.period >= id.period && before != id) {
             return;
         }
-        self.signature = self.claim(cx, Topic::Document, id.digest);
+        self.signature = self.signature_on(cx, id.digest);
         if let Some(signature) = self.signature {
             *signed = Some(id);
             effects.store(SIGNED, &id);
@@ -66,11 +66,10 @@ impl Round {
         let decided = self.progress.decided.as_ref()?;
         let digest = decided.claim.subject;
         let has_body = self.has_body(cx, effects, fetcher, digest);
-        let signatures = self
-            .claims
-            .quorum(cx, Step::Sign, |claim| claim.subject == digest)?
-            .into_inner()
-            .endorsements;
+        let signatures = self.signatures_on(cx, digest);
+        if signatures.len() < cx.committee.quorum() {
+            return None;
+        }
         let since = *self.signatures_since.get_or_insert(cx.now.monotonic);
         // Any six signatures make a document, but a client could be told apart by which ones it
         // has. So the leader chooses them and the others copy its choice. They choose for

@@ -35,10 +35,9 @@ impl Round {
         self.requested_view() > self.progress.view
     }
 
-    /// For how long we have asked in vain for a later view.
+    /// For how long we have asked in vain for a later view, or waited to publish what is decided.
     pub fn stalled_for(&self, cx: &Context) -> Duration {
-        let since = (self.leaving_since).filter(|_| self.progress.decided.is_none());
-        since.map_or(Duration::ZERO, |since| cx.now.monotonic - since)
+        (self.leaving_since).map_or(Duration::ZERO, |since| cx.now.monotonic - since)
     }
 
     /// Whether we have had to forget the requests on which we entered our view.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternway_format::{Period, Seat};
 
 use super::Seating;
-use crate::context::Context;
+use crate::{Quorum, context::Context};
 
 /// How long six honest members may need to decide, with slow clocks and three bad leaders.
 const VIEWS_IN_A_ROUND: u32 = 6;
@@ -20,9 +20,11 @@ pub(crate) struct Standing {
     pub unused: Period,
     /// The open round, if the journal covers it and shows no commit of ours.
     pub uncommitted: Option<Period>,
+    /// The prepares that it last committed on, if the journal covers the open round and shows a commit.
+    pub committed: Option<Quorum>,
     /// Whose votes it has heard of in that round.
     pub voters: Vec<Seat>,
-    /// For how long it has asked for another view of that round.
+    /// For how long it has waited for another view of that round, or for signatures.
     pub stalled: Duration,
 }
 
@@ -39,6 +41,12 @@ impl Seating {
         let is_left = |open| self.is_in_time(cx, open) || self.is_abandoned(cx, open, standing);
         let left = (standing.uncommitted).filter(|open| due <= *open && is_left(*open));
         left.unwrap_or_else(|| self.first_in_time(cx, due.max(standing.unused)))
+    }
+
+    /// Whether one that has committed in the open round leaves it.
+    pub(super) fn is_given_up(&self, cx: &Context, open: Period, standing: &Standing) -> bool {
+        self.consents.releasers(open).count() >= surely_one_good(cx)
+            || self.is_abandoned(cx, open, standing)
     }
 
     fn first_in_time(&self, cx: &Context, earliest: Period) -> Period {

@@ -154,6 +154,10 @@ impl Seating {
             let claim = own(Topic::Release, period_to_release(cx, from, unused));
             let says_it = |known: &Claim| known.period <= claim.period;
             has_news |= sign(cx, &mut self.consents.releases, seat, claim, says_it);
+            let due = self.due(cx, &handover);
+            if (standing.committed.as_ref()).is_some_and(|it| due <= it.claim.period) {
+                self.part(cx, effects, standing);
+            }
         }
         self.consents.store(cx, effects, &handover);
         if has_news {
@@ -189,10 +193,7 @@ impl Seating {
         {
             return None;
         }
-        // Only a naming that was signed ahead of time, and then lost with the disk, makes this later.
-        let named = self.namings.latest(cx.network(), handover);
-        let due = handover.from.max(named.unwrap_or_default().next());
-        let from = self.period_to_pledge(cx, due, standing);
+        let from = self.period_to_pledge(cx, self.due(cx, handover), standing);
         if let Some(pledged) = pledged.filter(|pledged| *pledged <= from) {
             return Some(pledged);
         }
@@ -207,6 +208,13 @@ impl Seating {
         });
         self.pledges.insert(handover.epoch, pledge);
         Some(from)
+    }
+
+    /// The first period that we may leave for this hand-over.
+    fn due(&self, cx: &Context, handover: &Handover) -> Period {
+        // Only a naming that was signed ahead of time, and then lost with the disk, makes this later.
+        let named = self.namings.latest(cx.network(), handover);
+        handover.from.max(named.unwrap_or_default().next())
     }
 
     /// Whether we or a quorum have released the hand-over that we have confirmed.
@@ -253,7 +261,9 @@ impl Seating {
             (None, Some(ranked)) => Message::Approved(ranked.clone()),
             (None, None) => return,
         };
-        effects.send_to(&peers, message);
+        for message in [message].into_iter().chain(self.partings_to_spread(cx)) {
+            effects.send_to(&peers, message);
+        }
     }
 
     /// The committee for a round, as far as we can tell.
@@ -262,7 +272,8 @@ impl Seating {
         let next = cx.trust.committee_at(self.next_epoch());
         // Six releases include four honest members who have left. The old committee then has at
         // most five signers, liars included, and can't sign a rival document.
-        let next = next.filter(|next| next.from() <= period && released >= next.quorum());
+        let has_begun = released >= cx.committee.quorum() || self.is_handed_on(cx, period);
+        let next = next.filter(|next| next.from() <= period && has_begun);
         next.unwrap_or(self.learned.committee()).clone()
     }
 

@@ -120,13 +120,27 @@ fn a_handover_that_some_have_released_is_on_time_beside_liars_if_all_connect_by_
     }
 }
 
-/// A known issue: the five have committed and the two have left before they hear each other, so neither
-/// committee has six.
+/// The five have committed and the two have left before they hear each other, so neither committee has six.
 #[test]
-#[should_panic(expected = "the period is lost")]
 fn a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit() {
     let time = handover_cut_off_beside_liars(2, is_vote_or_prepare);
     assert!(time.is_some(), "the period is lost");
+}
+
+fn is_step_up_to_commit(message: &Message) -> bool {
+    is_vote_or_prepare(message)
+        || matches!(message, Message::Claim(it) if matches!(it.claim.topic, Topic::Commit(_)))
+}
+
+#[test]
+fn six_that_meet_in_a_hand_overs_round_need_no_longer_than_a_round_wherever_liars_stop() {
+    for says in [is_vote, is_vote_or_prepare, is_step_up_to_commit] {
+        for (pledgers, heal) in (1..=3).flat_map(|it| [3, 6].map(|heal| (it, secs(heal)))) {
+            let time = healed_after(heal, pledgers, says);
+            println!("{pledgers} have left, and meet the rest after {heal:?}: {time:?}");
+            assert!(time.is_some_and(|it| it <= heal + DEADLINE));
+        }
+    }
 }
 
 /// Six honest members are connected, and three of their clocks are nearly a skew slow. They hear of the
