@@ -214,7 +214,11 @@ impl Claim {
         // a round, so two of them are not two answers in one. A parting is signed anew after a voiding.
         !matches!(
             self.topic,
-            Topic::Confirmation | Topic::Reconfirmation | Topic::Release | Topic::Vouch(_) | Topic::ViewChange(View::FIRST)
+            Topic::Confirmation
+                | Topic::Reconfirmation
+                | Topic::Release
+                | Topic::Vouch(_)
+                | Topic::ViewChange(View::FIRST)
         ) && self.subject != other.subject
             && (self.topic, self.epoch, self.period) == (other.topic, other.epoch, other.period)
     }

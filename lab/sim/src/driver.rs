@@ -56,7 +56,7 @@ impl World<'_> {
         let began = self.calibration.is_some().then(thread_time);
         let mut turn = process.take_turn(clocks, pace);
         let real = began.map_or(Duration::ZERO, |began| thread_time() - began);
-        let time = turn.bill.time().max(real);
+        let time = turn.bill.time().max(real) * (1 + self.facts.plan.slower_work);
         self.gauges.effort += turn.bill.effort().max(real);
         if let Role::Honest(_) = process.role {
             if let Some(calibration) = &mut self.calibration {

@@ -87,7 +87,8 @@ impl Round {
 
     /// The signatures that count for this document, in order of seat.
     pub(super) fn signatures_on(&self, cx: &Context, document: Digest) -> Vec<Endorsement> {
-        let made_in = (self.body(&document)).map_or(self.epoch(), |it| it.unverified_body().epoch());
+        let made_in =
+            (self.body(&document)).map_or(self.epoch(), |it| it.unverified_body().epoch());
         let holder = |epoch, seat| Some(cx.trust.committee_at(epoch)?.member(seat)?.identity);
         let mut signatures: Vec<_> = (self.claims.of(Step::Sign))
             .chain(self.leavers_signature.as_deref())

@@ -3,10 +3,7 @@
 use lanternway_format::{DocumentId, UnverifiedDocument};
 
 use super::Round;
-use crate::{
-    Event, Message, context::Context, effects::Effects, fetch::Fetcher,
-    records::SIGNED,
-};
+use crate::{Event, Message, context::Context, effects::Effects, fetch::Fetcher, records::SIGNED};
 
 /// How many graces the others wait for the deciding leader to name the signature block.
 const GRACES_FOR_THE_LEADER: u32 = 3;

@@ -4,6 +4,7 @@ pub mod approvals;
 pub mod confirmations;
 mod cut_off;
 mod new_committee;
+mod partings;
 mod releases;
 
 use std::ops::RangeInclusive;

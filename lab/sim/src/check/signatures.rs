@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{Digest, Document, Epoch, Period, Purpose};
-use lanternway_protocol::{Claim, Message, Signed, Topic};
+use lanternway_protocol::{Claim, Message, Signed, Topic, View};
 
 use super::facts::Facts;
 use crate::{
@@ -59,6 +59,7 @@ impl Signatures {
                 })
                 .collect(),
             Message::Handover { releases, .. } => releases.clone(),
+            Message::Partings(list) => list.iter().map(|it| it.signed).collect(),
             _ => return Ok(()),
         };
         let is_own = |signed: &&Signed| {
@@ -143,6 +144,13 @@ impl Signatures {
                 );
             }
             _ => {
+                let parted = (self.answers).get(&(period, Topic::ViewChange(View::FIRST), epoch));
+                let has_parted = parted.is_some_and(|it| it.values().any(|it| it.contains(host)));
+                ensure!(
+                    purpose != Purpose::Commit || !has_parted,
+                    NoContradiction,
+                    "host {host} commits in period {period} after parting from it"
+                );
                 // It may release a round in which it has not committed, but then says no more in it.
                 let released = self.released.get(&(host, epoch));
                 if purpose == Purpose::Commit || released.is_some_and(|from| *from <= period) {
