@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub timing: Timing,
     /// The latest [`Pace::wait`](crate::Pace::wait).
     pub link_wait: Duration,
+    /// The latest [`Pace::is_thin`](crate::Pace::is_thin).
+    pub needs_thin_link: bool,
     /// The time that the authority goes by, which leaves out unconfirmed jumps of the system clock.
     pub now: Now,
     /// In order of serial. An older key signs until a newer one's certificate begins.
@@ -49,6 +51,7 @@ impl Context {
             timing: Timing::new(trust.network().schedule()),
             trust,
             link_wait: Duration::ZERO,
+            needs_thin_link: false,
             distrusted: Distrusted::default(),
             answers: Answers::default(),
             founding: Founding::default(),

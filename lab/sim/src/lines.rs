@@ -33,9 +33,6 @@ const PACKET_OVERHEAD: f64 = 1.04;
 /// As in the real links, a receiver stops reading while so much is unhandled.
 const MAX_UNREAD_BYTES: usize = 512 << 10;
 
-/// A thin line has 100 kbit/s.
-const THIN_LINE_FACTOR: u32 = 100;
-
 /// A liar's outbox. It is more than a line carries in a round.
 const MAX_LIARS_WAITING_BYTES: usize = 48 << 20;
 
@@ -246,7 +243,7 @@ impl World<'_> {
         for (free_at, host) in self.lines.free_at.iter_mut().zip([from, to]) {
             if sent > 0 && self.facts.is_honest(host) {
                 let slower = if self.facts.plan.thin_lines.contains(host) {
-                    THIN_LINE_FACTOR
+                    self.facts.plan.thin_factor
                 } else {
                     1
                 };

@@ -151,10 +151,102 @@ fn control_one_that_four_hold_is() {
     play(&lone_holder(&[0, 1, 2, 4, 6]));
 }
 
-/// A known issue: every relay takes a long policy of its own, and the five can't fetch that through the junk.
+/// Every relay takes a long policy of its own. The five can't fetch that through the junk, and must merge it.
 #[test]
-#[should_panic(expected = "{0, 1, 2, 7, 8} don't serve period 3")]
 fn a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_time() {
     let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");
     play(&lone_holder_after(&uploads, &[4, 6]));
+}
+
+/// The holder's connections are reset once, while they carry what the five lack.
+fn with_holder_reset(mut plan: Plan) -> Plan {
+    let (at, every) = (
+        second_cut() + Duration::from_millis(12_500),
+        Duration::from_secs(60),
+    );
+    for host in [0, 1, 2, 7, 8] {
+        let peers = Hosts::from_iter([6]);
+        let fault = Fault::HangUp { host, peers, every };
+        plan.faults.push((at..at + Duration::from_millis(1), fault));
+    }
+    plan
+}
+
+#[test]
+fn a_document_whose_one_holder_has_its_connections_reset_is_on_time() {
+    play(&with_holder_reset(lone_holder(&[4, 6])));
+}
+
+/// A known issue: the liars' votes take nearly all the time that is left, and must then be sent again.
+#[test]
+#[should_panic(expected = "don't serve period 3")]
+fn a_change_of_megabytes_whose_one_holder_has_its_connections_reset_is_on_time() {
+    let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");
+    play(&with_holder_reset(lone_holder_after(&uploads, &[4, 6])));
+}
+
+/// Seats 0 and 1 ask the honest leader for a thousand uploads of each liar's vote, and junk fills their links from
+/// then on. The next round must be on time too.
+#[test]
+fn fetching_the_uploads_of_liars_votes_from_an_honest_leader_costs_no_deadline() {
+    let moves = "liars = [6, 7]\ndown = [2]\nliars_ahead_ms = 1900
+        [[moves]]\nmove = 'lie'\nlie = 'withheld-uploads'
+        [[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1100\npace_ms = 1\nis_split = true
+        spares = [0, 1, 2, 3, 4, 5, 8]\nspan.from_ms = 8000\n";
+    let holders = [3, 4, 5, 8];
+    let withheld = withhold(&["Told", "Certificate"], &holders) + &withhold(&STEPS, &[]);
+    let junk = junk(EVERY_LANE, &holders, 58_000);
+    let mut plan = plan(&format!("{moves}{withheld}{junk}"));
+    plan.periods += 1;
+    (0..2).for_each(|seat| plan.skews[seat] = -1900);
+    play(&plan);
+}
+
+/// Seats 0 to 6 each take so many uploads, from 17 s before the second cut. Three of them are cut off 3 s before it,
+/// so the round needs those on thin lines, which are far behind.
+fn burst_beside(thin: &[usize], kbit: u32, each: u32) -> Plan {
+    let mut plan = plan(&format!(
+        "is_quiet = true\n[[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = {each}\npace_ms = 10
+        is_split = true\nspares = [7, 8]\nspan.from_ms = 43000"
+    ));
+    (plan.thin_lines, plan.thin_factor) = (thin.iter().copied().collect(), 10_000 / kbit);
+    let fault = LinkFault::around((0..3).collect());
+    let at = second_cut() - Duration::from_secs(3);
+    plan.link_faults.push((at..Duration::MAX, fault));
+    plan
+}
+
+#[test]
+fn one_or_two_on_thin_links_that_have_fallen_behind_cost_no_deadline() {
+    for thin in [&[8][..], &[7, 8]] {
+        play(&burst_beside(thin, 500, 430));
+    }
+}
+
+/// A known issue: the names of these uploads alone fill that link until the deadline.
+#[test]
+#[should_panic(expected = "don't serve period 3")]
+fn one_on_a_thin_link_costs_no_deadline_after_nearly_every_relay_has_uploaded() {
+    play(&burst_beside(&[8], 250, 1000));
+}
+
+/// Every processor is so many times slower, and every sync takes 1.5 s.
+fn starved(slower_work: u32) -> Plan {
+    Plan {
+        slower_work,
+        slower_sync: Duration::from_millis(1500),
+        ..plan("is_quiet = true")
+    }
+}
+
+#[test]
+fn control_slow_disks_and_a_hundredth_of_a_processor_cost_no_deadline() {
+    play(&starved(100));
+}
+
+/// A known issue: the round's own work then outlasts the deadline, whatever the timers do.
+#[test]
+#[should_panic(expected = "don't serve period")]
+fn slow_disks_and_a_three_hundredth_of_a_processor_cost_no_deadline() {
+    play(&starved(300));
 }

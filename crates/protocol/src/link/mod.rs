@@ -43,7 +43,10 @@ impl Pace {
             room_bytes: (links.get(liars)).map_or(usize::MAX, |it| it.slowest.room_bytes),
             is_thin: links.iter().filter(|it| it.slowest.is_thin).count() > liars,
         };
+        let is_sound = |it: &&Self| !it.is_thin && it.slowest.room_bytes != usize::MAX;
         Self {
+            is_thin: links.iter().any(|it| it.is_thin)
+                && links.iter().filter(is_sound).count() < needed,
             room_bytes: room_bytes.unwrap_or(usize::MAX),
             slowest,
             // Links on which nothing arrives are dead, and not full.
@@ -69,6 +72,7 @@ impl Pace {
             room_bytes,
             slowest,
             wait,
+            is_thin,
         }
     }
 }
@@ -83,6 +87,7 @@ mod tests {
             room_bytes,
             slowest: Slowest::UNHINDERED,
             wait: Duration::from_secs(seconds),
+            is_thin: false,
         };
         let links = Vec::from_iter([3, 8, 1, 6, 2, 7, 4, 5].map(|it| pace(it as usize, it)));
         for (proven, expected) in [(9, 5), (2, 2), (0, 0)] {

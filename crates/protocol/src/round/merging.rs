@@ -3,7 +3,8 @@
 //! A liar can give its vote, and any amount that the vote names, to only some authorities. No view is
 //! long enough for the others to fetch that. So each tells the leader which votes it is [`Ready`] to
 //! merge, and the leader proposes only a set that six hold. Four of those are honest and prepare at
-//! once, and the others [take their word](super::vouches).
+//! once, and the others [take their word](super::vouches). But one or two of the last six may be far behind with
+//! the uploads. So late in its view a leader settles for five holders, or for four.
 //!
 //! A merge is the costliest step of a round, so it is done as soon as the votes are in, and not again
 //! for a later view.
@@ -13,7 +14,7 @@ use std::time::Duration;
 use lanternway_format::{Digest, PublicKey, Seat};
 use lanternway_merge::plan_after;
 
-use super::{Round, tally::Set};
+use super::{Round, tally::Set, vouches::vouches_needed};
 use crate::{
     Claim, EvidenceError, Message, Signed, Step, View, Work, bodies,
     context::Context,
@@ -118,6 +119,25 @@ impl Round {
         cx: &Context,
         effects: &mut Effects,
     ) -> Option<(Digest, Vec<Signed>)> {
+        let quorum = cx.committee.quorum();
+        // Waiting any longer for six holders would lose the view for certain. Fewer lose it only if they lie.
+        let last_call = (self.view_ends).map(|end| end.saturating_sub(cx.timing.view / 2));
+        let fewest = match !crate::x("nofew") && last_call.is_some_and(|at| effects.wait_until(at))
+        {
+            true => vouches_needed(cx),
+            false => quorum,
+        };
+        let mut holders = (fewest..=quorum).rev();
+        holders.find_map(|needed| self.choose_among(cx, effects, needed))
+    }
+
+    /// The same, from the votes that so many hold.
+    fn choose_among(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        needed: usize,
+    ) -> Option<(Digest, Vec<Signed>)> {
         let (own, view, quorum) = (
             self.mergeable(cx)?,
             self.progress.view,
@@ -129,7 +149,7 @@ impl Round {
         let earlier = self.bodies.iter().filter_map(|(digest, (_, set))| {
             let merged = Vec::from_iter(set.as_ref()?.claims());
             let is_shared = merged.iter().all(|vote| own.contains(vote))
-                && most_shared(merged.clone(), &holders, quorum, merged.len()).is_some();
+                && most_shared(merged.clone(), &holders, needed, merged.len()).is_some();
             is_shared.then_some((*digest, merged))
         });
         if let Some(earlier) = earlier.max_by_key(|(_, merged)| merged.len()) {
@@ -144,15 +164,15 @@ impl Round {
             let mut its_holders = holders.clone();
             its_holders.retain(|held| held.contains(&vote.claim));
             if (Some(vote.seat()) == cx.seat() || was_left_out(vote.seat()))
-                && most_shared(own.clone(), &its_holders, quorum, quorum).is_some()
+                && most_shared(own.clone(), &its_holders, needed, quorum).is_some()
             {
                 holders = its_holders;
             }
         }
-        let votes = most_shared(own, &holders, quorum, quorum)?;
+        let votes = most_shared(own, &holders, needed, quorum)?;
         // The first leader gives its peers a grace to say that they hold more.
         let since = *self.votes_shared_since.get_or_insert(cx.now.monotonic);
-        if view == View::FIRST && !effects.wait_until(since + cx.timing.grace) {
+        if view == View::FIRST && needed == quorum && !effects.wait_until(since + cx.timing.grace) {
             return None;
         }
         Some((self.merge_own_choice(cx, effects, &votes)?, votes))
@@ -225,6 +245,7 @@ impl Round {
         if self.journaled_bodies.get(&record) != Some(&cx.newest_period()) {
             let encode = |_: &mut Effects| bodies::encode(cx.newest(), &self.bodies[&digest].0);
             let encoded = effects.timed(self.period(), Work::Encode, encode);
+            self.change_bytes = self.change_bytes.max(encoded.len());
             effects.store(record.clone(), &encoded);
             self.journaled_bodies.insert(record, cx.newest_period());
         }

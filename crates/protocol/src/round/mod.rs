@@ -73,6 +73,8 @@ pub(crate) struct Round {
     journaled_bodies: BTreeMap<Record, Period>,
     evidence: KeptEvidence,
     has_merged: bool,
+    /// The length of the longest delta that we have journaled.
+    change_bytes: usize,
     /// The votes on our newest document that we hold with all that they name.
     usable: BTreeMap<Seat, Signed>,
     /// What we hold, what we last told a leader of that, and what each seat has told us.
@@ -89,6 +91,8 @@ pub(crate) struct Round {
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
+    /// When the view would end on links that aren't thin.
+    view_ends: Option<Duration>,
     /// Whether its messages to a quorum have queued for longer than the bound on a round allows.
     has_thin_links: bool,
     /// When we first asked to leave the view that we are in, or when the round was decided.
@@ -136,6 +140,7 @@ impl Round {
             bodies: BTreeMap::new(),
             journaled_bodies: BTreeMap::new(),
             has_merged: false,
+            change_bytes: 0,
             usable: BTreeMap::new(),
             own_ready: None,
             told_ready: None,
@@ -148,6 +153,7 @@ impl Round {
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
+            view_ends: None,
             has_thin_links: false,
             leaving_since: None,
             stalled: None,
@@ -217,6 +223,12 @@ impl Round {
 
     pub fn is_decided(&self) -> bool {
         self.progress.decided.is_some()
+    }
+
+    /// Whether we have yet to fetch the decided document.
+    pub fn lacks_decided(&self, cx: &Context) -> bool {
+        let lacks = |it: &Quorum| !self.bodies.contains_key(&it.claim.subject);
+        !self.is_published(cx) && self.progress.decided.as_ref().is_some_and(lacks)
     }
 
     /// The seats whose votes we have heard of.
@@ -289,7 +301,7 @@ impl Round {
         fetcher: &mut Fetcher,
     ) {
         self.journal_prepared_bodies(cx, effects);
-        if self.progress.decided.is_some() {
+        if !self.want_votes_of_long_change(cx, effects, fetcher) && self.is_decided() {
             return;
         }
         let (wanted, bodies) = (self.wanted_votes(cx), &self.bodies);
@@ -305,7 +317,7 @@ impl Round {
     /// outrun, or lack a document that revokes the keys which it counts.
     pub fn agree(&mut self, cx: &Context, effects: &mut Effects, _: &phase::Ready) {
         if self.progress.decided.is_some() {
-            return;
+            return self.merge_late(cx, effects);
         }
         self.renew_vote(cx, effects);
         self.follow_views(cx, effects);

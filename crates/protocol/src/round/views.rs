@@ -73,17 +73,20 @@ impl Round {
             });
         }
         // On links too thin for the bound on a round, a proposal alone takes most of a view, and leaving it costs more.
-        self.has_thin_links |= cx.link_wait > cx.timing.grace * THIN_LINK_GRACES;
+        self.has_thin_links |=
+            cx.needs_thin_link || cx.link_wait > cx.timing.grace * THIN_LINK_GRACES;
         let has_voted = self.claims.has_heard_voter(self.leader(cx, view));
         let more = cx.timing.view * u32::from(self.has_thin_links && has_voted);
-        let mut end = (self.view_since).map(|since| since + timeout(&cx.timing, view) + more);
+        let mut end = (self.view_since).map(|since| since + timeout(&cx.timing, view));
+        let prolonged = end.map(|end| end + more);
         // Two of our six votes may be the liars', and they may have slowed the honest ones on their way to
         // others. So a first leader that we have heard from has time for those to arrive.
         if view == View::FIRST && has_voted {
             let earliest = cx.network().schedule().cut(self.period()) + 2 * cx.timing.view;
             end = end.map(|end| end.max(cx.after(earliest.since(cx.now.wall))));
         }
-        if end.is_some_and(|end| effects.wait_until(end)) {
+        self.view_ends = end;
+        if (end.max(prolonged)).is_some_and(|end| effects.wait_until(end)) {
             self.request_view(cx, effects, view.next());
         }
     }

@@ -9,8 +9,15 @@ use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Revoked};
 
 use super::{LEAST_BODY_LIMIT_BYTES, Round};
 use crate::{
-    Message, Offence, Signed, Topic, context::Context, effects::Effects, message::Proposal,
+    Message, Offence, Signed, Topic,
+    context::Context,
+    effects::Effects,
+    fetch::Fetcher,
+    message::{Item, Proposal},
 };
+
+/// The longest change that the bound on a round has time to fetch. Votes would only hold up a shorter one.
+const LONG_CHANGE_BYTES: usize = 800_000;
 
 /// What a vouch signs. An authority that is behind may count keys that are revoked, so its word is good
 /// only for those who have the same newest document.
@@ -33,6 +40,11 @@ fn shared_limit(cx: &Context, vouches: &[Signed], document: Digest, least: usize
         let agreeing = vouches.iter().filter(|it| it.claim.subject == subject);
         agreeing.count() >= least
     })
+}
+
+/// So many honest authorities are among any quorum.
+pub(super) fn vouches_needed(cx: &Context) -> usize {
+    cx.committee.quorum() - cx.committee.liars()
 }
 
 impl Round {
@@ -59,9 +71,8 @@ impl Round {
     }
 
     pub(super) fn is_vouched_for(&self, cx: &Context, document: Digest) -> bool {
-        let needed = cx.committee.quorum() - cx.committee.liars();
         let vouches = Vec::from_iter(self.vouches_in_view());
-        shared_limit(cx, &vouches, document, needed).is_some()
+        shared_limit(cx, &vouches, document, vouches_needed(cx)).is_some()
     }
 
     /// How much text an honest authority says that this document may take.
@@ -75,6 +86,29 @@ impl Round {
         let (own, leader) = (cx.seat(), self.leader(cx, self.progress.view));
         let is_ours = move |vouch: &Signed| own == Some(leader) || own == Some(vouch.seat());
         (self.vouches_in_view().filter(is_ours)).filter(|_| self.progress.decided.is_none())
+    }
+
+    /// Asks the vouchers for the proposal's votes, if our own merge shows that the document is too long to fetch in
+    /// time. We hold the uploads that make it so, and a vote only names them. Returns whether that is the case.
+    pub(super) fn want_votes_of_long_change(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        fetcher: &mut Fetcher,
+    ) -> bool {
+        let is_long = self.change_bytes > LONG_CHANGE_BYTES && self.has_prepared();
+        let lacks = |it: &&Proposal| !self.bodies.contains_key(&it.signed.claim.subject);
+        let Some(proposal) = self.proposal.as_ref().filter(|it| is_long && lacks(it)) else {
+            return false;
+        };
+        let votes = proposal.votes.iter().map(|vote| vote.claim.subject);
+        for vote in votes.filter(|vote| self.votes.signed(vote).is_none()) {
+            for voucher in self.vouches_in_view() {
+                let voucher = cx.identity_of(voucher.seat());
+                fetcher.want_at_once(cx, effects, Item::Vote(vote), voucher);
+            }
+        }
+        true
     }
 
     /// Merges what we prepared on others' word, if its votes come after all. That saves fetching the

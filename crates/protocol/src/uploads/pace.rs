@@ -25,6 +25,8 @@ pub struct Pace {
     pub slowest: Slowest,
     /// How long messages queue on them, or zero if they aren't full.
     pub wait: Duration,
+    /// Whether every quorum of live peers has one on a thin link.
+    pub is_thin: bool,
 }
 
 impl Pace {

@@ -171,19 +171,14 @@ impl Spreader {
         heard.backlog.add(cx.now.monotonic, sending_time);
     }
 
-    pub fn tick(
+    /// Asks for what peers have told of.
+    pub fn fetch(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         held: &mut Holdings,
         fetcher: &mut Fetcher,
     ) {
-        // Liars can have us stamp one relay again and again, until our peers have no place for what our
-        // vote names. So we start again with only that.
-        if self.roll.uploads.len() > most_places(cx).max(2 * self.compacted) {
-            self.roll.uploads = held.best_stamped(cx);
-            (self.told, self.compacted) = (0, self.roll.uploads.len());
-        }
         (self.heard).retain(|peer, _| cx.committee.seat_of(peer).is_some());
         let date = Date::oldest_on(cx.newest_body(), cx.committee.epoch());
         for (peer, heard) in &mut self.heard {
@@ -200,6 +195,15 @@ impl Spreader {
                     fetcher.want(cx, effects, item, *peer);
                 }
             }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
+        // Liars can have us stamp one relay again and again, until our peers have no place for what our
+        // vote names. So we start again with only that.
+        if self.roll.uploads.len() > most_places(cx).max(2 * self.compacted) {
+            self.roll.uploads = held.best_stamped(cx);
+            (self.told, self.compacted) = (0, self.roll.uploads.len());
         }
         // One message for many batches keeps telling cheap.
         if self.told < self.roll.uploads.len()

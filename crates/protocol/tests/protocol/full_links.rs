@@ -13,6 +13,7 @@ pub const FULL: Duration = Duration::from_secs(1);
 
 pub fn report(rig: &mut Rig, room_bytes: usize, wait: Duration) {
     let pace = Pace {
+        is_thin: false,
         room_bytes,
         slowest: Slowest::UNHINDERED,
         wait,
@@ -239,6 +240,7 @@ fn report_slowest(rig: &mut Rig, room_bytes: usize, is_thin: bool) {
         is_thin,
     };
     let pace = Pace {
+        is_thin: false,
         room_bytes: 100_000,
         slowest,
         wait: CALM,
@@ -287,6 +289,7 @@ fn room_beside_thin_links(count: usize) -> usize {
     let link = |is_thin: bool| {
         let room_bytes = if is_thin { 0 } else { 100_000 };
         Pace {
+            is_thin: false,
             room_bytes,
             slowest: Slowest {
                 room_bytes,
@@ -309,4 +312,26 @@ fn three_thin_links_are_kept_level() {
 #[should_panic(expected = "they fall behind")]
 fn two_thin_links_are_kept_level() {
     assert_eq!(room_beside_thin_links(2), 0, "they fall behind");
+}
+
+#[test]
+fn a_round_gives_a_thin_link_more_time_only_if_no_quorum_can_do_without_it() {
+    let link = |room_bytes, is_thin| Pace {
+        room_bytes,
+        slowest: Slowest {
+            room_bytes,
+            is_thin,
+        },
+        wait: CALM,
+        is_thin,
+    };
+    let (thin, sound, dead) = (link(0, true), link(100_000, false), link(usize::MAX, false));
+    for (last, views) in [(sound, 1), (dead, 2)] {
+        let links = vec![thin, thin, dead, sound, sound, sound, sound, last];
+        let mut rig = Rig::voting();
+        rig.wait(2 * VIEW);
+        (rig.give(Input::Pace(Pace::of(links, 5, 2, CALM)))).unwrap();
+        rig.hear_votes(1..=8);
+        rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
+    }
 }

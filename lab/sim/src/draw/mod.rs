@@ -245,6 +245,7 @@ impl Draw {
     fn fill_thin_links(&mut self) {
         let count = self.rng.random_range(2..=5);
         self.plan.thin_lines = self.some((0..SEATS).collect(), count);
+        self.plan.thin_factor = 100;
         for period in (2..=PERIODS - CALM_PERIODS).step_by(2).map(Period) {
             let at = self.moment(period);
             (0..100).for_each(|it| self.upload(at + Duration::from_millis(20 * it)));

@@ -154,8 +154,9 @@ impl Seating {
             let claim = own(Topic::Release, period_to_release(cx, from, unused));
             let says_it = |known: &Claim| known.period <= claim.period;
             has_news |= sign(cx, &mut self.consents.releases, seat, claim, says_it);
-            let due = self.due(cx, &handover);
-            if (standing.committed.as_ref()).is_some_and(|it| due <= it.claim.period) {
+            let unreleased = self.due(cx, &handover)..from;
+            if (standing.committed.as_ref()).is_some_and(|it| unreleased.contains(&it.claim.period))
+            {
                 self.part(cx, effects, standing);
             }
         }

@@ -80,6 +80,15 @@ fn one_that_has_parted_commits_no_more_even_after_a_restart() {
 }
 
 #[test]
+fn one_that_has_released_a_round_does_not_part_from_it() {
+    let (mut rig, handover) = pledged(PERIOD / 4);
+    rig.wait_for_cut();
+    rig.hear(1, rig.decided(digest(1))).unwrap();
+    hear_releases(&mut rig, &handover, 1..=3, ROUND);
+    assert!(!has_parted(&rig));
+}
+
+#[test]
 fn the_new_committee_starts_on_six_that_have_parted_or_released() {
     for (seats, epoch) in [(1..=5, 0), (3..=6, 1)] {
         let (mut rig, handover) = divided();
