@@ -62,7 +62,7 @@ fn liars_neither_steer_the_random_value_nor_stop_it() {
 
 #[test]
 fn bursts_that_fill_thin_links_delay_no_period() {
-    let counts = run(Family::ThinLinks, [0]);
+    let counts = run(Family::ThinLinks, 0..6);
     assert_every_period_on_time(&counts);
     assert!(counts.get(Counter::ReportsOfFullLinks) > 0);
 }

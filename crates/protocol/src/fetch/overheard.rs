@@ -1,4 +1,4 @@
-//! The certificates that origins send while we catch up, and so can't stamp.
+//! The certificates that origins send while we catch up, and so can't stamp, and answers that came too late.
 //!
 //! After each document our peers name those uploads too. If each had to cross the link again, a link that only
 //! keeps up with the uploads would never catch up. So a copy from here stands in for the peer's answer, and
@@ -15,7 +15,7 @@ use crate::{
     message::{Certificate, Dated},
 };
 
-/// For each origin. At the usual rate of uploads that is over twenty minutes' worth. The rest is fetched.
+/// For each sender. At the usual rate of uploads that is over twenty minutes' worth. The rest is fetched.
 const MAX_BYTES: usize = 2 << 20;
 
 #[derive(Default)]

@@ -122,8 +122,7 @@ impl Round {
         let quorum = cx.committee.quorum();
         // Waiting any longer for six holders would lose the view for certain. Fewer lose it only if they lie.
         let last_call = (self.view_ends).map(|end| end.saturating_sub(cx.timing.view / 2));
-        let fewest = match !crate::x("nofew") && last_call.is_some_and(|at| effects.wait_until(at))
-        {
+        let fewest = match last_call.is_some_and(|at| effects.wait_until(at)) {
             true => vouches_needed(cx),
             false => quorum,
         };

@@ -338,6 +338,34 @@ fn authorities_that_are_divided_between_two_handovers_go_on_publishing() {
     rival_handovers(true);
 }
 
+/// A known issue: the four have pledged on confirmations that the three no longer count.
+#[test]
+#[should_panic(expected = "XXX")]
+fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
+    let mut nine = divided();
+    nine.connect(|from, to, it| match it {
+        Message::Handover { .. } => (from < 4) == (to < 4),
+        it => matches!(it, Message::Revocation { .. }),
+    });
+    nine.wait(2 * PING);
+    show_confirmations(&mut nine, 1, 0);
+    nine.wait(2 * PING);
+    for (liar, seat) in (7..=8).flat_map(|liar| SEVEN.iter().map(move |seat| (liar, *seat))) {
+        let key = testing::signer(&nine.net.identities[usize::from(liar)], 2, 2);
+        let (identity, certificate) = (key.identity, key.certificate);
+        nine.send(
+            liar,
+            seat,
+            Message::Revocation {
+                identity,
+                certificate,
+            },
+        );
+    }
+    nine.wait(PING);
+    assert_publishes_again(&mut nine, SEVEN);
+}
+
 #[test]
 fn control_they_go_on_publishing_if_the_liars_confirm_neither() {
     rival_handovers(false);

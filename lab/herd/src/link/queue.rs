@@ -41,9 +41,15 @@ impl Queue {
         .and(Some(now))
     }
 
-    /// The same for a queue without a limit, whose sender waits instead.
-    pub fn append(&self, bytes: u64, bits_per_second: NonZeroU64, now: Duration) -> Duration {
-        (self.add(bytes, bits_per_second.get(), None, now)).expect("nothing is dropped")
+    /// The same for a queue of a given depth, or without a limit.
+    pub fn append(
+        &self,
+        bytes: u64,
+        bits_per_second: NonZeroU64,
+        depth_bytes: Option<u64>,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.add(bytes, bits_per_second.get(), depth_bytes, now)
     }
 
     /// Only counts a packet, for a link without a limit.

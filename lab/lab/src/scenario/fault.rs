@@ -59,6 +59,7 @@ pub enum Kind {
     },
     Throttle {
         bits_per_second: u64,
+        queue_bytes: Option<u32>,
     },
     Partition {
         peers: Option<Pick>,

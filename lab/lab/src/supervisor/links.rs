@@ -31,6 +31,9 @@ const CHUNKS_IN_FLIGHT: usize = 128;
 const BURST: Duration = Duration::from_millis(5);
 /// How long a connection lasts on a link that hangs up: enough for a handshake and a few messages.
 const HANG_UP_AFTER: Duration = Duration::from_millis(100);
+/// Linux repeats a lost packet this long after a round trip, and waits twice as long after each further loss.
+const LEAST_REPEAT_WAIT: Duration = Duration::from_millis(200);
+const LONGEST_REPEAT_WAIT: Duration = Duration::from_secs(120);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
@@ -45,6 +48,8 @@ pub struct Conditions {
     pub peers: Vec<[Link; 2]>,
     /// Shared by all peers, each way.
     pub bits_per_second: Option<u64>,
+    /// A packet is lost if it finds more than this waiting for a capped line.
+    pub queue_bytes: Option<u32>,
 }
 
 impl Conditions {
@@ -188,7 +193,7 @@ impl Links {
                 let mut rest = &buffer[..length];
                 while !rest.is_empty() {
                     let taken = if forward {
-                        self.take_turn(way, rest.len()).await
+                        self.take_turn(peer, way, rest.len()).await
                     } else {
                         rest.len()
                     };
@@ -233,7 +238,11 @@ impl Links {
     }
 
     /// Waits until the line has carried some of `length` bytes, and says how many.
-    async fn take_turn(&self, way: Way, length: usize) -> usize {
+    ///
+    /// A proxy can't lose bytes. So a lost packet holds up its connection for as long as TCP would take to repeat it.
+    async fn take_turn(&self, peer: usize, way: Way, length: usize) -> usize {
+        let link = self.link(peer, way);
+        let mut repeat_wait = link.delay + link.return_delay + LEAST_REPEAT_WAIT;
         let (line, mut conditions) = (&self.lines[way as usize], self.conditions.clone());
         loop {
             let Some(cap) = conditions.borrow_and_update().bits_per_second else {
@@ -243,9 +252,14 @@ impl Links {
                 length.min(PACKET_BYTES),
                 self.epoch.elapsed().saturating_sub(BURST),
             );
-            let done = NonZeroU64::new(cap).map(|cap| line.append(taken as u64, cap, now));
+            let depth = (conditions.borrow().queue_bytes).map(|it| u64::from(it) + taken as u64);
+            let done =
+                NonZeroU64::new(cap).and_then(|cap| line.append(taken as u64, cap, depth, now));
             tokio::select! {
                 () = sleep_until(self.epoch + done.unwrap_or_default()), if done.is_some() => return taken,
+                () = sleep(repeat_wait), if done.is_none() && cap > 0 => {
+                    repeat_wait = (2 * repeat_wait).min(LONGEST_REPEAT_WAIT);
+                }
                 changed = conditions.changed() => match changed {
                     // Every connection that waits takes its turn anew, at the new cap.
                     Ok(()) => line.clear(),
@@ -332,6 +346,20 @@ mod tests {
         assert!(nothing_arrives(&mut rig.far).await);
         rig.receiver.send_modify(|now| now.bits_per_second = None);
         assert_eq!(rig.far.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_packet_that_finds_the_queue_full_is_repeated_after_ever_longer_waits() {
+        let conditions = watch::Sender::new(Conditions {
+            peers: vec![Default::default()],
+            bits_per_second: Some(8 * PACKET_BYTES as u64),
+            queue_bytes: Some(0),
+        });
+        let (links, began) = (Links::new(0, conditions.subscribe()), Instant::now());
+        // The first takes the line for a second. The other is lost at once, and after 0.2 and 0.6 s.
+        let send = |bytes| links.take_turn(0, Way::Out, bytes);
+        tokio::join!(biased; send(PACKET_BYTES), send(1));
+        assert!(began.elapsed() >= 7 * LEAST_REPEAT_WAIT);
     }
 
     #[tokio::test]

@@ -443,9 +443,9 @@ fn describe(stage: &Stage, episode: &Episode) -> Event {
             "delay",
             json!({ "peers": peers, "direction": direction, "by_ms": stage.millis(*by) }),
         ),
-        Kind::Throttle { bits_per_second } => {
-            ("throttle", json!({ "bits_per_second": bits_per_second }))
-        }
+        Kind::Throttle {
+            bits_per_second, ..
+        } => ("throttle", json!({ "bits_per_second": bits_per_second })),
         Kind::Partition { direction, .. } => (
             "partition",
             json!({ "peers": peers, "direction": direction }),

@@ -374,7 +374,12 @@ fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestam
             Kind::Silence {} => (Direction::Both, true, Duration::ZERO),
             Kind::Partition { direction, .. } => (direction, true, Duration::ZERO),
             Kind::Delay { direction, by, .. } => (direction, false, stage.duration(by)),
-            Kind::Throttle { bits_per_second } => {
+            Kind::Throttle {
+                bits_per_second,
+                queue_bytes,
+            } => {
+                conditions.queue_bytes =
+                    conditions.queue_bytes.into_iter().chain(queue_bytes).min();
                 conditions.bits_per_second = conditions
                     .bits_per_second
                     .into_iter()

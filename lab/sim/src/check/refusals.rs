@@ -11,10 +11,36 @@ use super::{
 };
 use crate::{
     Hosts,
+    costs::LINK_BYTES_A_SECOND,
     plan::ORIGIN,
     relays::is_in_crowd,
     verdict::{Verdict, ensure},
 };
+
+/// About what an upload brings to each authority if it has a batch to itself.
+const UPLOAD_BYTES: f64 = 2000.0;
+
+/// How long an origin tries.
+const UPLOAD_TIME: Duration = Duration::from_secs(10);
+
+/// Its own line is thin, or every quorum has such a line, or too many are for all of them to be liars'.
+fn waits_for_thin_line(facts: &Facts, connected: Hosts, origin: usize) -> bool {
+    let (thin, committee) = (facts.plan.thin_lines, facts.trust.committee());
+    thin.contains(origin)
+        || connected.filter(|it| !thin.contains(it)).count() < committee.quorum()
+        || thin.count() > committee.liars()
+}
+
+/// Whether a round had the thin lines to itself in this upload's time, or more uploads competed with it than they carry.
+fn are_thin_lines_taken(facts: &Facts, posted: Duration) -> bool {
+    let plan = facts.plan;
+    let cut = plan.cut(plan.schedule().round_at(ORIGIN + posted + UPLOAD_TIME));
+    let span = posted.saturating_sub(UPLOAD_TIME)..=facts.now;
+    let rivals = plan.uploads.iter().filter(|it| span.contains(&it.at));
+    let seconds = rivals.count() as f64 * UPLOAD_BYTES / LINK_BYTES_A_SECOND;
+    posted < cut + plan.round_length()
+        || seconds * f64::from(plan.thin_factor) > UPLOAD_TIME.as_secs_f64()
+}
 
 impl Checks {
     /// Those that owe a receipt for an upload that was posted then.
@@ -45,10 +71,11 @@ impl Checks {
             Some(UploadError::Gaps) => has_gaps(),
             Some(_) => false,
         };
-        // On thin links receipts give way.
-        let is_excused = is_excused || facts.plan.thin_lines != Hosts::default();
         let steady = six.filter(|host| !is_excused && !is_changing(host));
-        facts.connected(steady, &(since..facts.now))
+        let connected = facts.connected(steady, &(since..facts.now));
+        let gives_way = matches!(refusal, None | Some(UploadError::NoQuorum))
+            && are_thin_lines_taken(facts, posted);
+        connected.filter(|origin| !(gives_way && waits_for_thin_line(facts, connected, origin)))
     }
 
     pub(super) fn refused(&self, facts: &Facts, refusal: &Refusal) -> Verdict {
