@@ -253,20 +253,9 @@ fn slow_disks_and_a_three_hundredth_of_a_processor_cost_no_deadline() {
 
 /// A script's network is still being founded, so no rate limits these 64 ranges' 18,000 new relays.
 #[test]
-fn a_flood_of_new_relays_in_the_founding_costs_no_deadline_after_three_bad_leaders() {
-    let holders = [0, 1, 2, 3, 6];
-    let withheld = withhold(&["Vote", "ClaimVote"], &holders) + &withhold(&STEPS, &[]);
-    let flood = "liars = [3, 4]\ndown = [5]\nliars_ahead_ms = 1900\nis_quiet = true
-        [[moves]]\nmove = 'upload'\nopen = 2250\npace_ms = 15\nis_split = true\nranges = 64\nspan.from_ms = 15000\n";
-    let junk = junk(EVERY_LANE, &holders, 52_000);
-    let plan = plan(&format!("{flood}{withheld}{junk}"));
-    println!(
-        "{:#?}",
-        plan.play(false, None)
-            .readings
-            .iter()
-            .map(|it| format!("{it:?}"))
-            .collect::<Vec<_>>()
-    );
-    play(&plan);
+fn a_flood_of_new_relays_in_the_founding_is_on_time_though_one_authority_holds_the_document() {
+    let flood =
+        "\nis_quiet = true\n[[moves]]\nmove = 'upload'\nopen = 2000\npace_ms = 15\nis_split = true
+        ranges = 64\nspan.from_ms = 15000";
+    play(&lone_holder_after(flood, &[4, 6]));
 }

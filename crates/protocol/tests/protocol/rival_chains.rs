@@ -340,7 +340,7 @@ fn authorities_that_are_divided_between_two_handovers_go_on_publishing() {
 
 /// A known issue: the four have pledged on confirmations that the three no longer count.
 #[test]
-#[should_panic(expected = "XXX")]
+#[should_panic(expected = "ten periods after the heal")]
 fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
     let mut nine = divided();
     nine.connect(|from, to, it| match it {

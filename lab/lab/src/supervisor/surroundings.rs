@@ -92,6 +92,7 @@ impl Surroundings {
                 let conditions = watch::Sender::new(Conditions {
                     peers: vec![Default::default(); members.len()],
                     bits_per_second: None,
+                    queue_bytes: None,
                 });
                 let links = Links::new(seat as u8, conditions.subscribe());
                 let inner = ports.free()?;
@@ -368,6 +369,7 @@ fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestam
     let mut conditions = Conditions {
         peers: (0..count).map(plain).collect(),
         bits_per_second: None,
+        queue_bytes: None,
     };
     for episode in active {
         let (direction, cut, delay) = match episode.kind {

@@ -20,6 +20,9 @@ use crate::{
 /// About what an upload brings to each authority if it has a batch to itself.
 const UPLOAD_BYTES: f64 = 2000.0;
 
+/// How many revisions of one relay may wait to be listed.
+const WAITING_REVISIONS: usize = 16;
+
 /// How long an origin tries.
 const UPLOAD_TIME: Duration = Duration::from_secs(10);
 
@@ -40,6 +43,14 @@ fn are_thin_lines_taken(facts: &Facts, posted: Duration) -> bool {
     let seconds = rivals.count() as f64 * UPLOAD_BYTES / LINK_BYTES_A_SECOND;
     posted < cut + plan.round_length()
         || seconds * f64::from(plan.thin_factor) > UPLOAD_TIME.as_secs_f64()
+}
+
+/// Whether the relay that posted then had passed its limit within a period.
+fn has_uploaded_often(facts: &Facts, posted: Duration) -> bool {
+    let (uploads, period) = (&facts.plan.uploads, facts.plan.schedule().length);
+    let recent = || (uploads.iter()).filter(|it| (it.at..it.at + period).contains(&posted));
+    let count = |relay| recent().filter(|it| it.relay == relay).count();
+    recent().any(|it| it.at == posted && count(it.relay) > WAITING_REVISIONS)
 }
 
 impl Checks {
@@ -73,8 +84,10 @@ impl Checks {
         };
         let steady = six.filter(|host| !is_excused && !is_changing(host));
         let connected = facts.connected(steady, &(since..facts.now));
-        let gives_way = matches!(refusal, None | Some(UploadError::NoQuorum))
-            && are_thin_lines_taken(facts, posted);
+        let gives_way = matches!(
+            refusal,
+            None | Some(UploadError::NoQuorum | UploadError::Founding(_))
+        ) && are_thin_lines_taken(facts, posted);
         connected.filter(|origin| !(gives_way && waits_for_thin_line(facts, connected, origin)))
     }
 
@@ -92,6 +105,7 @@ impl Checks {
             {
                 true
             }
+            UploadError::TooOften if has_uploaded_often(facts, *at) => true,
             _ => facts.relays.has_superseded(profile),
         };
         if is_relays_own_doing || !facts.relays.is_running(&profile.identity, facts.now) {
