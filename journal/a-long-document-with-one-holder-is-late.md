@@ -1,6 +1,6 @@
 # A long document with one holder is late
 
-Found by a model that reviewed the project's records, and then played in the simulator. **One of its two causes is open.**
+Found by a model that reviewed the project's records, and then played in the simulator. Its second cause was open until [a later fix](five-fetched-what-they-could-have-merged.md).
 
 ## How it shows
 

@@ -33,6 +33,8 @@ A fixed wait was not built: a liar that names another peer's uploads first could
 
 ## What remains
 
+[A later fix](a-round-waited-for-one-that-was-behind.md) ended most of this for one that was only cut off.
+
 One that comes back later than this, or whose link liars fill with junk, still can't fetch those 13 MB in time. Smaller shares would narrow that, and would slow honest uploads.
 
 I tried doing without them. One that lacked the uploads told the leader that it would prepare on vouches, and the leader then needed only five holders. In the expected failure the other five then served on time, where none had.

@@ -23,6 +23,8 @@ Two tests of the old limits were rewritten for the new ones.
 
 ## What is left
 
+[A later fix](a-divided-hand-over-missed-its-list.md) ended this.
+
 If the partition heals only after five have committed and two have left, the period is lost: `a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit` is expected to fail.
 
 I tried letting a member leave until it has signed, which promise 1 also allows. That test then passed. With liars that also commit, and don't sign, the period was lost as before, so it was undone.
