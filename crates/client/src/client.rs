@@ -90,6 +90,7 @@ impl Client {
             mut lists,
             earlier_base,
             prefix,
+            bucket,
             splits,
         } = found;
         settings.store = store;
@@ -99,6 +100,7 @@ impl Client {
             memory: memory.clone(),
             periods: Vec::new(),
             prefix: extent_of(prefix.as_ref()),
+            bucket,
         };
         for stored in lists.current.iter().chain(&lists.next) {
             (settings.clock).handle_verified(settings.network.schedule(), stored.period());
@@ -112,8 +114,10 @@ impl Client {
             memory.directory_guards.impose(first.clone());
         }
         let spares_of = settings.only.is_none().then_some(&*settings.network);
+        let mut mirrors = Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of);
+        mirrors.bucket = bucket;
         let held = Mutex::new(Held {
-            mirrors: Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of),
+            mirrors,
             splits,
             has_split_to_tell: false,
             trust,

@@ -31,6 +31,13 @@ pub enum WrongClock {
     Ahead(Duration),
 }
 
+/// A reading of both of the machine's clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    instant: Instant,
+    machine: Timestamp,
+}
+
 impl Clock {
     pub fn new(machine: Arc<dyn Fn() -> Timestamp + Send + Sync>) -> Self {
         Self {
@@ -41,6 +48,11 @@ impl Clock {
 
     pub fn now(&self) -> Timestamp {
         (self.machine)().max(self.proven())
+    }
+
+    pub fn moment(&self) -> Moment {
+        let (instant, machine) = (Instant::now(), self.machine_time());
+        Moment { instant, machine }
     }
 
     /// Nobody signs a period's document before its cut, by a clock that is at most the skew fast.
@@ -59,12 +71,13 @@ impl Clock {
     /// Judges the machine's clock by the proven time, and by the `settled` one or else by what most servers say.
     ///
     /// They spoke at some time after they were `asked`, and perhaps long before a paused client heard.
-    /// One server's word counts only if the `newest` list is current by its clock and not by ours.
+    /// One server's word counts only if the `newest` list is current by its clock and not by ours, or is
+    /// the next by its clock and over by ours.
     pub fn diagnose(
         &self,
         settled: Option<Timestamp>,
         said: &[ServerTime],
-        asked: Instant,
+        asked: Moment,
         schedule: &Schedule,
         newest: Option<Period>,
     ) -> Option<WrongClock> {
@@ -76,8 +89,10 @@ impl Clock {
             .collect();
         times.sort_unstable();
         let is_current = |time| newest == Some(schedule.period_at(time));
+        let is_over = newest < Some(schedule.period_at(machine));
         let is_borne_out = |time| {
             is_current(time) && !is_current(machine)
+                || is_over && newest == Some(schedule.period_at(time).next())
                 || newest.is_none() && machine < schedule.genesis
         };
         times.retain(|time| said.len() > 1 || is_borne_out(*time));
@@ -88,10 +103,12 @@ impl Clock {
             times.len().checked_sub(majority).map(|index| times[index]),
             times.get(majority - 1).copied(),
         );
+        // Their times run on by a clock that stands still while the machine sleeps.
+        let slept = (machine.since(asked.machine)).saturating_sub(asked.instant.elapsed());
         let unheard = said
             .iter()
-            .map(|it| instant_of(it.heard).saturating_duration_since(asked));
-        let unheard = unheard.max().unwrap_or_default();
+            .map(|it| instant_of(it.heard).saturating_duration_since(asked.instant));
+        let unheard = unheard.max().unwrap_or_default() + slept;
         match (settled.or(late), settled.or(early)) {
             (Some(late), _) if late > machine + DATE_TOLERANCE => {
                 Some(WrongClock::Behind(late.since(machine)))
@@ -196,7 +213,18 @@ mod tests {
             is_sealed: true,
         };
         let (clock, said) = (Clock::new(Arc::new(move || now)), [said.clone(), said]);
-        let verdict = |asked| clock.diagnose(None, &said, asked, &schedule, None);
+        let verdict = |instant| {
+            clock.diagnose(
+                None,
+                &said,
+                Moment {
+                    instant,
+                    machine: now,
+                },
+                &schedule,
+                None,
+            )
+        };
         assert!(matches!(verdict(heard), Some(WrongClock::Ahead(_))));
         assert_eq!(verdict(heard - pause), None);
     }

@@ -10,6 +10,7 @@ use lanternway_format::{LeanDocument, Timestamp, Trust};
 use crate::builder::Spawn;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
+use crate::mirrors::Bucket;
 use crate::split::Splits;
 use crate::store::Store;
 use crate::waiting::{LIMIT, stall_of};
@@ -22,6 +23,7 @@ pub(crate) struct Found {
     pub lists: Lists,
     pub earlier_base: Option<LeanDocument>,
     pub prefix: Option<Prefix>,
+    pub bucket: Option<Bucket>,
     pub splits: Splits,
 }
 
@@ -69,6 +71,7 @@ impl Found {
             lists,
             earlier_base,
             prefix: store.load_prefix(),
+            bucket: store.load_bucket(),
             splits: store.load_splits(trust),
             store: Some(store),
         })

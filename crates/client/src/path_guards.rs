@@ -13,7 +13,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{Fingerprint, LeanBody, LeanEntry};
+use lanternway_format::{Fingerprint, Form, LeanBody, LeanEntry};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -176,6 +176,20 @@ impl PathGuards {
                 until,
                 addresses: relay.addresses().collect(),
             });
+        }
+    }
+
+    /// Pins the aliases to the ids in a whole list, so that no stranger can come before a guard's first contact.
+    pub fn pin_by_list(&self, directory: &Directory) {
+        let (list, pins) = (&directory.document, &directory.pins);
+        let is_unpinned = |it: &&Guard| list.form() == Form::List && pins.id_of(it.id).is_none();
+        let outside = |it: &LeanEntry| (it.role, it.ipv4, it.ipv6, it.flags, it.weight);
+        for guard in self.0.iter().filter(is_unpinned) {
+            let mapped = guard.find(directory).map(outside);
+            let mut alike = (list.body().entries.iter()).filter(|it| Some(outside(it)) == mapped);
+            if let (Some(relay), None) = (alike.next(), alike.next()) {
+                pins.lock().entry(guard.id).or_insert(relay.id);
+            }
         }
     }
 

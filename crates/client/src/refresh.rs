@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AgeError, AnyDocument, DocumentId, Period, STALE_PERIODS};
+use lanternway_format::{AgeError, AnyDocument, DocumentId, Form, Period, STALE_PERIODS};
+use lanternway_net::seal::Hint;
 use lanternway_net::time::{Instant, sleep};
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
+use crate::clock::Moment;
 use crate::mirrors::Lease;
 use crate::runtime::driven;
 use crate::saving::extent_of;
@@ -61,7 +63,7 @@ impl Client {
             witnesses: Witnesses::ALL,
             time_to_top: None,
         };
-        let (began, first) = (Instant::now(), present());
+        let (began, first) = (self.0.settings.clock.moment(), present());
         let (mut via, mut report) = self.download_from_any(first, None).await;
         // What servers said before the top says nothing of the new period. Once is enough, or a link
         // that takes a period for a list would never be done.
@@ -85,7 +87,7 @@ impl Client {
         watches: &Watches,
     ) -> (Result<Refresh, RefreshError>, Miss) {
         let _downloading = self.0.downloading.lock().await;
-        let began = Instant::now();
+        let began = self.0.settings.clock.moment();
         let (via, report) = self.download_from_any(attempt, Some(watches)).await;
         let miss = Miss::of(&report);
         (self.conclude(via, report, began).await, miss)
@@ -140,6 +142,7 @@ impl Client {
         attempt: Try,
         watches: Option<&Watches>,
         lease: &Lease,
+        hinted: &[Hint],
     ) -> (Via, Report) {
         let settings = &self.0.settings;
         let mut assembler = Assembler::new(self, attempt.wanted, lease);
@@ -159,6 +162,7 @@ impl Client {
             form: base.as_ref().map(|base| base.form()).unwrap_or_default(),
             starts_with_map: assembler.may_ask_for_map,
             prefix: prefix.as_ref(),
+            hinted,
             newest,
             present: self.schedule().period_at(self.now()),
             held_bytes: self.held().lists.newest().map_or(0, |it| it.text_bytes()),
@@ -178,7 +182,10 @@ impl Client {
         let observe = |download: &Download<'_>| {
             // At once, since the program may be killed, or drop this future, at any moment.
             let prefix = download.prefix();
-            if std::mem::replace(&mut kept, extent_of(prefix)) != kept {
+            if std::mem::replace(&mut kept, extent_of(prefix)) != kept
+                && !(job.starts_with_map
+                    && self.would_displace_list(prefix.map(|it| &it.bytes[..])))
+            {
                 self.held().prefix = prefix.cloned();
                 self.start_save();
             }
@@ -214,9 +221,12 @@ impl Client {
         }
         if assembler.needs_whole {
             settings.holding.ask_for_whole();
-            let (via, later) = Box::pin(self.download_from_base(attempt, watches, lease)).await;
+            let whole = self.download_from_base(attempt, watches, lease, &report.hinted);
+            let (via, later) = Box::pin(whole).await;
             return (via.max(assembler.via), joined(report, later));
         }
+        // What came was no mere map, so a start that was spared has done its work.
+        (self.held().prefix).take_if(|it| kept.is_none() && Some(&*it) == prefix.as_ref());
         if assembler.doubted > assembler.newest {
             (report.held, report.corroborated) = (assembler.newest, false);
         }
@@ -241,11 +251,19 @@ impl Client {
         (via, report)
     }
 
+    /// A client of whole lists may be sent the map first, and must still have the start of its list after that.
+    pub(crate) fn would_displace_list(&self, start: Option<&[u8]>) -> bool {
+        let is_list = |it: &[u8]| lanternway_codec::peek(it).is_ok_and(|it| it.form == Form::List);
+        self.0.settings.holding.is_whole
+            && !start.is_some_and(is_list)
+            && (self.held().prefix.as_ref()).is_some_and(|it| is_list(&it.bytes))
+    }
+
     async fn conclude(
         &self,
         via: Via,
         report: Report,
-        began: Instant,
+        began: Moment,
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
         self.hear_of_expiry(&report.times).await;

@@ -15,6 +15,7 @@ use lanternway_format::{Digest, Form, LeanDocument, Period, Trust};
 use crate::Client;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
+use crate::mirrors::Bucket;
 use crate::store::{Store, Unsaved};
 use crate::waiting::Draw;
 
@@ -30,6 +31,7 @@ pub(crate) struct Saved {
     pub periods: Vec<Period>,
     /// The [extent](extent_of) of the unfinished download.
     pub prefix: Option<(Digest, usize)>,
+    pub bucket: Option<Bucket>,
 }
 
 /// What tells the start of one download from any other.
@@ -53,14 +55,19 @@ impl Client {
         }
     }
 
-    /// Stores what must not wait for another client: the start of a download, and a switch.
+    /// Stores what must not wait for another client: the start of a download, the bucket, and a switch.
     fn save_without_lock(&self, saved: &mut Saved, store: &Store) -> Result<(), FileError> {
         let held = self.held();
         let (prefix, in_use) = (held.prefix.clone(), held.shown.current_period());
         // A list's file may be the only copy of evidence.
         let may_prune = held.splits.kept.is_empty();
         let has_switched = saved.periods.iter().any(|it| Some(*it) < in_use);
+        let base = held.base().map(|it| it.id());
+        let bucket = held.mirrors.bucket.filter(|it| Some(it.base) == base);
         drop(held);
+        if saved.bucket != bucket && store.save_bucket(bucket).is_ok() {
+            saved.bucket = bucket;
+        }
         if saved.prefix != extent_of(prefix.as_ref()) {
             saved.prefix = extent_of(prefix.as_ref());
             store.save_prefix(prefix.as_ref());
@@ -110,11 +117,9 @@ impl Client {
         let (splits, times_gone_on) = (held.splits.kept.clone(), held.saves.times_gone_on);
         drop(held);
 
-        let mut pins = self.0.settings.pins.lock();
+        let pins = &self.0.settings.pins;
         // The stored ones came first, so they take the place of any others.
-        pins.extend(stored.iter().flat_map(|it| &it.pins));
-        memory.pins = pins.clone();
-        drop(pins);
+        (pins.lock()).extend(stored.iter().flat_map(|it| &it.pins));
         guarded.take_if(|_| path_guards.is_empty());
         // Guards that can't be read may be whole, and it is better to have no path for now than new guards.
         let may_draw = stored.is_ok()
@@ -124,10 +129,11 @@ impl Client {
             if may_draw {
                 let directory = self.directory_of(newest, &path_guards, &reach);
                 path_guards.replenish(&directory, &mut crate::random::rng());
+                path_guards.pin_by_list(&directory);
             }
             guarded = Some(newest.period());
         }
-        memory.path_guards = path_guards;
+        (memory.path_guards, memory.pins) = (path_guards, pins.lock().clone());
         let written = store.map_or(Ok(()), |store| {
             forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
             let trust = Trust::new(self.0.settings.network.clone());

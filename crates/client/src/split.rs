@@ -136,7 +136,7 @@ impl Client {
             };
             return (Via::Unchanged, report);
         }
-        let (via, mut report) = self.download_from_base(attempt, watches, lease).await;
+        let (via, mut report) = self.download_from_base(attempt, watches, lease, &[]).await;
         if report.other_base.is_none() {
             return (via, report);
         }
@@ -144,7 +144,9 @@ impl Client {
             excuse_misfits(&mut report);
             return (via, report);
         }
-        let (later_via, later) = self.download_from_base(attempt, None, lease).await;
+        let (later_via, later) = self
+            .download_from_base(attempt, None, lease, &report.hinted)
+            .await;
         let splits = &self.held().splits;
         // Those who only claimed it stay to blame if their snapshot shows a lie, or is withheld.
         if (splits.disputed.as_ref()).is_none_or(|it| splits.find(it.id()).is_some()) {

@@ -164,6 +164,18 @@ impl Caches {
         self.file_keys.get(server).copied()
     }
 
+    /// Whether a client without a list would ask this server, and in plain text.
+    pub(super) fn is_keyless_without_list(&self, server: &Endpoint) -> bool {
+        self.founding.as_ref().is_some_and(|(network, _)| {
+            let founders = network.founders().members().iter().map(|it| &it.url);
+            let mut urls = network.fallbacks().iter().chain(founders);
+            let url = urls.find(|url| url.parse::<Endpoint>().is_ok_and(|it| it == *server));
+            url.map_or(self.is_one_server(), |url| {
+                network.sealing_key(url).is_none()
+            })
+        })
+    }
+
     /// The key in an introduction, if that is good and from the authority at this very address.
     pub(super) fn introduced_key(
         &self,

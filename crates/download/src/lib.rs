@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::{Form, Period};
+use lanternway_net::seal::Hint;
 
 pub use self::caches::{Caches, Server};
 pub use self::driver::{MirrorVisit, Watches, run, run_observed};
@@ -54,6 +55,8 @@ pub struct Job<'a> {
     pub held_bytes: usize,
     /// What an earlier download left unfinished.
     pub prefix: Option<&'a Prefix>,
+    /// The caches to which hints have just shown the client. They go before new hints, so that no more see it.
+    pub hinted: &'a [Hint],
     /// The period to reach. If it is held already, one cache is asked to confirm that.
     pub wanted: Period,
     /// The period by the clock as the download starts. The machine may have slept since `wanted` was chosen.
@@ -99,6 +102,7 @@ impl<'a> Job<'a> {
             newest: held,
             held_bytes: 0,
             prefix: None,
+            hinted: &[],
             wanted,
             present: wanted,
             witnesses: Witnesses::ALL,

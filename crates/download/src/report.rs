@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 use lanternway_net::http::HttpError;
-use lanternway_net::seal::SealError;
+use lanternway_net::seal::{Hint, SealError};
 use lanternway_net::time::Reading;
 use serde::Serialize;
 
@@ -37,6 +37,8 @@ pub struct Report {
     pub arrivals: Vec<(Duration, u64)>,
     /// What went wrong on the way, in order.
     pub faults: Vec<Fault>,
+    /// The hinted caches that may have seen the client, and haven't failed.
+    pub hinted: Vec<Hint>,
     /// How many witnesses failed or stayed silent.
     pub failed_witnesses: usize,
     /// What each server that was not hinted at said the time was.

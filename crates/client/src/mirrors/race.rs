@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use lanternway_download::pace::Try;
 use lanternway_download::{Offence, Outcome, Report, Watches};
-use lanternway_format::LeanDocument;
+use lanternway_format::{LeanDocument, Period};
 use lanternway_net::time::{Instant, sleep_until};
 
 use super::distinct;
 use crate::annex::{SILENT_PATIENCES, next_to_end};
+use crate::clock::{DATE_TOLERANCE, brought_forward};
 use crate::refresh::joined;
 use crate::{Client, Mirror, Via};
 
@@ -33,6 +34,10 @@ impl Lease {
     }
 }
 
+/// No mirror's word sets the time, but signed lists prove it. So a client whose clock seems slow goes on to ask for
+/// the list in use, and for the next, which proves that one's period to have begun.
+const MAX_FURTHER_LISTS: usize = 2;
+
 #[derive(Clone, PartialEq)]
 enum Party {
     Named(Mirror),
@@ -50,6 +55,8 @@ pub(super) struct Haul {
     pub report: Report,
     /// Lists that must wait until the others have had their turn.
     pub premature: Vec<(LeanDocument, Via)>,
+    /// The latest period in any index.
+    pub newest_named: Option<Period>,
 }
 
 impl Client {
@@ -58,15 +65,46 @@ impl Client {
         attempt: Try,
         watches: Option<&Watches>,
     ) -> (Via, Report) {
+        let (mut via, mut report, mut named) = self.download_once(attempt, watches).await;
+        let mut wanted = attempt.wanted;
+        for _ in 0..MAX_FURTHER_LISTS {
+            let newest = self.held().lists.newest_period();
+            let Some(newest) = newest.filter(|it| *it >= wanted && named > Some(*it)) else {
+                break;
+            };
+            wanted = newest.next();
+            let further = Try {
+                wanted,
+                time_to_top: None,
+                ..attempt
+            };
+            let (later_via, mut later, later_named) = self.download_once(further, None).await;
+            if later_via == Via::Unchanged {
+                break;
+            }
+            // The list that was asked for is held, whatever came of this one.
+            later.outcome = Outcome::Current;
+            (via, report, named) = (via.max(later_via), joined(report, later), later_named);
+        }
+        (via, report)
+    }
+
+    /// Also returns the latest period that mirrors speak of, if by their word this machine's clock is slow.
+    async fn download_once(
+        &self,
+        attempt: Try,
+        watches: Option<&Watches>,
+    ) -> (Via, Report, Option<Period>) {
         let (had_base, began) = (self.held().base().is_some(), Instant::now());
         let Haul {
             via,
             mut report,
             premature,
             is_from_mirror,
+            newest_named,
         } = self.race(attempt, watches).await;
         if !is_from_mirror {
-            return (via, report);
+            return (via, report, None);
         }
         (report.held, report.outcome) = (self.period_reached(), Outcome::Exhausted);
         if report.held >= Some(attempt.wanted) {
@@ -83,7 +121,13 @@ impl Client {
         if report.corroborated && !report.held.is_some_and(is_overtaken) {
             self.held().name_newest();
         }
-        (via, report)
+        let own_time = self.0.settings.clock.machine_time();
+        let said = report.times.iter().map(brought_forward).max();
+        let said = said.filter(|it| *it > own_time + DATE_TOLERANCE);
+        let own = self.schedule().period_at(own_time);
+        let theirs = said.map(|it| self.schedule().period_at(it));
+        let is_slow = theirs > Some(own) || newest_named > Some(own.next());
+        (via, report, theirs.max(newest_named).filter(|_| is_slow))
     }
 
     async fn race(&self, attempt: Try, watches: Option<&Watches>) -> Haul {
@@ -262,6 +306,7 @@ impl Haul {
             .way
             .take_if(|_| earlier.source.is_some() && later.report.source.is_none());
         self.report = joined(earlier, later.report);
+        self.newest_named = self.newest_named.max(later.newest_named);
         self.is_from_mirror |= later.is_from_mirror;
         self.premature.append(&mut later.premature);
         if later.via != Via::Unchanged {

@@ -20,6 +20,7 @@ struct Reader<'a> {
     lease: &'a Lease,
     base: Option<DocumentId>,
     began: Instant,
+    newest_named: Option<Period>,
 }
 
 impl Client {
@@ -38,6 +39,7 @@ impl Client {
             via,
             report,
             premature,
+            newest_named: reader.newest_named,
         }
     }
 
@@ -90,6 +92,7 @@ impl<'a> Reader<'a> {
             lease,
             base: None,
             began: Instant::now(),
+            newest_named: None,
         }
     }
 
@@ -163,15 +166,6 @@ impl<'a> Reader<'a> {
         assembler
     }
 
-    /// A client of whole lists may be sent the map first, and must still have the start of its list after that.
-    fn would_displace_list(&self, start: &[u8]) -> bool {
-        let form = |bytes: &[u8]| lanternway_codec::peek(bytes).map(|it| it.form);
-        let is_list = |it: &Prefix| form(&it.bytes) == Ok(Form::List);
-        self.client.0.settings.holding.is_whole
-            && form(start) == Ok(Form::Map)
-            && self.client.held().prefix.as_ref().is_some_and(is_list)
-    }
-
     /// What one mirror has sent is never resumed at another, or the two could recognise the client.
     fn name_of(&self, snapshot: Digest) -> Digest {
         Digest::of_value(&(self.mirror.to_string(), snapshot))
@@ -206,7 +200,7 @@ impl Folder for Reader<'_> {
                 .held()
                 .prefix
                 .take_if(|it| it.outline == outline);
-        } else if !self.would_displace_list(start) {
+        } else if !self.client.would_displace_list(Some(start)) {
             // At once, since the program may be killed at any moment.
             let bytes = Bytes::copy_from_slice(start);
             self.client.held().prefix = Some(Prefix { outline, bytes });
@@ -224,6 +218,10 @@ impl Folder for Reader<'_> {
             received_bytes: received_bytes as u64,
             total_bytes: Some(total_bytes as u64),
         });
+    }
+
+    fn note_newest(&mut self, period: Option<Period>) {
+        self.newest_named = period;
     }
 
     fn note_misfit(&mut self) {

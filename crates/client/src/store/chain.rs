@@ -20,19 +20,24 @@ const FIRST_LINE: &[u8; 25] = b"lanternway stored list 1\n";
 /// written more often.
 const MAX_FILES: usize = 32;
 
-/// Reads a list from its files: a whole one, and then changes. A lone file may also be a document's text.
+/// Reads a list from its files: a whole one, and then changes. The first may also be a document's text, as
+/// release 0.4 writes it over a binary one.
 pub(super) fn read(
     files: &[PathBuf],
     like: Option<&UnverifiedLean>,
 ) -> Result<UnverifiedLean, Box<dyn Error>> {
-    match (Chain::open(files), files) {
-        (Ok(mut chain), _) => records::read(&chain.head, &mut chain.records, like),
-        (Err(error), [file]) if error.kind() == ErrorKind::InvalidData => {
-            let text = config::read_bytes(file, MAX_DOCUMENT_BYTES as u64);
-            Ok(UnverifiedLean::parse_held(&text.map_err(|it| it.cause)?)?)
+    let mut chain = match (Chain::open(files), files) {
+        (Err(error), [first, changes @ ..]) if error.kind() == ErrorKind::InvalidData => {
+            let text = config::read_bytes(first, MAX_DOCUMENT_BYTES as u64);
+            let base = UnverifiedLean::parse_held(&text.map_err(|it| it.cause)?)?;
+            if changes.is_empty() {
+                return Ok(base);
+            }
+            Chain::of(&base)?.changed_by(changes)?
         }
-        (Err(error), _) => Err(error.into()),
-    }
+        (opened, _) => opened?,
+    };
+    records::read(&chain.head, &mut chain.records, like)
 }
 
 /// Whether these files have just this list.
@@ -82,22 +87,38 @@ struct Chain {
 
 impl Chain {
     fn open(files: &[PathBuf]) -> io::Result<Self> {
-        let (last, earlier) = files.split_last().ok_or(ErrorKind::NotFound)?;
-        let (head, rest) = open_file(last)?;
-        let file_bytes = rest.get_ref().metadata()?.len() as usize;
-        let (records, room_bytes): (Box<dyn Read>, _) = match earlier.len() {
-            0 => (Box::new(rest), file_bytes / 2),
-            MAX_FILES.. => return Err(io::Error::other("it follows too many other files")),
-            _ => {
-                let old = Self::open(earlier)?;
-                let room_bytes = old.room_bytes.saturating_sub(file_bytes);
-                (Box::new(Changed::new(old.records, rest)), room_bytes)
-            }
-        };
-        Ok(Self {
+        let (first, changes) = files.split_first().ok_or(ErrorKind::NotFound)?;
+        let (head, rest) = open_file(first)?;
+        let whole = Self {
             head,
-            records: BufReader::new(records),
-            room_bytes,
+            room_bytes: rest.get_ref().metadata()?.len() as usize / 2,
+            records: BufReader::new(Box::new(rest)),
+        };
+        whole.changed_by(changes)
+    }
+
+    fn of(document: &UnverifiedLean) -> io::Result<Self> {
+        let mut all = Vec::new();
+        records::each_record(document, |record| write_record(record, &mut all))?;
+        Ok(Self {
+            head: Vec::new(),
+            records: BufReader::new(Box::new(io::Cursor::new(all))),
+            room_bytes: 0,
+        })
+    }
+
+    fn changed_by(self, files: &[PathBuf]) -> io::Result<Self> {
+        if files.len() >= MAX_FILES {
+            return Err(io::Error::other("it follows too many other files"));
+        }
+        files.iter().try_fold(self, |old, file| {
+            let (head, rest) = open_file(file)?;
+            let file_bytes = rest.get_ref().metadata()?.len() as usize;
+            Ok(Self {
+                head,
+                room_bytes: old.room_bytes.saturating_sub(file_bytes),
+                records: BufReader::new(Box::new(Changed::new(old.records, rest))),
+            })
         })
     }
 

@@ -209,18 +209,35 @@ impl Store {
                 _ => {}
             }
         }
+        (self.unneeded(None)?.into_iter()).try_for_each(|name| self.remove_base(name))
+    }
+
+    /// After a pause this may be the name of a later file. So it is moved out of the way before the last look.
+    fn remove_base(&self, name: Name) -> Result<(), FileError> {
+        let (path, unique) = (self.path(name), crate::random::random::<u32>());
+        let aside = self.folder.join(format!(".{name}.{unique:08x}.gone"));
+        if fs::rename(&path, &aside).is_err() {
+            // It has gone, or a full disk has no room for the longer name.
+            return remove(&path);
+        }
+        if !self.unneeded(Some(name)).is_ok_and(|it| it.contains(&name)) {
+            let _ = fs::rename(&aside, &path);
+        }
+        remove(&aside)
+    }
+
+    /// The bases that no list needs, among those in the folder and one `more`.
+    fn unneeded(&self, more: Option<Name>) -> Result<Vec<Name>, FileError> {
         let files = self.file_names()?;
         let names = files
             .iter()
             .filter_map(|file| match Draft::target_name(file) {
                 Some(target) => Name::parse(target).filter(|it| it.from.is_some()),
                 None => Name::parse(file),
-            });
+            })
+            .chain(more);
         let listing = |form| Listing(names.clone().filter(|it| it.form == form).collect());
-        let unneeded = FORMS.map(|form| listing(form).unneeded()).concat();
-        unneeded
-            .into_iter()
-            .try_for_each(|name| remove(&self.path(name)))
+        Ok(FORMS.map(|form| listing(form).unneeded()).concat())
     }
 
     fn periods(&self) -> BTreeSet<Period> {
@@ -344,6 +361,29 @@ mod tests {
         let rig = Rig::new();
         rig.save_paused(|_| {}).unwrap();
         assert_eq!(rig.load(3), Some(rig.list(3)));
+    }
+
+    /// Release 0.4 takes the binary form for damage, and writes the same list over it.
+    #[test]
+    fn changes_still_apply_to_a_base_that_has_become_text() {
+        let rig = Rig::new();
+        fs::write(rig.folder.path().join("document-1"), rig.list(1).to_text()).unwrap();
+        assert!(rig.load(2) == Some(rig.list(2)));
+    }
+
+    #[test]
+    fn a_client_that_is_paused_before_a_removal_spares_a_later_base_of_that_name() {
+        let rig = Rig::new();
+        let path = |name| rig.folder.path().join(name);
+        fs::remove_file(path("document-2.from-1")).unwrap();
+        fs::rename(path("document-1"), path("base-1")).unwrap();
+        let doomed = rig.store.unneeded(None).unwrap()[0];
+        for period in 1..3 {
+            rig.store.save(&rig.list(period), false).unwrap();
+            rig.store.forget(|it| it.0 < period).unwrap();
+        }
+        rig.store.remove_base(doomed).unwrap();
+        assert!(rig.load(2) == Some(rig.list(2)));
     }
 
     /// Whoever found such a list would give up the earlier ones for it, and the folder would be left with none.

@@ -107,7 +107,7 @@ impl Store {
     }
 
     /// `None` for a damaged file. One that can't be read is an error, since it may be whole.
-    fn load_record<T: DeserializeOwned + Default>(
+    pub(super) fn load_record<T: DeserializeOwned + Default>(
         &self,
         name: &str,
     ) -> Result<Option<T>, FileError> {
@@ -121,7 +121,12 @@ impl Store {
         let record = (bare.or(checked::content(&bytes))).and_then(|it| binary::decode(it).ok());
         if record.is_none() {
             let _ = checked::set_aside(&path);
-            tracing::warn!("doing without stored guards: {} is damaged", path.display());
+            let lost = if name.starts_with("guard") {
+                "guards"
+            } else {
+                name
+            };
+            tracing::warn!("doing without stored {lost}: {} is damaged", path.display());
         }
         Ok(record)
     }
@@ -136,7 +141,11 @@ impl Store {
         }
     }
 
-    fn draft_record(&self, name: &str, record: &impl Serialize) -> Result<Draft, FileError> {
+    pub(super) fn draft_record(
+        &self,
+        name: &str,
+        record: &impl Serialize,
+    ) -> Result<Draft, FileError> {
         self.make_folder()?;
         let path = self.folder.join(name);
         let content = checked::wrap(&binary::encode(record));

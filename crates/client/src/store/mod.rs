@@ -5,8 +5,10 @@
 //! | `guards`, `guard-addresses`, `guard-pins` | The [guards] |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The start of a download that was cut short |
+//! | `bucket` | What mirrors have been told of the list held |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
+mod bucket;
 mod chain;
 mod changes;
 mod documents;

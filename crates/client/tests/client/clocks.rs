@@ -276,3 +276,18 @@ async fn a_list_that_a_sleep_has_made_stale_is_not_named_on_one_servers_word() {
     assert_eq!(refresh.directory.period(), Period(100));
     assert!(!witness.periods_named().contains(&98));
 }
+
+/// In a sleep the system's clock goes on, and the monotonic one doesn't.
+#[tokio::test(start_paused = true)]
+async fn a_sleep_in_a_download_is_not_blamed_on_the_clock() {
+    use crate::scripted::{HOUR, SECOND, Stage, holding};
+    let stage = Stage::new(HOUR, 10..14);
+    let list = stage.list(100, &[], 0..2000);
+    stage.serve(10..14, &holding(&[&list]), 6 * SECOND);
+    let (time, sleep_at) = (stage.clone(), stage.now() + 5 * SECOND);
+    let clock = move || time.now() + 22 * SECOND * u32::from(time.now() > sleep_at);
+    let client = stage.client().clock(clock).build().unwrap();
+    let got = client.refresh().await.unwrap();
+    assert!(stage.now() > sleep_at && got.report.times.len() > 1);
+    assert_eq!(got.clock, None);
+}

@@ -44,3 +44,12 @@ fn a_task_of_smol_follows_the_list() {
     let directory = smol::block_on(client.directory_after(None).or(following));
     assert_eq!(directory.period(), Period(100));
 }
+
+/// A known issue: Tokio doesn't say what a runtime lacks, but by this panic.
+#[test]
+#[should_panic(expected = "timers are disabled")]
+fn a_runtime_without_timers_is_done_without() {
+    let client = crate::world::World::new([]).client().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().build();
+    runtime.unwrap().block_on(client.flush()).unwrap();
+}

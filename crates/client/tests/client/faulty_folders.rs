@@ -165,9 +165,7 @@ async fn a_pin_that_is_not_stored_in_time_is_reported() {
     assert_refuses_the_stranger(&usurped(&client), folder.path());
 }
 
-// A known issue: a refusal would show the stranger that this client holds more than the map.
 #[test]
-#[should_panic(expected = "a stranger passed for the guard")]
 fn a_client_of_whole_lists_refuses_a_stranger_at_a_guard_that_it_never_contacted() {
     let folder = tempfile::tempdir().unwrap();
     let client = holding(&list(1, relays(), true)).whole_lists();
@@ -206,4 +204,10 @@ async fn a_client_with_an_older_list_does_not_move_a_guard_back() {
     dormant.flush().await.unwrap();
     let (_, by_map) = start(&list(3, moved, true), folder.path());
     assert_eq!(guards(&by_map), drawn);
+}
+
+#[test]
+fn a_client_of_whole_lists_takes_the_guard_that_it_drew() {
+    let whole = list(1, relays(), true);
+    greet(&holding(&whole).whole_lists().build().unwrap(), &whole).unwrap();
 }

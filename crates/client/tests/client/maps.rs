@@ -1,6 +1,7 @@
 //! Which form of each list a client asks for and holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanternway_client::{Builder, Client, Via};
 use lanternway_codec::encode_lean;
@@ -277,4 +278,75 @@ async fn relays_fetch_before_most_clients_only_where_they_prove_their_keys() {
         tokio::time::sleep(2 * second).await;
         assert_eq!(all_hold(102), is_hasty);
     }
+}
+
+/// A cache of one list that takes many blocks in either form.
+fn cache_of_a_long_list(world: &World) -> Cache {
+    let mut body = (world.test).body(Period(100), None, (0..4000).map(entry).collect());
+    for it in &mut body.entries {
+        it.weight = u32::from_be_bytes(*it.id().0.first_chunk().unwrap());
+    }
+    testing::prove_keys(&mut body);
+    let list = world.test.sign(body).lean();
+    Cache {
+        maps: Some(always(&list.to_map().unwrap())),
+        ..Cache::new(&always(&list), Honest)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_list_comes_from_the_caches_that_gave_its_map() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    let cache = cache_of_a_long_list(&world);
+    let put = |number, hints: std::ops::Range<u16>| {
+        let (requests, hints) = (Arc::default(), hints.map(address).collect());
+        links.put(
+            number,
+            Cache {
+                requests,
+                hints,
+                ..cache.clone()
+            },
+        )
+    };
+    let hinted = Vec::from_iter((1..17).map(|number| put(number, 0..0)));
+    let seen_by = || hinted.iter().filter(|it| it.request_count() > 0).count();
+    put(0, 1..9);
+    let hint_at_others = async {
+        while seen_by() == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        put(0, 9..17);
+    };
+    let client = world.client().transport(links.clone()).whole_lists();
+    let client = client.build().unwrap();
+    let changed = tokio::time::timeout(Duration::from_secs(9), hint_at_others);
+    let (got, changed) = tokio::join!(client.refresh(), changed);
+    assert!(got.is_ok() && changed.is_ok());
+    assert!(hinted[8..].iter().all(|it| it.request_count() == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_start_of_a_list_outlasts_the_map_that_comes_first() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    let cache = links.put(0, cache_of_a_long_list(&world));
+    let snapshot = (cache.content)(0).1.unwrap();
+    let outline = lanternway_net::seal::Outline::of(100, &snapshot);
+    let half = outline.blocks.len() / 2 * outline.block_bytes as usize;
+    let bare = lanternway_net::seal::Outline {
+        tail: Default::default(),
+        ..outline
+    };
+    let name = lanternway_format::Digest::of(&bare.to_bytes());
+    let bytes_read = async |kept: usize| {
+        let folder = tempfile::tempdir().unwrap();
+        let partial = folder.path().join("partial");
+        std::fs::write(&partial, [&name.0, &snapshot[..kept]].concat()).unwrap();
+        let client = world.client().transport(links.clone()).whole_lists();
+        let client = client.state_dir(folder.path()).build().unwrap();
+        let got = client.refresh().await.unwrap();
+        assert!(!partial.exists());
+        got.report.wire_bytes as usize
+    };
+    assert!(bytes_read(half).await + half / 2 < bytes_read(0).await);
 }

@@ -153,9 +153,8 @@ async fn the_keys_of_a_long_expired_list_do_not_overrule_a_newer_network_file() 
     }
 }
 
-/// A known issue: cache 10 has lost the key that the list held has for it, and the network file has none.
+/// Cache 10 has lost the key that the list held has for it, and the network file has none.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "0..0, true, 96, false")]
 async fn a_server_that_a_new_client_asks_in_plain_text_is_asked_so_once_the_list_has_expired() {
     // Without `only`, cache 10 is a fallback, or else just a guard.
     for (fallbacks, is_only) in [(0..0, true), (10..11, false), (0..0, false)] {

@@ -73,7 +73,7 @@ pub async fn update<F: Folder>(
     let visit = &mut Visit::new(folder, want.nonce);
     let mut guess = (visit.get(&want.path_to(want.wanted), Route::AnyCopy)).await;
     // Old files are served for long, so a slow clock would always find the list that it names.
-    if want.present_at(visit) <= Some(want.present)
+    if want.present_at(visit).is_some_and(|it| it <= want.present)
         && let Ok(recipe) = &guess
     {
         match want.follow(visit, recipe, want.wanted).await {
@@ -131,17 +131,22 @@ impl Want<'_> {
             Index::read(&bytes, self.trust.network().id()).map_err(|flaw| flaw.at(INDEX_PATH))
         };
         let index = visit.get(INDEX_PATH, Route::PastProxies).await;
-        let named = match (index.and_then(read), &guess) {
-            (Ok(index), _) => index.periods,
+        let (named, mut failure) = match (index.and_then(read), &guess) {
+            (Ok(index), _) => (index.periods, None),
             (Err(_), Some(guess)) => return self.follow(visit, guess, self.wanted).await,
+            (Err(error), None) if error.is_in_transit() => (Vec::new(), Some(error)),
             (Err(error), None) => return Err(error),
         };
+        let newest = named.iter().copied().max();
+        visit.folder.note_newest(newest);
         let mut targets = self.targets(&named, visit);
         targets.extend(guess.is_some().then_some(self.wanted));
         targets.sort_unstable();
         targets.dedup();
-        let mut failure = None;
-        for target in targets.into_iter().rev() {
+        // One that may not have begun comes last, since a client that holds it takes no earlier one.
+        let is_ahead = |it: &Period| *it > self.wanted && !targets.contains(it);
+        let ahead = newest.filter(|it| is_ahead(it) && self.is_of_use(*it));
+        for target in targets.into_iter().rev().chain(ahead) {
             let at_hand = guess.clone().filter(|_| target == self.wanted);
             for recipe in at_hand.map(Some).into_iter().chain([None]) {
                 match self.fetch(visit, recipe, target).await {
@@ -152,25 +157,35 @@ impl Want<'_> {
                 }
             }
         }
-        let newest = named.into_iter().max();
         failure.map_or(Ok(Update::Nothing { newest }), Err)
     }
 
-    /// The list in use by the later of the two clocks, or else the next, and those that could stand in for it.
+    /// The list in use, and those that could stand in for it.
+    ///
+    /// The mirror's clock may be the wrong one. So it counts only as far as the index bears it out: no list is signed
+    /// until the period before has begun.
     fn targets<F>(&self, named: &[Period], visit: &Visit<'_, F>) -> Vec<Period> {
-        let is_of_use = |it: &Period| {
-            Some(*it) > self.floor().max(self.given)
-                && it.0 + u64::from(STALE_PERIODS) >= self.wanted.0
-                && !self.trust.network().is_void(*it)
-        };
-        let present = self.present_at(visit).unwrap_or_default().max(self.wanted);
-        let named = named.iter().copied().filter(is_of_use);
-        let in_use = named.clone().filter(|it| *it <= present).max();
+        let begun = named.iter().max().map(|it| Period(it.0.saturating_sub(1)));
+        let begun = begun.min(self.present_at(visit).or(begun));
+        let present = begun.unwrap_or_default().max(self.wanted);
+        let of_use = named.iter().copied().filter(|it| self.is_of_use(*it));
+        let is_usable = |it: &Period| *it <= present && present.0 - it.0 <= STALE_PERIODS.into();
+        let in_use = of_use.clone().filter(is_usable).max();
         // The index is an old one if it comes from a proxy that ignores queries.
-        let unnamed = visit.head.filter(|it| it.is_copy).map(|_| self.wanted);
-        let latest = in_use.or(named.min()).into_iter().chain(unnamed);
+        let is_in_doubt = named.is_empty() || visit.head.is_some_and(|it| it.is_copy);
+        let latest = in_use.or(of_use.max().map(|_| present)).into_iter();
+        let latest = latest.chain(is_in_doubt.then_some(self.wanted));
         let usable = latest.flat_map(|it| it.0.saturating_sub(STALE_PERIODS.into())..=it.0);
-        usable.map(Period).filter(is_of_use).collect()
+        usable
+            .map(Period)
+            .filter(|it| self.is_of_use(*it))
+            .collect()
+    }
+
+    fn is_of_use(&self, period: Period) -> bool {
+        Some(period) > self.floor().max(self.given)
+            && period.0.saturating_add(STALE_PERIODS.into()) >= self.wanted.0
+            && !self.trust.network().is_void(period)
     }
 
     /// The period by the mirror's clock, as its last reply had it.

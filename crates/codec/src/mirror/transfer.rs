@@ -1,6 +1,6 @@
 //! Getting whole files out of a [`Folder`].
 
-use lanternway_format::{Digest, Timestamp};
+use lanternway_format::{Digest, Period, Timestamp};
 
 use super::files::Snapshot;
 use super::{Error, Flaw, MAX_FILE_BYTES};
@@ -37,6 +37,9 @@ pub trait Folder {
 
     /// Told as a snapshot's bytes come.
     fn progress(&mut self, _received_bytes: usize, _total_bytes: usize) {}
+
+    /// Told the latest period in the index, if that is read.
+    fn note_newest(&mut self, _period: Option<Period>) {}
 
     /// Told that the mirror's deltas didn't lead from the base to a list. Ask no mirror from that base again: by
     /// spoiling one delta after another, they could find the period held.

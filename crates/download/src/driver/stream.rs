@@ -33,6 +33,32 @@ pub(super) async fn exchange(
         // A server closes a spare connection that waits too long.
         _ = stream.read_u8() => return Err(HttpError::Connect(io::ErrorKind::ConnectionAborted.into()).into()),
     };
+    let Some(second) = server.second.filter(|_| cfg!(target_family = "wasm")) else {
+        return ask(stream, transport, server, policy, request, outbox).await;
+    };
+    // There only a request shows whether an address can be reached.
+    match ask(stream, transport, server, policy, request.clone(), outbox).await {
+        Err(Offence::Http(HttpError::Connect(_))) => {
+            let server = &Server {
+                endpoint: second.into(),
+                second: None,
+                key: server.key,
+            };
+            let stream = connect(transport, server, policy, outbox).await?;
+            ask(stream, transport, server, policy, request, outbox).await
+        }
+        done => done,
+    }
+}
+
+async fn ask(
+    stream: Box<dyn Stream>,
+    transport: &dyn Transport,
+    server: &Server,
+    policy: &Policy,
+    request: Request,
+    outbox: Outbox<'_>,
+) -> Result<(), Offence> {
     // Boxed, as most spare connections never come this far.
     let (held, key, period, range) = match request {
         Request::Sealed(held, key) => (held, key, None, Extent::ALL),

@@ -261,6 +261,13 @@ impl<'a> Download<'a> {
             .independent()
             .any(|source| source.is_witness() && source.is_absent());
         let agreeing = roster.count(|source| source.state == SourceState::Absent(report.held));
+        for failed in roster
+            .ids()
+            .map(|id| &roster[id])
+            .filter(|it| it.has_failed())
+        {
+            (report.hinted).retain(|it| failed.server.endpoint != it.address.into());
+        }
         report.failed_witnesses = roster.failed_witnesses();
         // A server that the user has named is taken at its word, but it must have given one.
         let needed = if job.caches.is_one_server() { 1 } else { 2 };

@@ -144,3 +144,11 @@ async fn an_annex_may_be_longer_than_any_snapshot() {
     let directory = client.refresh().await.unwrap().directory;
     client.with_annex(&directory, None).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_being_copied_costs_no_list() {
+    let scene = Scene::new(&[]);
+    scene.publish(99);
+    (scene.net.a.state().files).insert("v1/newest.txt".into(), Vec::new());
+    assert_eq!(outcome(&refresh(scene.from(&[A])).await).0, 99);
+}

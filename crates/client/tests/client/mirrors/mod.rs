@@ -1,5 +1,6 @@
 //! A client behind a censor, in virtual time.
 
+mod clocks;
 mod faults;
 mod hosts;
 mod imports;
@@ -51,9 +52,14 @@ impl Scene {
             edit(&mut body);
             history.push(world.test.sign(body));
         }
+        let net = Censored::default();
+        for site in [&net.a, &net.b] {
+            let world = world.clone();
+            site.tell_time(move || world.now(), 0);
+        }
         Self {
             world,
-            net: Censored::default(),
+            net,
             history,
         }
     }
@@ -78,11 +84,7 @@ impl Scene {
     /// Has mirror A tell the true time, and give this `Age` with each reply to a URL without a query.
     fn tell_time(&self, age_s: u64) {
         let world = self.world.clone();
-        self.net.a.state().headers = Some(Box::new(move |url| {
-            let now = std::time::UNIX_EPOCH + Duration::from_secs(world.now().as_secs());
-            let age_s = if url.contains('?') { 0 } else { age_s };
-            format!("date: {}\r\nage: {age_s}\r\n", httpdate::fmt_http_date(now))
-        }));
+        self.net.a.tell_time(move || world.now(), age_s);
     }
 
     /// Publishes each list at its cut, and checks that the client uses it from the top of its period.

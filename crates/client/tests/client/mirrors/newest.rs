@@ -37,7 +37,6 @@ async fn an_age_beside_a_renewed_date_blames_no_right_clock() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has nothing after period 101")]
 async fn a_fast_clock_is_named_though_the_mirror_has_the_next_list() {
     let scene = Scene::new(&[]);
     (100..=101).for_each(|period| scene.publish(period));

@@ -157,7 +157,6 @@ async fn a_bucket_stays_together_while_lists_are_withheld() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "v1/list/101/list-3.bin")]
 async fn a_bucket_stays_together_across_processes_while_lists_are_withheld() {
     let scene = Scene::new(&[]);
     let states = [97, 98].map(|held| (held, tempfile::tempdir().unwrap()));

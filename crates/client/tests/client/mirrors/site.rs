@@ -5,9 +5,10 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use lanternway_codec::mirror::{INDEX_PATH, Index, Publisher};
-use lanternway_format::{Document, Period};
+use lanternway_format::{Document, Period, Timestamp};
 use lanternway_net::{Connecting, Endpoint, Stream, Transport};
 use tokio::io::{
     AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader, DuplexStream, ReadBuf, ReadHalf,
@@ -65,6 +66,14 @@ impl Site {
         state
             .files
             .insert(INDEX_PATH.into(), index.to_text().into());
+    }
+
+    pub fn tell_time(&self, clock: impl Fn() -> Timestamp + Send + 'static, age_s: u64) {
+        self.state().headers = Some(Box::new(move |url| {
+            let now = std::time::UNIX_EPOCH + Duration::from_secs(clock().as_secs());
+            let age_s = if url.contains('?') { 0 } else { age_s };
+            format!("date: {}\r\nage: {age_s}\r\n", httpdate::fmt_http_date(now))
+        }));
     }
 
     /// The paths asked for since the last call.

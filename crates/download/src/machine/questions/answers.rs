@@ -116,8 +116,11 @@ impl Questions {
         let question = self.open[index];
         let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
         // The network file may be newer than a list that has expired, and the server newer than both.
-        let has_other_key = matches!(offence, Offence::Seal(SealError::Unreadable))
-            && !session.is_usable(session.report.held)
+        // These statuses are what a stock web server says to a sealed question.
+        let has_other_key = matches!(
+            offence,
+            Offence::Seal(SealError::Unreadable) | Offence::Status(404 | 405 | 501)
+        ) && !session.is_usable(session.report.held)
             && session.roster.take_other_key(question.source);
         // A stock web server has no outline.
         if question.way != Way::Datagram

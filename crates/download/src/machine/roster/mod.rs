@@ -313,13 +313,14 @@ impl<'a> Roster<'a> {
     }
 
     /// Moves a source that can't read its key to the one that it has introduced, or else to the network
-    /// file's. Returns whether that is another.
+    /// file's. That is none only if a new client would ask it in plain text. Returns whether it has moved.
     pub fn take_other_key(&mut self, id: SourceId) -> bool {
         let key = match self[id].role {
             Role::Introduced(key) => Some(key),
             _ => self.caches.file_key(&self[id].server.endpoint),
         };
-        let is_other = key.is_some() && key != self[id].server.key;
+        let is_keyless = || (self.caches).is_keyless_without_list(&self[id].server.endpoint);
+        let is_other = (key.is_some() || is_keyless()) && key != self[id].server.key;
         if is_other {
             (self[id].server.key, self[id].uses_other_key) = (key, true);
         }
