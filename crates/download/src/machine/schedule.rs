@@ -109,13 +109,24 @@ impl Offer {
     /// block of its own, so that it tells its queue and its first datagrams measure our link.
     fn follow_hints(&mut self, session: &mut Session) {
         let vouchers = self.holders.len();
-        for (hint, from) in std::mem::take(&mut self.hints) {
+        let hints = std::mem::take(&mut self.hints);
+        let guide = hints.first().map(|(_, from)| *from);
+        let earlier = session
+            .job
+            .hinted
+            .iter()
+            .copied()
+            .zip(guide.into_iter().cycle());
+        for (hint, from) in earlier.chain(hints) {
             if self.holders.len() < vouchers + HINTS_FOLLOWED
                 && let Some(source) = session.roster.follow_hint(from, &hint)
                 && !self.suspects.contains(&source)
                 && session.roster[source].state != SourceState::Failed
             {
                 self.add_holder(source);
+                if !session.report.hinted.contains(&hint) {
+                    session.report.hinted.push(hint);
+                }
             }
         }
         if self.holders.len() == vouchers || !session.job.policy.spare_connections {
