@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
+import { cpSync } from "node:fs";
+import { join } from "node:path";
 import { it } from "node:test";
 import type { Options } from "lanternway";
 import type { Page } from "playwright-core";
 import { assertSameGuards, guardsIn } from "./guards.js";
-import { checkText, listen, type Network, newFolder, openTab, startBrowser, startSite, until } from "./rig.js";
+import { checkText, listen, type Network, newFolder, openTab, start, startBrowser, startSite, until } from "./rig.js";
 
 /** Opens the page's `client`, and brings it up to date. */
 export function refreshIn(page: Page, options: Options & { network: string }): Promise<import("lanternway").Refresh> {
@@ -25,6 +27,17 @@ export function inChromium({ text: network, cache }: Network): void {
         return { first, text: await client.document(), ...(await client.path({ port: 443 })) };
       }, network);
       assert.ok(exit.period > first && (await checkText(text, cache)) > first);
+    });
+  }
+
+  for (const [vite, port] of Object.entries({ vite7: 5177, vite: 5178 })) {
+    it(`needs no setting under the development server of ${vite}`, async () => {
+      const [root, url] = [newFolder(), `http://127.0.0.1:${port}`];
+      for (const name of ["index.html", "package.json", "node_modules/lanternway"])
+        cpSync(name, join(root, name), { recursive: true });
+      start(process.execPath, `../node_modules/${vite}/bin/vite.js`, root, "--host=127.0.0.1", `--port=${port}`);
+      await until(() => fetch(url).catch(() => null));
+      assert.equal((await refreshIn(await openTab(await startBrowser(), url), { network })).via, "snapshot");
     });
   }
 

@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
-import { listen, type Network, newFolder, runScript, startProxy, startSite } from "./rig.js";
+import { LANTERNWAY, listen, type Network, newFolder, runScript, start, startProxy, startSite } from "./rig.js";
 
-export function inPrograms({ text: network, cache }: Network): void {
+export function inPrograms({ text: network, file, cache }: Network): void {
   const opening = (only: string, dormant: boolean = true): string =>
     `const client = await open(${JSON.stringify({ network, stateDir: null, only, dormant })});`;
   const refresh = "console.log((await client.refresh()).via);";
@@ -42,6 +42,21 @@ export function inPrograms({ text: network, cache }: Network): void {
       assert.ok(site.ports.length > 0 && site.ports.every((it) => proxy.ports.includes(it)), "one went direct");
     });
   }
+
+  it("asks a cache at its second address if the first can't be reached", async () => {
+    const config = join(newFolder(), "cache.toml");
+    const lines = [`network = "${file}"`, 'keys = "keys"', 'data_dir = "data"', 'listen = "[::]:9030"'];
+    writeFileSync(config, [...lines, 'address = ["127.0.0.1:9030", "[::1]:9030"]'].join("\n"));
+    start(LANTERNWAY, "cache", "--config", config);
+    const script = `${opening("http://127.0.0.1:9030", false)}
+      let period = 0;
+      do period = (await client.listAfter(period)).period;
+      while (!/::1]:9030.*Running/.test(await client.document()));
+      const own = fetch;
+      globalThis.fetch = (url, options) => (url.includes("[::1]") ? own(url, options) : Promise.reject("no route"));
+      await client.listAfter(period + 2);`;
+    assert.equal(await runScript(script), "");
+  });
 
   it("works once undici has been imported", async () => {
     assert.equal(await runScript(`import "undici"; ${opening(cache)} ${refresh}`), "snapshot\n");

@@ -3,9 +3,7 @@ import type { Client, Options } from "../types.js";
 
 export * from "../types.js";
 
-const UNLOADED =
-  "its worker didn't load; serve the package from the page's origin, allow `worker-src 'self'`, and before Vite 8 " +
-  'set `optimizeDeps: { exclude: ["lanternway"] }`';
+const UNLOADED = "its worker didn't load; serve the package from the page's origin, and allow `worker-src 'self'`";
 
 function startWorker(): Worker {
   try {
