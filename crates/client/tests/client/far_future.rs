@@ -1,8 +1,6 @@
 //! Lists that are ahead of the clock, and the witnesses' word on the time.
 
-use std::time::UNIX_EPOCH;
-
-use lanternway_format::{Period, Seat, Timestamp};
+use lanternway_format::{Period, Seat};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::mock::address;
@@ -184,14 +182,7 @@ async fn the_path_can_not_make_a_client_drop_its_list_if_the_authorities_have_ke
         stage.serve(AUTHORITY..AUTHORITY + 9, &content, NO_QUEUE);
         let true_time = stage.clone();
         let clock = move || true_time.now() - behind * HOUR;
-        for number in 10..18 {
-            let time = UNIX_EPOCH + clock().since(Timestamp(0));
-            let date = format!("date: {}\r\n", httpdate::fmt_http_date(time));
-            stage.put(number, move |mut call| {
-                let date = date.clone();
-                async move { call.reply(204, &date, &[]).await }
-            });
-        }
+        stage.forge_date(10..18, clock());
         let client = stage.client().clock(clock).holding(stage.test.sign(body));
         let client = client.build().unwrap();
         refresh(&client).await;

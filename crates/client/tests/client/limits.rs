@@ -1,0 +1,45 @@
+//! What `docs/promises.md` shows that no client can do. Each test is expected to fail at its last line.
+
+use lanternway_format::Period;
+
+use crate::scripted::*;
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the former committee was believed")]
+async fn a_new_client_refuses_a_list_of_a_committee_that_has_handed_over() {
+    let stage = Stage::new(HOUR, 10..13);
+    let informed = stage.client();
+    let informed = informed.holding(stage.test.lapsing_with_handover(Period(100)));
+    let (informed, new) = (informed.build().unwrap(), stage.client().build().unwrap());
+    stage.sleep_until(stage.top_of(110)).await;
+    stage.serve(10..13, &holding(&[&stage.list(110, &[], 0..9)]), NO_QUEUE);
+    assert_eq!(refresh(&informed).await.0, None);
+    let (taken, _) = refresh(&new).await;
+    assert_eq!(taken, None, "the former committee was believed");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an expired list is in use")]
+async fn a_slow_clock_refuses_an_expired_list_though_every_server_echoes_it() {
+    let stage = Stage::new(HOUR, 10..13);
+    let old = holding(&[&stage.list(90, &[], 0..9)]);
+    stage.serve_behind(10..13, &old, NO_QUEUE, 10 * HOUR);
+    assert_eq!(refresh(&stage.client().build().unwrap()).await.0, None);
+    let time = stage.clone();
+    let slow = stage.client().clock(move || time.now() - 10 * HOUR);
+    let (taken, _) = refresh(&slow.build().unwrap()).await;
+    assert_eq!(taken, None, "an expired list is in use");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the path was believed")]
+async fn the_path_can_not_make_a_client_drop_its_list_where_nobody_has_a_key() {
+    let stage = Stage::with(HOUR, 10..18, |file| file.sealing_keys.clear());
+    let time = stage.clone();
+    let clock = move || time.now() - 24 * HOUR;
+    stage.forge_date(10..18, clock());
+    let client = stage.client().clock(clock);
+    let client = client.holding(stage.list(100, &[], 0..9)).build().unwrap();
+    refresh(&client).await;
+    assert!(client.newest_period().is_some(), "the path was believed");
+}
