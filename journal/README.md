@@ -742,6 +742,14 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
 - [`status` passed a cache that served no list](status-passed-a-cache-that-served-nothing.md).
 - [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
+- [A fast clock went unnamed once a mirror had the next list](a-fast-clock-went-unnamed-at-a-mirror.md).
+- [A mirror's clock was believed too far, or not at all](a-mirrors-clock-was-believed.md).
+- [A paused removal took a later base of the same name](a-paused-removal-took-a-later-base.md).
+- [A restart showed a mirror the edge of a bucket](a-restart-moved-the-bucket.md).
+- [A sleep in a download was blamed on the clock](a-sleep-was-blamed-on-the-clock.md).
+- [An index that was being copied cost the list](an-empty-index-cost-the-list.md).
+- [JavaScript never tried a cache's second address](javascript-never-tried-a-second-address.md).
+- [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
 - [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
@@ -868,6 +876,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [The archive's thread could die unnoticed](the-archives-thread-died-unnoticed.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
 - [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
+- [With key proofs, the map undid a cut download](the-map-undid-a-cut-download.md).
 - [The only line on offer was never joined](the-only-line-was-never-joined.md).
 - [The view from inside blamed an open port](the-view-from-inside-blamed-an-open-port.md).
 - [Three false alarms of the checker](three-false-alarms-of-the-checker.md).
@@ -875,9 +884,12 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [TLS ignored the corrected clock](tls-ignored-the-corrected-clock.md).
 - [Two caches shared a folder](two-caches-shared-a-folder.md).
 - [Two damaged files of an archive were lost for good](two-damaged-files-were-lost.md).
+- [With key proofs, over twelve servers saw a new client](two-downloads-followed-two-sets-of-hints.md).
 - [Two kinds of line in a bandwidth file were misread](two-lines-of-the-bandwidth-file.md).
 - [Two proxies gave a false time](two-proxies-gave-a-false-time.md).
 - [Two tests that drew lots](two-tests-that-drew-lots.md).
 - [Uploads on thin links cost the list](uploads-on-thin-links-cost-the-list.md).
 - [Waits of downloads that stay, and limits of tests that had moved](waits-of-downloads-that-stay.md).
+- [Vite's development server left the worker behind](vite-left-the-worker-behind.md).
+- [A client of whole lists didn't know its guards' ids](whole-lists-pinned-no-guard.md).
 - [Why three mutants survived](why-three-mutants-survived.md).

@@ -22,7 +22,8 @@ If a witness can't read a question and the list has expired, it is asked once un
 
 Found by a model that tested the client on real processes. A cache made a new sealing key. A client that named it with `--from`, or as a fallback without keys, never got a list again, while a new state folder got one at once. The fix above had no other key to move to.
 
-It is open. One fix asked such a server for a snapshot in plain text, with no period named, as a new client would. The next tester forged the refusal from the path, and then [found the exact period held](a-plain-answer-finds-the-period-held.md) in three or four tries.
-So that fix was taken back, since privacy goes before a wait. It can return once that leak is closed. Until then, a new state folder ends the lock-out, and costs the client its guards.
+One fix asked such a server for a snapshot in plain text, with no period named, as a new client would. The next tester forged the refusal from the path, and then [found the exact period held](a-plain-answer-finds-the-period-held.md) in three or four tries.
+So that fix was taken back, since privacy goes before a wait.
+That leak has since been closed, and the same fix is back. Its cost is that the path can learn that a client's list has expired.
 
-`a_server_that_a_new_client_asks_in_plain_text_is_asked_so_once_the_list_has_expired` is expected to fail.
+`a_server_that_a_new_client_asks_in_plain_text_is_asked_so_once_the_list_has_expired` failed without it.

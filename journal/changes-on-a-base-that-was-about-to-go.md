@@ -19,7 +19,4 @@ Real processes didn't show it: fifteen `follow` processes in six folders were pa
 
 `a_save_that_is_cut_short_shows_no_list_on_a_base_that_is_about_to_be_removed` and `a_base_is_kept_for_changes_that_are_still_a_draft` failed before.
 
-## What remains
-
-A map client that is paused just before it removes `base-N` may remove a newer file of that name, if a client of whole lists has stored period `N` again meanwhile. That was only reasoned.
-It costs a snapshot, as sharing a folder between the two kinds does anyway.
+A pause before the removal of a base was [a further case](a-paused-removal-took-a-later-base.md).

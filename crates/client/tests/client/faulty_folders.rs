@@ -211,3 +211,11 @@ fn a_client_of_whole_lists_takes_the_guard_that_it_drew() {
     let whole = list(1, relays(), true);
     greet(&holding(&whole).whole_lists().build().unwrap(), &whole).unwrap();
 }
+
+/// A known issue: a map has no ids.
+#[test]
+#[should_panic(expected = "OtherGuard")]
+fn a_client_of_maps_refuses_a_stranger_at_a_guard_that_it_never_contacted() {
+    let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+    assert_refuses_the_stranger(&usurped(&start(&map, folder.path()).0), folder.path());
+}
