@@ -6,4 +6,4 @@ A model that tested the unchanged programs found it. Five lists after one `mirro
 
 **Fix.** New folders and the lock go to the owner of the folder above. A failure to prune is only a warning, and spares no other file.
 
-**Test.** It takes root and a second user, so only a script on real processes has shown it.
+**Test.** `what_root_makes_in_a_services_mirror_is_the_services`

@@ -236,3 +236,18 @@ impl fmt::Display for Published {
         )
     }
 }
+
+#[test]
+#[ignore = "needs root"]
+fn what_root_makes_in_a_services_mirror_is_the_services() {
+    use lanternway_format::{Timestamp, testing::TestNetwork};
+    let test = TestNetwork::new(Timestamp::from_secs(60), std::time::Duration::from_secs(60));
+    let root = tempfile::tempdir().unwrap();
+    lchown(root.path(), Some(4001), Some(4001)).unwrap();
+    Folder::open(root.path(), &test.network).unwrap();
+    create_folder(&root.path().join("v1/list/7")).unwrap();
+    for made in [&format!("{OWN_FOLDER}/lock"), OWN_FOLDER, "v1", "v1/list/7"] {
+        let owner = fs::metadata(root.path().join(made)).unwrap().uid();
+        assert_eq!(owner, 4001, "{made}");
+    }
+}
