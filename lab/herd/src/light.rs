@@ -42,6 +42,7 @@ pub(crate) async fn run(
         let (now, newest_period) = (assignment.now(), newest.as_deref().map(Held::period));
         let attempt = retries.next_try(schedule, newest_period, now);
         let job = Job {
+            hinted: &[],
             starts_with_map: false,
             caches: newest
                 .as_ref()
