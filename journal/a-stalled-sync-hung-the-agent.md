@@ -9,3 +9,5 @@
 **Fix.** Both are written in order on another thread. The agent waits 10 s for each, and then warns and goes on, as it does after a failed write. So a disk that is slower than that can cost `--once` its saved receipt. Reads of the key files still block that task, and a stalled disk still gets no key proofs. The tester found that no line said the latter, so now one does; no test here covers that line.
 
 **Test.** `a_new_onion_key_is_uploaded_though_the_disk_stalls_in_a_note`.
+
+**What went wrong at first.** The two waits counted against the time limit of `--once`, so a slow disk made it report a failure though it had a receipt. Another tester found that. They no longer count: `a_slow_disk_does_not_use_up_the_time_for_a_receipt`.

@@ -411,8 +411,8 @@ impl Relay {
             Event::Retired(_) => ControlFlow::Break(Err(self.retired())),
             _ => ControlFlow::Continue(()),
         };
-        let outcome = timeout(limit, agent.run(|| self.newest(), handle)).await;
-        outcome.map_err(|_| RelayError::TimedOut {
+        let outcome = agent.run_within(limit, || self.newest(), handle).await;
+        outcome.ok_or_else(|| RelayError::TimedOut {
             limit,
             cause: cause.unwrap_or_else(|| unfinished_try(failures.try_iter())),
         })?

@@ -311,3 +311,21 @@ async fn a_new_onion_key_is_uploaded_though_the_disk_stalls_in_a_note() {
         () = uploaded => assert!(start.elapsed() > Duration::from_secs(5), "the note wasn't awaited"),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_disk_does_not_use_up_the_time_for_a_receipt() {
+    let authorities = room_for::<1>();
+    let runtime = tokio::runtime::Handle::current();
+    let slow_sync = move || {
+        let sync = runtime.spawn(tokio::time::advance(Duration::from_secs(9)));
+        runtime.block_on(sync).unwrap();
+    };
+    let again = slow_sync.clone();
+    let agent = (authorities.agent_for(rekeyed().into()))
+        .noting_revisions(move |_| slow_sync())
+        .noting_receipts(None, move |_, _| again());
+    let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Acknowledged(..)));
+    let newest = old_listing(&authorities.network, LISTED_FROM);
+    let outcome = agent.run_within(Duration::from_secs(5), newest, report);
+    assert_eq!(outcome.await, Some(true));
+}

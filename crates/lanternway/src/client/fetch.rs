@@ -183,6 +183,8 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
                 Err(error) if error.is::<Held>() => tracing::warn!("{error:#}; trying again"),
                 failure => return failure,
             }
+            // The reader may be waiting for the other file's lock.
+            tokio::time::sleep(MAX_SLEEP).await;
         }
     };
     tokio::select! {

@@ -86,7 +86,7 @@ impl Out<'_> {
             if has_old_annex {
                 let is_removed = removal.take().map(Removal::commit).transpose()?;
                 if is_removed != Some(true) {
-                    drop(turn);
+                    drop((turn, mounted));
                     removal = Some(Removal::prepare(&annex).await?);
                     continue;
                 }
@@ -155,14 +155,16 @@ impl Out<'_> {
     pub async fn withdraw_if_expired(&self) -> anyhow::Result<()> {
         let is_expired = || self.expiry().is_some_and(|end| self.client.now() > end);
         while is_expired() {
+            // The list goes even if its annex can't.
+            let annex = Removal::prepare(&annex_beside(self.path)).await;
             let list = Removal::prepare(self.path).await?;
-            let annex = Removal::prepare(&annex_beside(self.path)).await?;
-            let _turn = self.take_turn([list.draft(), annex.draft()]);
+            let _turn =
+                self.take_turn([list.draft(), annex.as_ref().ok().and_then(Removal::draft)]);
             if !is_expired() {
                 break;
             }
             // The annex goes first, as nothing would be left to say that it has expired.
-            let annex = annex.commit();
+            let annex = annex.and_then(Removal::commit);
             if !matches!(annex, Ok(false)) && list.commit()? {
                 let path = self.path.display();
                 tracing::warn!("removed {path}: its list has expired, or is void");

@@ -13,6 +13,8 @@ pub struct Audited {
     pub document: Document,
     parent: Option<Document>,
     trust: Trust,
+    /// `explain` saves its own start, once it has found the relay.
+    is_merge_audit: bool,
 }
 
 impl Audited {
@@ -42,6 +44,7 @@ impl Audited {
             document,
             parent,
             trust,
+            is_merge_audit: true,
         })
     }
 
@@ -92,7 +95,9 @@ impl Audited {
                 "the votes of period {period} are not to be had; authorities keep only the latest"
             )
         })?;
-        source.save_start("merge", period)?;
+        if self.is_merge_audit {
+            source.save_start("merge", period)?;
+        }
         Ok(found)
     }
 }
@@ -103,7 +108,9 @@ pub async fn check(
     newest: Document,
     period: Option<u64>,
 ) -> anyhow::Result<Merged> {
-    repeat(source, Audited::find(source, newest, period).await?).await
+    let mut audited = Audited::find(source, newest, period).await?;
+    audited.is_merge_audit = false;
+    repeat(source, audited).await
 }
 
 pub async fn repeat(source: &Source<'_>, audited: Audited) -> anyhow::Result<Merged> {
@@ -120,6 +127,7 @@ pub async fn repeat(source: &Source<'_>, audited: Audited) -> anyhow::Result<Mer
         document,
         parent,
         trust,
+        ..
     } = audited;
     if recomputed.document.digest() != document.digest() {
         let ours = String::from_utf8_lossy(recomputed.document.text());

@@ -204,6 +204,10 @@ impl<'a> Source<'a> {
         }
     }
 
+    pub fn saved_start(&self, audit: &str) -> anyhow::Result<Option<Period>> {
+        saved_start(self.saved, audit)
+    }
+
     /// The period whose merge was last saved. A saved folder also has whichever document was newest then.
     pub fn saved_merge(&self) -> anyhow::Result<Option<Period>> {
         Ok(saved_start(self.saved, "merge")?.or_else(|| newest_in(self.saved?, EVIDENCE).ok()))

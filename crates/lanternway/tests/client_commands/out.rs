@@ -391,9 +391,9 @@ fn a_mounted_file_gets_the_list_even_in_a_read_only_folder() {
     }
 }
 
-/// Runs a command whose `list.txt` is mounted by itself.
-fn with_mounted_list(site: &Site, line: &str) -> Running {
-    let script = format!("mount --bind list.txt list.txt && exec \"$0\" {line} 2>log");
+/// Runs a command whose `file` is mounted by itself.
+fn with_mounted(file: &str, site: &Site, line: &str) -> Running {
+    let script = format!("mount --bind {file} {file} && exec \"$0\" {line} 2>log");
     let mut container = Command::new("unshare");
     container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
     container.arg(crate::support::PROGRAM);
@@ -412,11 +412,25 @@ fn a_mounted_file_is_not_changed_under_its_readers_lock_and_follow_waits_for_tha
         fs::write(dir.join("list.txt"), old.text()).unwrap();
         let reader = File::open(dir.join("list.txt")).unwrap();
         reader.lock_shared().unwrap();
-        let _follow = with_mounted_list(&site, &FETCH.replace("fetch", "follow"));
+        let _follow = with_mounted("list.txt", &site, &FETCH.replace("fetch", "follow"));
         let log = || fs::read_to_string(dir.join("log")).unwrap_or_default();
         assert!(eventually(|| log().contains("holds its lock")), "{}", log());
         assert!(site.list() == old.text()[..], "{}", log());
         drop(reader);
         assert!(eventually(|| site.list() == new.text()[..]), "{}", log());
     }
+}
+
+#[test]
+#[ignore = "needs unshare"]
+fn an_expired_list_goes_though_its_mounted_annex_is_locked() {
+    let site = Site::new(HOUR);
+    let list = site.folder.path().join("list.txt");
+    fs::write(&list, site.publish(2, 5).text()).unwrap();
+    let mut annex = File::create(list.with_added_extension("annex")).unwrap();
+    annex.write_all(b"old").unwrap();
+    annex.lock_shared().unwrap();
+    let mut fetch = with_mounted("list.txt.annex", &site, FETCH);
+    assert!(!fetch.0.wait().unwrap().success());
+    assert!(!list.exists());
 }

@@ -409,6 +409,13 @@ fn a_saved_audit_is_replaced_by_a_finding_and_not_by_an_audit_that_came_to_no_ve
     promise(&saved, 1, saved.child.period(), |_| {});
     let save = |audit: &str| format!("audit {audit} {SAVED} --save kept");
     let repeat = |audit: &str| format!("audit {audit} --network network.toml --saved kept");
+    fail(
+        dir,
+        &format!("explain nobody {SAVED} --save kept"),
+        1,
+        "matches",
+    );
+    assert!(!dir.join("kept/merge.period").exists());
     let first = ["merge", "chain", "receipt ."].map(|it| succeed(dir, &save(it)));
 
     let after = |parent, period| (saved.net).sign(saved.net.body(period, Some(parent), Vec::new()));

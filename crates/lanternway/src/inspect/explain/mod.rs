@@ -19,6 +19,7 @@ use super::{
 use crate::output::Output;
 
 const MAX_CANDIDATES_SHOWN: usize = 8;
+const SAVED_AS: &str = "explain";
 
 #[derive(Args)]
 pub struct Options {
@@ -51,8 +52,12 @@ struct Witness {
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let (source, newest) = options.source.open().await?;
     let committee = source.trust_at(&newest).committee().clone();
-    let merged = merged::check(&source, newest, options.period).await?;
+    let period = options
+        .period
+        .or(source.saved_start(SAVED_AS)?.map(|it| it.0));
+    let merged = merged::check(&source, newest, period).await?;
     let id = identify(&merged, &options.relay)?;
+    source.save_start(SAVED_AS, merged.document.period())?;
     let witnesses = committee
         .members()
         .iter()
