@@ -11,3 +11,4 @@
 **Test.** `a_new_onion_key_is_uploaded_though_the_disk_stalls_in_a_note`.
 
 **What went wrong at first.** The two waits counted against the time limit of `--once`, so a slow disk made it report a failure though it had a receipt. Another tester found that. They no longer count: `a_slow_disk_does_not_use_up_the_time_for_a_receipt`.
+A stop during the write also dropped the receipt: `notes_under_way_are_finished_in_order_before_a_stop`.

@@ -112,7 +112,9 @@ impl Files {
         let start = next_start::check(&self.config_file, running, &next.config, &self.state);
         self.state.record().note(CHANGED_CONFIGURATION, start);
         let entries = self.list.borrow().as_ref().map_or(0, |it| it.entries.len());
-        let room = room::check(&running.data_dir, entries);
+        let identity = self.state.signer.borrow().identity;
+        let runtime_dir = crate::store::runtime_dir(running, &identity);
+        let room = room::check(&running.data_dir, &runtime_dir, entries);
         self.state.record().note(ROOM, room);
         self.keys.poll(&self.state);
         if go_on::take(&self.started_with.keys) {

@@ -1,10 +1,11 @@
 //! Calls the owner's notes away from the agent's task, since they write to a disk that may stall.
 
 use std::ops::ControlFlow;
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use lanternway_format::Document;
-use tokio::{sync::watch, task::JoinHandle, time::Instant};
+use tokio::{sync::watch, time::Instant};
 
 use crate::{Agent, Event};
 
@@ -13,30 +14,44 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Scribe {
-    /// The last note, if it was left unfinished. Later ones queue behind it.
-    unfinished: Option<JoinHandle<()>>,
+    /// Closes once the last note is written. The lock only lets an agent be shared.
+    last: Option<Mutex<mpsc::Receiver<()>>>,
+    has_stalled: bool,
     /// How long the agent has waited for notes. A wait that is under way counts in full.
     waited: watch::Sender<Duration>,
 }
 
 impl Scribe {
     pub async fn write(&mut self, note: impl FnOnce() + Send + 'static) {
-        let earlier = self.unfinished.take();
-        let writing = self.unfinished.insert(tokio::spawn(async move {
-            if let Some(earlier) = earlier {
-                let _ = earlier.await;
+        let (is_writing, done) = mpsc::channel::<()>();
+        let earlier = self.last.replace(Mutex::new(done));
+        let writing = tokio::task::spawn_blocking(move || {
+            let _is_writing = is_writing;
+            if let Some(Ok(earlier)) = earlier.map(Mutex::into_inner) {
+                let _ = earlier.recv();
             }
-            let _ = tokio::task::spawn_blocking(note).await;
-        }));
+            note();
+        });
         let (before, start) = (*self.waited.borrow(), Instant::now());
         self.waited.send_replace(before + PATIENCE);
         let written = tokio::time::timeout(PATIENCE, writing).await;
         self.waited.send_replace(before + start.elapsed());
-        match written {
-            Ok(_) => self.unfinished = None,
-            Err(_) => tracing::warn!(
+        self.has_stalled = written.is_err();
+        if self.has_stalled {
+            tracing::warn!(
                 "the disk has not saved a revision or a receipt in {PATIENCE:?}; the agent goes on"
-            ),
+            );
+        }
+    }
+}
+
+/// An agent that is stopped just after a receipt still saves it.
+impl Drop for Scribe {
+    fn drop(&mut self) {
+        if let Some(Ok(last)) = self.last.take().map(Mutex::into_inner)
+            && !self.has_stalled
+        {
+            let _ = last.recv_timeout(PATIENCE);
         }
     }
 }
@@ -67,4 +82,20 @@ impl Agent {
             () = time_is_up => None,
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn notes_under_way_are_finished_in_order_before_a_stop() {
+    let (mut scribe, (disk, written)) = (Scribe::default(), mpsc::channel());
+    for ms in [100, 0] {
+        let disk = disk.clone();
+        let note = scribe.write(move || {
+            std::thread::sleep(Duration::from_millis(ms));
+            disk.send(ms).unwrap();
+        });
+        let _ = tokio::time::timeout(Duration::ZERO, note).await;
+    }
+    drop(scribe);
+    assert_eq!(Vec::from_iter(written.try_iter()), [100, 0]);
 }

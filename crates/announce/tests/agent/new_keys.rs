@@ -326,6 +326,6 @@ async fn a_slow_disk_does_not_use_up_the_time_for_a_receipt() {
         .noting_receipts(None, move |_, _| again());
     let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Acknowledged(..)));
     let newest = old_listing(&authorities.network, LISTED_FROM);
-    let outcome = agent.run_within(Duration::from_secs(5), newest, report);
+    let outcome = agent.run_within(Duration::from_secs(5), || Some(newest.clone()), report);
     assert_eq!(outcome.await, Some(true));
 }

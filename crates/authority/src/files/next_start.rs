@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 
 use lanternway_files::{config::FileError, keyring::Keyring};
+use rustix::fs::{Access, access};
 
 use super::network;
 use crate::{Config, state::State, store::DISK_FILE};
@@ -27,6 +28,18 @@ pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Res
         .contains(&next.runtime_dir.as_ref())
     {
         return refuse("`runtime_dir` needs a folder of its own".into());
+    }
+    if let Some(folder) = next.runtime_dir.as_ref()
+        && next.runtime_dir != running.runtime_dir
+    {
+        let nearest = folder.ancestors().find(|it| it.exists());
+        let is_writable = |it: &Path| it.is_dir() && access(it, Access::WRITE_OK).is_ok();
+        if !nearest.is_none_or(is_writable) {
+            return refuse("`runtime_dir` now names a folder that it can't make or write".into());
+        }
+    }
+    if next.listen == next.peer_listen && next.listen.port != 0 {
+        return refuse("`listen` and `peer_listen` each need a port".into());
     }
     let in_use = [&running.listen, &running.peer_listen];
     for endpoint in [&next.listen, &next.peer_listen] {
@@ -58,7 +71,13 @@ mod tests {
         let net = TestNetwork::new(Clock::system().now(), Duration::from_secs(60));
         let [own, taken] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [port, other] = [&own, &taken].map(|it| it.local_addr().unwrap());
-        let running = Config::new("n".into(), "k".into(), "d".into(), port, port);
+        let running = Config::new(
+            "n".into(),
+            "k".into(),
+            "d".into(),
+            port,
+            "[::1]:9".parse().unwrap(),
+        );
         let (network, signer) = (net.network.clone(), net.signers[0].clone());
         let state = State::new(network, signer, running.clone(), Clock::system());
         let cause = |edit: &dyn Fn(&mut Config)| {
@@ -76,6 +95,8 @@ mod tests {
         assert!(cause(&|it| it.keys = "gone".into()).contains("gone"));
         assert!(cause(&|it| it.data_dir = "gone".into()).contains("lost disk"));
         assert!(cause(&|it| it.runtime_dir = Some("d".into())).contains("of its own"));
+        assert!(cause(&|it| it.runtime_dir = Some("/dev/null/r".into())).contains("can't make"));
+        assert!(cause(&|it| it.peer_listen = port.into()).contains("each need a port"));
         assert!(cause(&|it| it.listen = other.into()).contains("can't listen"));
     }
 }
