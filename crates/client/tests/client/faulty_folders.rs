@@ -199,7 +199,8 @@ async fn a_client_with_an_older_list_does_not_move_a_guard_back() {
     let (dormant, directory) = start(&list(1, relays(), false), folder.path());
     let mut moved = relays();
     let guard = &mut at(&mut moved, guards(&directory)[0]).profile;
-    guard.ipv4.as_mut().unwrap().set_port(7);
+    guard.ipv4.iter_mut().for_each(|it| it.set_port(7));
+    guard.ipv6.iter_mut().for_each(|it| it.set_port(7));
     let drawn = guards(&start(&list(2, moved.clone(), false), folder.path()).1);
     dormant.flush().await.unwrap();
     let (_, by_map) = start(&list(3, moved, true), folder.path());
