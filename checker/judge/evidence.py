@@ -78,14 +78,19 @@ def of_rounds(history: History, catalogue: Catalogue) -> Iterator[Gap]:
             is_well = not history.faults(name, top_ms - 2 * network.period_ms, next_cut_ms)
             has_list = first_served_ms.get(name, top_ms) < top_ms
             is_missing = is_well and has_list and next_cut_ms <= history.end_ms and (name, period) not in asked
-            if is_missing and has_caught_up(history, name, top_ms):
+            if is_missing and must_have_caught_up(history, name, top_ms):
                 yield "in-use", f"{name} has none in period {period}"
 
 
-def has_caught_up(history: History, name: str, time_ms: int) -> bool:
+def must_have_caught_up(history: History, name: str, time_ms: int) -> bool:
     """It answers no client until then, and that may wait for others' faults to end."""
     starts = (it.time_ms for it in history.all(Started) if it.node == name and it.time_ms <= time_ms)
     started_ms = max(starts, default=0)
+    since_ms = max(started_ms, time_ms - 2 * history.network.period_ms)
+    if not any(history.faults(peer, since_ms, time_ms) for peer in history.network.names):
+        # Silent liars can keep it waiting too.
+        if len(history.honest_authorities) >= len(history.network.names):
+            return True
     return any(vote.node == name and started_ms <= vote.time_ms <= time_ms for vote in history.all(Vote))
 
 

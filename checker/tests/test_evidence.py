@@ -44,3 +44,9 @@ def test_one_that_still_waits_for_its_peers_need_not_say_what_is_in_use(run: Sam
     for period in (3, 4):
         run.remove(event="vote", node=NAMES[0], period=period)
     assert run.failures() == set()
+
+
+def test_one_that_never_votes_among_sound_peers_must_still_say_what_is_in_use(run: Sample) -> None:
+    run.remove(event="vote", node=NAMES[0])
+    run.remove(event="in-use", node=NAMES[0], during=4)
+    assert any("lacks `in-use`" in it for it in run.judge()["on-time"].examples)
