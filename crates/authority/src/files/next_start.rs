@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 
 use lanternway_files::{config::FileError, keyring::Keyring};
+use lanternway_net::Endpoint;
 use rustix::fs::{Access, access};
 
 use super::network;
@@ -38,7 +39,16 @@ pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Res
             return refuse("`runtime_dir` now names a folder that it can't make or write".into());
         }
     }
-    if next.listen == next.peer_listen && next.listen.port != 0 {
+    let is_any = |it: &Endpoint| {
+        it.to_string()
+            .parse::<SocketAddr>()
+            .is_ok_and(|it| it.ip().is_unspecified())
+    };
+    let (public, peers) = (&next.listen, &next.peer_listen);
+    if public.port == peers.port
+        && public.port != 0
+        && (public == peers || is_any(public) || is_any(peers))
+    {
         return refuse("`listen` and `peer_listen` each need a port".into());
     }
     let in_use = [&running.listen, &running.peer_listen];
@@ -96,7 +106,7 @@ mod tests {
         assert!(cause(&|it| it.data_dir = "gone".into()).contains("lost disk"));
         assert!(cause(&|it| it.runtime_dir = Some("d".into())).contains("of its own"));
         assert!(cause(&|it| it.runtime_dir = Some("/dev/null/r".into())).contains("can't make"));
-        assert!(cause(&|it| it.peer_listen = port.into()).contains("each need a port"));
+        assert!(cause(&|it| it.peer_listen = wider.into()).contains("each need a port"));
         assert!(cause(&|it| it.listen = other.into()).contains("can't listen"));
     }
 }
