@@ -50,6 +50,8 @@ pub(crate) struct Clocks {
     peers: BTreeMap<PublicKey, PeerClock>,
     /// Whether three peers have agreed with our time since it was last set.
     is_shared: bool,
+    /// The offset that it went by when they first did.
+    first_shared: Option<i128>,
     wrong: bool,
 }
 
@@ -110,6 +112,7 @@ impl Clocks {
             last_ping: None,
             peers: BTreeMap::new(),
             is_shared: false,
+            first_shared: None,
             wrong: false,
         })
     }
@@ -151,6 +154,13 @@ impl Clocks {
     /// See [`Message::Pong`].
     pub fn setting(&self) -> u64 {
         self.steady.setting()
+    }
+
+    /// When this run began. Once peers have agreed with our time, a step forward is taken for a pause of the
+    /// machine, which doesn't move that.
+    pub fn started_at(&self, cx: &Context) -> Timestamp {
+        let offset = (self.first_shared).map_or(own(cx), |first| first.min(own(cx)));
+        timestamp(offset + millis(self.started))
     }
 
     /// Whether a document has come since the jump, of the round that the system clock is in, and we are
@@ -314,6 +324,7 @@ impl Clocks {
         self.peers.insert(peer, clock);
         let agreeing = (self.peers.values()).filter(|clock| clock.offset.is_near(own(cx), skew));
         self.is_shared |= agreeing.count() > cx.committee.liars();
+        self.first_shared = self.first_shared.or(self.is_shared.then(|| own(cx)));
         let offset_ms = saturate((offset.least + offset.most) / 2 - own(cx));
         effects.emit(Event::Clock {
             peer,

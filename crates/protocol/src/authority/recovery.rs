@@ -33,15 +33,12 @@ impl Authority {
                 .is_some_and(|at| cx.now.monotonic <= at + patience)
     }
 
-    /// When this run began, by the clock as it is now.
-    fn started_at(&self) -> Timestamp {
-        self.cx.now.wall - (self.cx.now.monotonic - self.started)
-    }
-
     /// Whether a fallback may have a document that it hasn't shown. Before the second round, no document can list
     /// anything that the first wouldn't.
     pub(super) fn awaits_fallbacks(&self) -> bool {
-        let first_round = self.cx.network().schedule().round_at(self.started_at());
+        // A pause of the machine counts as a later start here, since it may have slept through documents.
+        let started = self.cx.now.wall - (self.cx.now.monotonic - self.started);
+        let first_round = self.cx.network().schedule().round_at(started);
         !self.fallbacks_checked && first_round > Period(1)
     }
 
@@ -180,7 +177,7 @@ impl Authority {
         require(tenure.is_good(cx), Offence::Tenure(cx.identity))?;
         // A host that started later is the operator's choice. If we took the seat back, the two would
         // take turns for ever.
-        if self.phase.ready().is_ok() && tenure.number.since() > self.started_at() {
+        if self.phase.ready().is_ok() && tenure.number.since() > self.clocks.started_at(&self.cx) {
             self.give_way(tenure);
         } else if (self.memory.number()).is_some_and(|own| own.has_origin_of(tenure.number)) {
             self.take_seat(Some(tenure.number), Loss::OtherBoot);

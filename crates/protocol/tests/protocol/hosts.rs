@@ -262,6 +262,33 @@ fn a_host_that_started_earlier_only_makes_it_catch_up_again() {
     assert!(rig.has_voted());
 }
 
+/// Its system clock steps to the true time, and its peers confirm that. Returns whether it then gives way to a
+/// host that started a period ago.
+fn gives_way_after_a_step(mut rig: Rig) -> bool {
+    rig.clock_ahead_ms = 0;
+    rig.wait(2 * PING);
+    let steps = count!(rig.events(), Event::JumpEnded { is_confirmed: true });
+    assert_eq!(steps, 1);
+    let rival = tenure(&rig, &rig.net.signers[0], rig.time() - PERIOD);
+    rig.hear(1, Message::Tenure(rival)).unwrap();
+    count!(rig.events(), Event::Displaced) == 1
+}
+
+#[test]
+fn a_paused_host_gives_way_to_one_that_started_during_the_pause() {
+    let mut rig = Rig::new();
+    rig.pause(10 * PERIOD);
+    assert!(gives_way_after_a_step(rig));
+}
+
+#[test]
+fn a_host_that_started_on_a_slow_clock_gives_way_to_no_earlier_one() {
+    let mut rig = Rig::new();
+    rig.clock_ahead_ms = -600_000;
+    rig.restart();
+    assert!(!gives_way_after_a_step(rig));
+}
+
 fn answer(rig: &Rig, seat: u8, past: Past) -> Message {
     Message::Holdings {
         nonce: find!(rig.sent(seat), Message::CatchUp { nonce, .. } => nonce).unwrap(),
