@@ -1,15 +1,21 @@
 //! Telling a file from its copies. A file that holds its own id shows whether it is the original.
 
 use std::{
-    fs::Metadata,
+    fs::{File, Metadata},
+    io,
     os::unix::fs::MetadataExt as _,
+    path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
+use name_to_handle_at::{AT_EMPTY_PATH, name_to_handle_at};
 use serde::{Deserialize, Serialize};
 
 /// From a marker's making to its rename, where the file system counts whole seconds.
 const WRITING_TIME_S: u64 = 2;
+
+/// The type and length of Linux's two standard file handles: an inode of 32 or of 64 bits, and then its generation.
+const STANDARD_HANDLES: [(i32, usize); 2] = [(0x01, 8), (0x81, 12)];
 
 #[cfg(test)]
 thread_local! {
@@ -25,6 +31,9 @@ pub struct FileId {
     pub birth: Option<Duration>,
     /// Does that less exactly where there is no birth. No copy can set it back, but a change of mode moves it.
     pub changed_s: i64,
+    /// Does it exactly, and is read only where there is no birth. A marker has it after its value.
+    #[serde(skip)]
+    pub generation: Option<u32>,
 }
 
 impl FileId {
@@ -37,7 +46,14 @@ impl FileId {
             inode,
             birth,
             changed_s,
+            generation: None,
         }
+    }
+
+    pub fn of_open(file: &File) -> io::Result<Self> {
+        let id = Self::of(&file.metadata()?);
+        let generation = id.birth.is_none().then(|| generation(file)).flatten();
+        Ok(Self { generation, ..id })
     }
 
     /// For a file that is changed in place. A reboot may bring a kernel that tells births where the last didn't, or the reverse.
@@ -49,7 +65,18 @@ impl FileId {
     /// For a file that is written once.
     pub fn is_same(&self, other: &Self) -> bool {
         self.may_be_same(other)
-            && (self.birth.and(other.birth).is_some()
-                || self.changed_s.abs_diff(other.changed_s) <= WRITING_TIME_S)
+            && match self.generation.zip(other.generation) {
+                Some((ours, theirs)) => ours == theirs,
+                None if self.birth.and(other.birth).is_some() => true,
+                None => self.changed_s.abs_diff(other.changed_s) <= WRITING_TIME_S,
+            }
     }
+}
+
+/// The number by which a file system tells the users of one inode apart. One that doesn't may give zero.
+fn generation(file: &File) -> Option<u32> {
+    let (it, _mount) = name_to_handle_at(file, Path::new(""), AT_EMPTY_PATH).ok()?;
+    let generation = u32::from_ne_bytes(*it.handle.last_chunk()?);
+    (STANDARD_HANDLES.contains(&(it.handle_type, it.handle.len())) && generation != 0)
+        .then_some(generation)
 }
