@@ -34,6 +34,8 @@ pub struct Committer {
     pub archive: Archive,
     /// Cancelled once the archive has all that catching up brought.
     pub caught_up: CancellationToken,
+    /// Cancelled then too, or sooner, once the archive has a document that was made after the start.
+    pub has_documents: CancellationToken,
     pub gate: Gate,
     pub links: Arc<Links>,
     pub uploads: Arc<Uploads>,

@@ -144,7 +144,9 @@ impl Driver {
                 Action::Load(period) => self.load(period),
                 Action::Peers { trust, epoch } => self.set_members(trust, epoch),
                 // Clients are let in only once the documents before this event are served.
-                Action::Event(Event::CaughtUp | Event::Awaits { .. }) => ordered.push(action),
+                Action::Event(Event::CaughtUp | Event::HasFreshDocument | Event::Awaits { .. }) => {
+                    ordered.push(action)
+                }
                 // These must keep their order with those.
                 Action::Event(ref event @ (Event::Lost(_) | Event::Displaced)) => {
                     self.links.set_closed(matches!(event, Event::Displaced));

@@ -120,6 +120,7 @@ impl Files {
         if go_on::take(&self.started_with.keys) {
             warn!("its operator has told it to go on without any peers that it waits for");
             (self.state.inbox).push(Source::Local, vec![Input::GoOnWithoutPeers], None);
+            self.state.told_to_go_on.cancel();
         }
         let order = self.poll_merge_order();
         self.state.record().note("merge order", order);

@@ -23,6 +23,7 @@ mod files;
 mod inbox;
 pub mod judge;
 mod link;
+mod mending;
 pub mod monitoring;
 mod overdue;
 mod prober;

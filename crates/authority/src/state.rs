@@ -6,6 +6,7 @@ use lanternway_format::{Body, Epoch, Introduction, Member, Network, Period, Publ
 use lanternway_net::Clock;
 use lanternway_server::{Checkup, Finding};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Config,
@@ -23,6 +24,7 @@ pub struct State {
     pub policy: watch::Sender<Arc<Policy>>,
     /// The body of the newest document.
     pub list: watch::Sender<Option<Arc<Body>>>,
+    pub told_to_go_on: CancellationToken,
     pub inbox: Arc<Inbox>,
     pub findings: Arc<Findings>,
     /// The judge's view, which shares `policy`, `list` and `findings`.
@@ -42,6 +44,7 @@ impl State {
             signer: watch::Sender::new(signer),
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),
+            told_to_go_on: CancellationToken::new(),
             inbox: Arc::default(),
             findings: knowledge.findings.clone(),
             knowledge,

@@ -10,6 +10,7 @@ use http::{Response, StatusCode};
 use lanternway_format::{Digest, Member, PublicKey, Testimony};
 use lanternway_net::{Tcp, http::exchange, wire};
 use lanternway_server::{Archive, Gate, text_reply};
+use tokio_util::sync::CancellationToken;
 
 use crate::{allowance::Allowance, public::binary_reply, state::State};
 
@@ -20,16 +21,24 @@ pub struct Testimonies {
     state: Arc<State>,
     archive: Archive,
     gate: Gate,
+    /// The gate may open sooner, while the authority has yet to hear again of revocations.
+    caught_up: CancellationToken,
     /// For each member that is asked, so that none gets more than this from us, whoever asks.
     allowances: Mutex<HashMap<PublicKey, Allowance>>,
 }
 
 impl Testimonies {
-    pub fn new(state: Arc<State>, archive: Archive, gate: Gate) -> Self {
+    pub fn new(
+        state: Arc<State>,
+        archive: Archive,
+        gate: Gate,
+        caught_up: CancellationToken,
+    ) -> Self {
         Self {
             state,
             archive,
             gate,
+            caught_up,
             allowances: Mutex::default(),
         }
     }
@@ -52,7 +61,9 @@ impl Testimonies {
 
     fn own(&self, nonce: &Digest) -> Response<Bytes> {
         // One that lost its disk may have held a later list.
-        if !self.gate.is_open() || self.archive.lacks_document_in_use() {
+        if !(self.gate.is_open() && self.caught_up.is_cancelled())
+            || self.archive.lacks_document_in_use()
+        {
             return text_reply(StatusCode::SERVICE_UNAVAILABLE, "catching up");
         }
         let testimony = Testimony {

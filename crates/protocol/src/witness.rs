@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Period, PublicKey, Revoked};
+use lanternway_format::{Committee, Period, PublicKey, Revoked};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -108,7 +108,8 @@ impl Witness {
         (self.tenure_of(cx, peer)).filter(|it| Some(it.number) > number)
     }
 
-    /// Each seat's highest number and that of the asker's void `newcomer`, and after them the first of the asker's.
+    /// Each seat's highest number and those of void newcomers, and after them the first of the asker's. If an answer
+    /// has no room for all newcomers, it has the asker's own.
     pub fn tenures(
         &self,
         cx: &Context,
@@ -116,7 +117,9 @@ impl Witness {
         newcomer: Option<PublicKey>,
     ) -> Vec<Tenure> {
         let is_told = |it: &PublicKey| {
-            !self.void_newcomers.contains(it) || is_kept(cx, newcomer.as_slice(), it)
+            self.tenures.len() <= Committee::MAX_MEMBERS
+                || !self.void_newcomers.contains(it)
+                || is_kept(cx, newcomer.as_slice(), it)
         };
         let current =
             (self.tenures.values()).filter(|it| it.is_current(cx) && is_told(&it.identity));

@@ -150,11 +150,13 @@ impl Writing<'_> {
         let Committer {
             state,
             caught_up,
+            has_documents,
             gate,
             ..
         } = self.committer;
         match event {
             Event::CaughtUp => caught_up.cancel(),
+            Event::HasFreshDocument => has_documents.cancel(),
             // A fallback that has just started says that it has nothing newer only once an authority has.
             Event::Awaits {
                 or_fallbacks: true, ..

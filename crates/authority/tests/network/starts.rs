@@ -148,9 +148,57 @@ async fn a_damaged_document_is_no_loss_if_its_peers_start_a_second_later() {
     restart_six_with_damage(false).await;
 }
 
-/// A known issue: the protocol has stored the loss by then.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it counts as lost")]
 async fn a_damaged_document_is_no_loss_if_its_peers_return_only_after_its_start() {
     restart_six_with_damage(true).await;
+}
+
+async fn with_history(seats: std::ops::Range<usize>) -> Network {
+    let network = Network::start(seats);
+    let has_history = |body: &Body| body.height.0 >= 3 && body.voters.contains(&Seat(0));
+    network.document_where(0, "documents", has_history).await;
+    network
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_archive_is_no_loss_among_the_last_six() {
+    let mut network = with_history(0..6).await;
+    network.stop_seat(0).await;
+    let last = network.document_where(1, "any", |_| true).await.period().0;
+    fs::remove_dir_all(network.node(0).data_dir().join("documents")).unwrap();
+    network.start_seat(0);
+    let is_new = |body: &Body| body.period.0 > last + 2;
+    network.document_where(1, "a new document", is_new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on() {
+    let mut network = with_history(0..6).await;
+    for seat in 0..6 {
+        network.stop_seat(seat).await;
+    }
+    fs::remove_dir_all(network.node(0).data_dir().join("documents")).unwrap();
+    network.start_seat(0);
+    let is_waiting = async || {
+        let alerts = status(&network, 0).await.alerts;
+        (alerts.iter()).any(|it| it.text.contains("its newest document"))
+    };
+    until("its alert", async || is_waiting().await.then_some(())).await;
+    let _order = lanternway_files::go_on::give(&network.node(0).keys_dir()).unwrap();
+    until("its start", async || (!is_waiting().await).then_some(())).await;
+}
+
+/// Its six peers are enough for it only after 10 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_authority_serves_new_documents_while_it_waits_for_its_stamps() {
+    let mut network = with_history(0..7).await;
+    network.stop_seat(0).await;
+    let last = network.document_where(1, "any", |_| true).await.period();
+    fs::remove_dir_all(network.node(0).data_dir()).unwrap();
+    network.start_seat(0);
+    let is_new = |body: &Body| body.period > last;
+    network.document_where(0, "a new document", is_new).await;
+    let health = network.request(0, http::get(wire::HEALTH_PATH)).await;
+    let health = String::from_utf8_lossy(health.body());
+    assert!(health.contains("A lost disk"), "{health}");
 }

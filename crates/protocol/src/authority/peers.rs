@@ -67,6 +67,7 @@ impl Authority {
 
     fn greet(&mut self, peer: PublicKey) {
         self.tell_tenures(peer);
+        self.spread_clearance(&[peer]);
         let (cx, effects) = (&self.cx, &mut self.effects);
         self.clocks.ping(cx, effects, &mut self.nonces, &[peer]);
         self.revocations.spread(cx, effects, &[peer]);

@@ -60,6 +60,7 @@ impl Authority {
             self.lose(Loss::NewSeat);
         }
         self.hear_witnesses();
+        self.report_fresh_document();
         (self.memory).redate_loss(&self.cx, &mut self.effects, || self.clocks.latest(&self.cx));
         let is_joining = self.seating.learned().committee().epoch() < seated;
         let awaits_fallbacks = self.awaits_fallbacks();
@@ -96,6 +97,20 @@ impl Authority {
             // Its key may have changed while it was stopped.
             self.spread_tenure();
             self.answer_pings_again();
+            self.spread_clearance(&self.cx.peers());
+        }
+    }
+
+    /// A lost authority waits for its stamps, which no download needs. It is enough that its own clock or its peers'
+    /// median is right.
+    fn report_fresh_document(&mut self) {
+        let cx = &self.cx;
+        if let Some(catch_up) = self.phase.catch_up_mut()
+            && let Some(now) = self.clocks.latest(cx)
+            && let started = now - (cx.now.monotonic - self.started)
+            && cx.newest_period() > cx.network().schedule().round_at(started)
+        {
+            catch_up.report_fresh_document(&mut self.effects);
         }
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{Document, Period, Trust};
 
-use super::{Authority, Reported, seating::Seating};
+use super::{Authority, Reported, clearance::Clearance, seating::Seating};
 use crate::{
     Start, Stored,
     bodies::Coded,
@@ -92,6 +92,7 @@ impl Authority {
             memory,
             tenure: None,
             registrars: BTreeMap::new(),
+            clearance: Clearance::restore(&cx, &stored)?,
             witness: Witness::restore(&stored)?,
             started: now.monotonic,
             heard: None,
@@ -124,6 +125,12 @@ impl Authority {
         authority.heed_undone(has_seat_back);
         authority.report_first_round();
         Ok(authority)
+    }
+
+    /// The period of a document, if it is lost only because it was started without that. A driver that has carried out
+    /// none of its actions may fetch the document, and start anew.
+    pub fn lacked_document(&self) -> Option<Period> {
+        self.memory.lacked_document
     }
 
     /// The same authority, which has also held these documents. Earlier releases didn't record which seats have

@@ -49,7 +49,12 @@ impl Memory {
         if marks.in_journal == Some(0) {
             marks.registered.take_if(|it| *it != record.number);
         }
-        let verdict = marks.judge(cx, &record);
+        let mut verdict = marks.judge(cx, &record);
+        let mut lacked_document = None;
+        if cx.newest_period() < record.floor && !cx.network().is_void(record.floor) {
+            lacked_document = (verdict == Verdict::Kept).then_some(record.floor);
+            verdict = Verdict::Lost(Loss::OldData);
+        }
         // The marker comes before the first promise, so that no power cut leaves a count without one.
         if marks.in_keys.is_none() && record.count == 0 {
             effects.store(MARKER, &marker(cx, 0));
@@ -82,6 +87,7 @@ impl Memory {
         let behind = record.behind_after_voiding(cx);
         let mut memory = Self {
             record,
+            lacked_document,
             is_pretending: false,
         };
         match (verdict, behind) {
@@ -116,10 +122,9 @@ impl Marks {
         })
     }
 
+    /// Leaves the archive aside.
     fn judge(&self, cx: &Context, record: &Record) -> Verdict {
-        let is_old = record.count < self.count()
-            || record.number < self.registered.flatten()
-            || cx.newest_period() < record.floor && !cx.network().is_void(record.floor);
+        let is_old = record.count < self.count() || record.number < self.registered.flatten();
         Verdict::Lost(match record.recall {
             _ if is_old => Loss::OldData,
             // A newcomer may be moved before it has promised anything. If its original has, peers show that number.

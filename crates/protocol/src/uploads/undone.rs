@@ -9,10 +9,11 @@
 //!
 //! If nobody else has had the seat, leaver and newcomer have all its stamps between them. So while both have kept
 //! their own, each counts as the other's sixth peer, and a hand-over that goes ahead after all needs nobody more.
+//! To any other lost member, the two count as one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Handover, Network, PublicKey, Revoked, Trust};
+use lanternway_format::{Digest, Handover, Network, PublicKey, Revoked, Seat, Trust};
 
 use crate::{
     Certified, Stored,
@@ -40,7 +41,7 @@ impl Undone {
         let mut undone = Self::default();
         // Operators may have taken back a voiding of unused periods. No leaver would believe us then.
         undone.learn(cx, known.undone.iter().filter(|it| may_be_undone(cx, it)));
-        let heeded = undone.own(cx) * usize::from(known.periods == void_digest(cx.network()));
+        let heeded = undone.own(cx) * usize::from(Self::has_our_periods(cx, &known));
         undone.learn(cx, confirmed);
         let is_lost = undone.own(cx) > heeded;
         Ok((undone, is_lost))
@@ -76,9 +77,13 @@ impl Undone {
         }
     }
 
+    pub fn has_our_periods(cx: &Context, told: &Voided) -> bool {
+        told.periods == void_digest(cx.network())
+    }
+
     /// Those of a peer's hand-overs that our void periods may have undone.
     pub fn named_by<'a>(cx: &Context, told: &'a Voided) -> impl Iterator<Item = &'a Handover> {
-        let is_outdated = told.periods != void_digest(cx.network());
+        let is_outdated = !Self::has_our_periods(cx, told);
         let pending = told.pending.as_deref().filter(|_| is_outdated);
         (told.undone.iter().take(MAX_UNDONE).chain(pending)).filter(|it| may_be_undone(cx, it))
     }
@@ -125,7 +130,7 @@ impl Undone {
     /// Whether this peer has its seat back, and may not know that it lacks its newcomer's stamps.
     pub fn is_news_to(&self, cx: &Context, peer: PublicKey, told: &Voided) -> bool {
         self.unseating(cx, peer).any(|handover| {
-            told.periods != void_digest(cx.network())
+            !Self::has_our_periods(cx, told)
                 || !(told.undone.iter()).any(|it| it.digest() == handover.digest())
         })
     }
@@ -144,12 +149,42 @@ impl Undone {
         others.next().filter(|first| others.all(|it| it == *first))
     }
 
+    /// Each peer whose seat only one other may have had, with that one, if it has no seat now.
+    pub fn pairs(&self, cx: &Context) -> BTreeMap<PublicKey, PublicKey> {
+        let pairs =
+            (cx.peers().into_iter()).filter_map(|it| Some((it, self.only_newcomer(cx, it)?)));
+        BTreeMap::from_iter(pairs.filter(|(_, it)| cx.committee.seat_of(it).is_none()))
+    }
+
     /// Whether this peer has no seat, and neither of us knows of a third who may have had ours.
     pub fn shares_seat(&self, cx: &Context, peer: PublicKey, told: &Voided) -> bool {
         cx.committee.seat_of(&peer).is_none()
-            && (self.handovers(cx).chain(&told.undone))
-                .filter(|it| Some(it.seat) == cx.seat())
-                .all(|it| [peer, cx.identity].contains(&it.member.identity))
+            && self.has_only_held(cx, cx.seat(), [peer, cx.identity], told)
+    }
+
+    /// Whether this peer is one of a [pair](Self::pairs), and knows of a third who may have had their seat.
+    pub fn parts_a_pair(&self, cx: &Context, peer: PublicKey, told: &Voided) -> bool {
+        (self.pairs(cx).into_iter()).any(|(leaver, newcomer)| {
+            let (seat, pair) = (cx.committee.seat_of(&leaver), [leaver, newcomer]);
+            pair.contains(&peer) && !self.has_only_held(cx, seat, pair, told)
+        })
+    }
+
+    fn has_only_held(
+        &self,
+        cx: &Context,
+        seat: Option<Seat>,
+        holders: [PublicKey; 2],
+        told: &Voided,
+    ) -> bool {
+        (self.handovers(cx).chain(&told.undone))
+            .filter(|it| Some(it.seat) == seat)
+            .all(|it| holders.contains(&it.member.identity))
+    }
+
+    /// Whether it knows of none that still matters.
+    pub fn is_empty(&self, cx: &Context) -> bool {
+        self.handovers(cx).next().is_none()
     }
 
     /// Whether so many seats changed hands that all of an upload's honest stampers may be newcomers.

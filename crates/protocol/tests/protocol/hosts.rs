@@ -265,11 +265,12 @@ fn a_host_that_started_earlier_only_makes_it_catch_up_again() {
 /// Its system clock steps to the true time, and its peers confirm that. Returns whether it then gives way to a
 /// host that started a period ago.
 fn gives_way_after_a_step(mut rig: Rig) -> bool {
-    rig.clock_ahead_ms = 0;
+    rig.clock_ahead_ms = rig.peers[1].clock_ahead_ms;
     rig.wait(2 * PING);
     let steps = count!(rig.events(), Event::JumpEnded { is_confirmed: true });
     assert_eq!(steps, 1);
-    let rival = tenure(&rig, &rig.net.signers[0], rig.time() - PERIOD);
+    let now = rig.time() + millis(rig.clock_ahead_ms as u64);
+    let rival = tenure(&rig, &rig.net.signers[0], now - PERIOD);
     rig.hear(1, Message::Tenure(rival)).unwrap();
     count!(rig.events(), Event::Displaced) == 1
 }
@@ -277,7 +278,8 @@ fn gives_way_after_a_step(mut rig: Rig) -> bool {
 #[test]
 fn a_paused_host_gives_way_to_one_that_started_during_the_pause() {
     let mut rig = Rig::new();
-    rig.pause(10 * PERIOD);
+    // Its monotonic clock has stood still for ten periods.
+    rig.script(1..=8, |peer| peer.clock_ahead_ms = 600_000);
     assert!(gives_way_after_a_step(rig));
 }
 

@@ -1,11 +1,11 @@
-//! An authority fetches its newest document again at its start, if the file is damaged.
+//! An authority fetches its newest document again at its start, if the file is damaged or gone.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
 use lanternway_format::{Document, Network, Period};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::search::Search;
 use super::{Follower, Patience};
@@ -25,20 +25,34 @@ pub async fn refetch_damaged(network: Arc<Network>, archive: Archive) {
     };
     let follower = Follower::new(network, archive, Gate::default(), None);
     match timeout(PATIENCE, follower.fetch_again(period)).await {
-        Ok(Some(document)) => {
-            tracing::info!("the document of period {period} was fetched again");
-            // The authority will count on it, so this waits for the disk however long that takes.
-            let insert = |archive: &Archive| {
-                archive.remove_twin_of_parent(&document);
-                archive.insert(document).inspect_err(log_failure)
-            };
-            let _served_from_memory = follower.archive.work(insert).await;
-        }
+        Ok(Some(document)) => follower.put_back(document).await,
         _ => tracing::warn!("no server has sent the document of period {period} again"),
     }
 }
 
+/// Puts back the document of this period, and asks for as long as that takes.
+pub async fn refetch(network: Arc<Network>, archive: Archive, period: Period) {
+    let follower = Follower::new(network, archive, Gate::default(), None);
+    loop {
+        match follower.fetch_again(period).await {
+            Some(document) => return follower.put_back(document).await,
+            None => sleep(follower.step()).await,
+        }
+    }
+}
+
 impl Follower {
+    async fn put_back(&self, document: Document) {
+        let period = document.period();
+        tracing::info!("the document of period {period} was fetched again");
+        // The authority will count on it, so this waits for the disk however long that takes.
+        let insert = |archive: &Archive| {
+            archive.remove_twin_of_parent(&document);
+            archive.insert(document).inspect_err(log_failure)
+        };
+        let _served_from_memory = self.archive.work(insert).await;
+    }
+
     async fn fetch_again(&self, period: Period) -> Option<Document> {
         let (held, transfers) = (self.learn_newest(), &self.transfers());
         let (held, order) = (held.as_ref(), self.sources().search(&mut rand::rng()));

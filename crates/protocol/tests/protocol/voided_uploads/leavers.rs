@@ -192,11 +192,45 @@ fn publish_after_void_handovers(seats: u8, hosts: &[usize]) {
     next_document(&mut nine, 3);
 }
 
-/// A known issue: each leaver counts its own newcomer, and takes the other leaver for lost.
 #[test]
-#[should_panic(expected = "no document follows")]
 fn two_void_leavers_and_their_newcomers_publish_while_three_others_are_down() {
     publish_after_void_handovers(2, &[0, 1, 2, 3, 7, 8, 9, 10]);
+}
+
+/// Void documents have seated hosts 9 and 10. One stamps a retirement with the liars and seats 2, 5 and 6.
+fn stamped_by_one_of_two_void_newcomers(stamper: usize) -> Nine {
+    let mut nine = after_a_document();
+    let first = go_ahead(&mut nine, 60);
+    hand_over(&mut nine, 2);
+    retire_among(&mut nine, &[3, 4, 2, 5, 6, stamper]);
+    nine.split(&[]);
+    void_from(&mut nine, first);
+    nine
+}
+
+#[test]
+fn two_void_leavers_list_what_either_newcomer_has_stamped() {
+    for stamper in [9, 10] {
+        let mut nine = stamped_by_one_of_two_void_newcomers(stamper);
+        publishes_the_retirement(&mut nine, &[0, 1, 7, 8, 9, 10]);
+    }
+}
+
+#[test]
+fn a_leaver_and_its_newcomer_count_for_another_only_while_both_have_their_stamps() {
+    let faults: [fn(&mut Nine, usize); 2] = [Nine::stop, Nine::wipe];
+    for (fault, host) in faults
+        .into_iter()
+        .flat_map(|it| (7..=10).map(move |host| (it, host)))
+    {
+        let mut nine = stamped_by_one_of_two_void_newcomers(9);
+        fault(&mut nine, host);
+        nine.split(&[&[0, 1, 3, 4, 7, 8, 9, 10]]);
+        nine.pass(2);
+        for leaver in [7, 8].into_iter().filter(|it| *it != host) {
+            assert!(nine.hosts[leaver].awaited > Some(0), "{host} {leaver}");
+        }
+    }
 }
 
 #[test]
@@ -250,14 +284,13 @@ fn a_leaver_whose_recovery_from_a_lost_disk_is_voided_later_needs_six_members() 
     next_document(&mut nine, 3);
 }
 
-/// A known issue: one member's word is enough, with no proof that anybody confirmed the hand-over.
-#[test]
-#[should_panic(expected = "the leaver is lost")]
-fn a_liar_can_not_call_a_handover_undone_that_was_approved_after_the_voiding() {
-    let mut nine = after_a_document();
+/// A period far ahead is void, and a hand-over is approved after `before`. Returns whether one member's word that the
+/// voiding has undone it makes its leaver wait, while three are down.
+fn is_lost_on_one_word(nine: &mut Nine, before: impl FnOnce(&mut Nine)) -> bool {
     nine.void(Period(5000), Period(5000));
-    next_document(&mut nine, 3);
-    let (newcomer, handover) = approve_handover(&mut nine, 1000);
+    next_document(nine, 3);
+    before(nine);
+    let (newcomer, handover) = approve_handover(nine, 1000);
     [newcomer, 6, 7]
         .into_iter()
         .for_each(|host| nine.stop(host));
@@ -269,6 +302,48 @@ fn a_liar_can_not_call_a_handover_undone_that_was_approved_after_the_voiding() {
     nine.stop(3);
     nine.give(8, Input::Message { from, bytes });
     nine.wait(PING);
-    assert!(nine.hosts[8].awaited.is_none(), "the leaver is lost");
+    nine.hosts[8].awaited.is_some()
+}
+
+#[test]
+fn a_liar_can_not_call_a_handover_undone_that_was_approved_after_the_voiding() {
+    let mut nine = after_a_document();
+    assert!(
+        !is_lost_on_one_word(&mut nine, |_| {}),
+        "the leaver is lost"
+    );
     next_document(&mut nine, 3);
+    nine.restart(8);
+    next_document(&mut nine, 3);
+}
+
+#[test]
+fn nor_can_it_after_the_leavers_restart() {
+    assert!(!is_lost_on_one_word(&mut after_a_document(), |nine| {
+        nine.is_lost = |_, _, it| matches!(it, Message::Voided(_));
+        nine.restart(8);
+        nine.wait(PING);
+    }));
+}
+
+#[test]
+fn one_word_counts_until_five_peers_have_known_of_no_undone_handover() {
+    let mut nine = after_a_document();
+    nine.is_lost = |from, _, it| from >= 4 && matches!(it, Message::Voided(_));
+    assert!(is_lost_on_one_word(&mut nine, |_| {}));
+    let mut nine = after_a_document();
+    nine.is_lost = |from, _, it| from >= 5 && matches!(it, Message::Voided(_));
+    assert!(!is_lost_on_one_word(&mut nine, |_| {}));
+}
+
+/// A known issue: nobody has told it that the voiding undid nothing. Nor would they if it had undone another hand-over.
+#[test]
+#[should_panic(expected = "the leaver is lost")]
+fn a_liar_can_not_call_a_handover_undone_whose_leaver_has_no_word_of_five() {
+    let mut nine = after_a_document();
+    nine.is_lost = |_, _, it| matches!(it, Message::Voided(_));
+    assert!(
+        !is_lost_on_one_word(&mut nine, |_| {}),
+        "the leaver is lost"
+    );
 }
