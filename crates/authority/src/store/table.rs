@@ -23,7 +23,7 @@ use redb::{
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
-use super::{folders, migrate};
+use super::{draft_file::DraftFile, folders, migrate};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
@@ -222,13 +222,15 @@ impl Table {
         let new = folder.join(self.path.file_name().expect("it was joined to a folder"));
         let write = || {
             fs::create_dir(&folder)?;
+            let file = DraftFile::create(&new)?;
             let database = Database::builder()
                 .set_cache_size(CACHE_BYTES)
-                .create(&new)?;
+                .create_with_backend(file.clone())?;
             let all = (self.records.iter()).map(|(key, value)| (&key[..], Some(value)));
             let changes = changes.iter().map(|(key, value)| (*key, *value));
             let inode = fs::metadata(&new)?.ino();
             self.commit(&database, all.chain(changes), summary)?;
+            file.finish()?;
             fs::rename(&new, &self.path)?;
             Ok::<_, redb::Error>((database, inode))
         };

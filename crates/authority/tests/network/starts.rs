@@ -188,17 +188,18 @@ async fn one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on
     until("its start", async || (!is_waiting().await).then_some(())).await;
 }
 
-/// Its six peers are enough for it only after 10 s.
+/// Its six peers are enough for it only after 10 s, and one of them stops before.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_authority_serves_new_documents_while_it_waits_for_its_stamps() {
     let mut network = with_history(0..7).await;
     network.stop_seat(0).await;
-    let last = network.document_where(1, "any", |_| true).await.period();
     fs::remove_dir_all(network.node(0).data_dir()).unwrap();
     network.start_seat(0);
-    let is_new = |body: &Body| body.period > last;
-    network.document_where(0, "a new document", is_new).await;
-    let health = network.request(0, http::get(wire::HEALTH_PATH)).await;
-    let health = String::from_utf8_lossy(health.body());
-    assert!(health.contains("A lost disk"), "{health}");
+    status(&network, 0).await;
+    let schedule = *network.trust().network().schedule();
+    let started = schedule.round_at(lanternway_net::system_time() + schedule.skew());
+    let is_new = |body: &Body| body.period > started;
+    network.document_where(1, "a new document", is_new).await;
+    network.stop_seat(6).await;
+    network.document_where(0, "the same", is_new).await;
 }
