@@ -7,7 +7,7 @@ use lanternway_format::{Document, KeyCertificate, Period, Seat, Timestamp};
 use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
 
 use crate::net::{Net, await_document, await_some, relay_command, request, sleep_until};
-use crate::support::{command, fail, succeed};
+use crate::support::{command, fail, run, succeed};
 
 #[path = "../support/ahead.rs"]
 mod ahead;
@@ -253,6 +253,17 @@ fn an_authority_moves_to_another_address() {
 
 #[test]
 fn a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older() {
+    withdraw_too_late(true);
+}
+
+/// A known issue: the command asks no server.
+#[test]
+#[should_panic(expected = "it was installed")]
+fn a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming() {
+    withdraw_too_late(false);
+}
+
+fn withdraw_too_late(has_seen_naming: bool) {
     let mut net = Net::start(0);
     let ports = net.cluster.ports();
     let plan = AuthorityPlan {
@@ -280,6 +291,19 @@ fn a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older() {
         document.body().handovers.len() == 1
     });
 
+    if !has_seen_naming {
+        let identity = format!("{}/identity.key", witness.name);
+        succeed(
+            dir,
+            &format!("keys rotate --identity {identity} --keys unaware"),
+        );
+        run(
+            dir,
+            &format!("{} --keys unaware withdrawal", step("install")),
+        );
+        let is_installed = dir.join("unaware/handover-1.toml").exists();
+        assert!(!is_installed, "it was installed");
+    }
     let installed = || fs::read(witness.keys_dir().join("handover-1.toml")).unwrap();
     let before = installed();
     let install = format!("{} --keys {}/keys", step("install"), witness.name);

@@ -346,7 +346,7 @@ fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarte
     assert_six_are_on_time(&mut paused_while_peers_start(6, false));
 }
 
-/// A limit: the paused authority sees just what it does in the next test, where it must not follow.
+/// A limit: its peers were off throughout, so the paused authority sees just what it does in the next test, where it must not follow.
 /// No round opens before its clock has reached the cut, so every list is late by the pause.
 #[test]
 #[should_panic(expected = "the six are behind the time")]
@@ -366,6 +366,29 @@ fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
         let round = nine.schedule().round_at(nine.time).0;
         assert!(nine.newest_periods().iter().all(|it| *it <= round));
     }
+}
+
+#[test]
+fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted() {
+    let mut nine = Nine::without(&[6, 7, 8], |_| 0);
+    nine.wait(PERIOD);
+    nine.pause(0, 3 * PERIOD);
+    (1..6).for_each(|seat| start_again(&mut nine, seat, true));
+    nine.heal();
+    assert_six_are_on_time(&mut nine);
+}
+
+#[test]
+fn five_that_reboot_under_a_bad_time_server_in_an_outage_do_not_take_the_sixth_with_them() {
+    let mut nine = Nine::without(&[6, 7, 8], |_| 0);
+    nine.connect(|_, _, _| false);
+    nine.wait(2 * PERIOD);
+    (0..6).for_each(|seat| nine.host(seat).clock_ahead_ms = PERIOD.as_millis() as i64);
+    (1..6).for_each(|seat| start_again(&mut nine, seat, true));
+    nine.heal();
+    nine.wait(5 * PERIOD);
+    let round = nine.schedule().round_at(nine.time).0;
+    assert!(nine.newest_periods().iter().all(|it| *it <= round));
 }
 
 #[test]
