@@ -22,8 +22,11 @@ If the newest file is damaged or unreadable, the authority first asks the other 
 
 A start with such a file waits up to 10 s before it listens, if nobody sends the document. That is so even if the one before would have been enough.
 
-## What remains
+## If it comes later, or was deleted
 
-It is still lost if no server sends the document in that time, or if the file was deleted. `a_damaged_document_is_no_loss_if_its_peers_return_only_after_its_start` is expected to fail.
+It was still lost if no server sent the document in that time, or if the file was deleted. Taking the loss back would be hard, since a lost run forgets the certificates that it can't prove.
 
-The protocol could take the loss back once it has the document. That wasn't tried. It restores its certificates and hand-overs by the document that it starts with, and forgets a certificate that it can't prove, so it would take more to show that no upload is lost.
+So the protocol is started as a trial. If that is lost only for want of a document, nothing of it is kept. The authority serves its status, links to its peers and asks for the document, and then starts anew.
+It stops asking once six peers are linked, since it can then recover as lost, or at its operator's order to go on. The cost is that it tells no peer the time meanwhile.
+
+The tests are `a_damaged_document_is_no_loss_if_its_peers_return_only_after_its_start`, which was expected to fail, `a_deleted_archive_is_no_loss_among_the_last_six` and `one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on`.

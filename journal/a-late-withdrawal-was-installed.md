@@ -20,6 +20,7 @@ I first meant to refuse on the authority's confirmation. That comes a period lat
 ## What remains
 
 The command opens no connection. It can't know of a naming that its authority hasn't received, because the round is still open or the authority is down. `status` shows which hand-over is pending.
+Refusing whenever the clock allows a later naming would also refuse every withdrawal during an outage. `a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming` is expected to fail.
 
 ## Test
 

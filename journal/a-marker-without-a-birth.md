@@ -27,8 +27,10 @@ The inode's generation would be exact, and needs an `ioctl` that not every file 
 A running authority now looks at its marker four times a second, and writes it anew if it has come to pass for a copy. It knows the true count, so that hides no restore.
 That ends the cost of a change made while it runs. `one_that_comes_to_pass_for_a_copy_while_its_authority_runs_is_written_anew` tests it.
 
-The cost is open for a change between a stop and a reboot: `without_births_a_marker_whose_owner_was_changed_is_no_copy` is expected to fail.
+For a change between a stop and a reboot, I tried to excuse a later change time where the owner or mode has changed and the time of modification hasn't. But a marker after `chown`, and one that was put back with `cp -a` two writes later and then given to that owner, had the same inode, times, owner, mode and links. Only their generations differed.
 
-I tried to excuse a later change time where the owner or mode has changed and the time of modification hasn't. On such a file system, a marker after `chown`, and one that was put back with `cp -a` two writes later and then given to that owner, had the same inode, times, owner, mode and links. So no rule on `stat` can tell them apart, and the second is how a restore is usually done.
+## Generations
 
-Only their generations differed. Reading that takes `unsafe`, which the authority forbids, or a new dependency beside its signing keys. Neither was tried, since such file systems are deprecated, and NFS has no such `ioctl`.
+A model that audited the limits noted that the proof didn't cover that file system. Without a birth, the marker now names its generation, which the crate `name-to-handle-at` reads from the file's handle. That also exposes a restore within the 2 s. Other markers are written as before.
+
+`without_births_a_marker_whose_owner_was_changed_is_no_copy` and `without_births_a_real_files_generation_tells_a_change_of_mode_from_a_restore` failed before. The cost is that dependency. A handle of another layout, or a generation of zero, counts as none, and the limit remains there.

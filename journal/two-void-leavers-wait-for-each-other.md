@@ -12,8 +12,11 @@ A leaver [counts as down](a-void-newcomers-stamp-is-lost.md) until it has made u
 
 ## Fix
 
-Open, and not yet attempted. The rule stays, since without it a receipt could break. The finder's plan is for a leaver to count another seat once both its leaver and its newcomer have answered.
+As the finder planned, a lost member counts another seat once both its leaver and its newcomer have answered. Each must have its own stamps, know of the voiding, and know of no third holder.
+Peers now show every void newcomer's number, and the pair counts only if all who count have shown it. Release 0.5 doesn't, and could hide that the newcomer's host was replaced.
 
-## Test
+The cost is one more number in an answer for each void newcomer. A liar that leaves the number out can prolong the wait, as it could by silence.
 
-`two_void_leavers_and_their_newcomers_publish_while_three_others_are_down` is expected to fail, and has a control.
+## Tests
+
+`two_void_leavers_and_their_newcomers_publish_while_three_others_are_down` was expected to fail. `two_void_leavers_list_what_either_newcomer_has_stamped` and the test after it guard the receipts.
