@@ -19,4 +19,4 @@ I first meant to have such signers refuse to deny. Then one that had only follow
 **What denials can't end.** Take a pledge that was signed anew with no final naming, after the first voiding. Its five deniers may be the two liars and three honest members.
 The other three honest ones may be cut off with the older file, and have released the period too. With our release and the liars' that is six, and those three, the newcomer and the liars can sign a document.
 If we went back, we, the three deniers and the liars could sign another for that period. So six denials can't end it, and
-`a_pledge_that_was_signed_anew_between_two_voidings_costs_no_vote` is expected to fail. Nobody has tried to refute this.
+`a_pledge_that_was_signed_anew_between_two_voidings_costs_no_vote` is expected to fail. [Another model tried to refute this](the-proofs-of-the-waits-attacked.md).

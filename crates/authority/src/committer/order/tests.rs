@@ -184,3 +184,15 @@ fn nothing_passes_a_store_that_has_failed() {
     );
     assert_eq!(order.after_writes([1, 0, 0]), "Uploads");
 }
+
+#[test]
+fn nothing_is_said_until_a_document_whose_write_has_failed_is_durable() {
+    let net = TestNetwork::new(Timestamp::from_secs(1_800_000_000), Duration::from_secs(60));
+    let document = net.sign(net.body(Period(1), None, Vec::new()));
+    let mut order = Order::default();
+    assert_eq!(order.after_turn(vec![Action::Publish(document)]), "Publish");
+    order.handle_failure();
+    let ping = send(&Message::Ping { nonce: 0 });
+    assert_eq!(order.after_turn(vec![ping]), "");
+    assert_eq!(order.after_writes([0, 0, 1]), "Round");
+}

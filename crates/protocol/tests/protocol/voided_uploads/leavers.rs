@@ -234,6 +234,29 @@ fn a_leaver_and_its_newcomer_count_for_another_only_while_both_have_their_stamps
 }
 
 #[test]
+fn nor_do_they_count_for_another_by_a_host_of_the_newcomer_that_was_replaced() {
+    for newcomer in [9, 10] {
+        let mut nine = after_a_document();
+        let first = go_ahead(&mut nine, 60);
+        hand_over(&mut nine, 2);
+        nine.stop(newcomer);
+        let document = (*nine.newest(0)).clone();
+        let standby = nine.add(nine.hosts[newcomer].signer.clone(), None);
+        nine.hosts[standby].stored = nine.hosts[newcomer].stored.clone();
+        nine.wipe(standby);
+        nine.give(standby, Input::Document(document));
+        nine.split(&[&Vec::from_iter(0..=standby)]);
+        nine.pass(3);
+        nine.split(&[]);
+        void_from(&mut nine, first);
+        nine.split(&[&[0, 1, 2, 3, 7, 8, 9, 10]]);
+        nine.restart(newcomer);
+        nine.pass(2);
+        assert!([7, 8].iter().all(|it| nine.hosts[*it].awaited > Some(0)));
+    }
+}
+
+#[test]
 fn control_they_publish_while_two_others_are_down() {
     publish_after_void_handovers(2, &[0, 1, 2, 3, 4, 7, 8, 9, 10]);
 }

@@ -1,0 +1,11 @@
+# A restart took 21 syncs
+
+**Found by** a tester, a model: with syncs of 0.7 s, an authority took 15 s to restart.
+
+**Cause.** `strace` shows 21 syncs of the disk before it listens. Each start writes its database anew, and the library synced that file ten times as it grew. Two markers take four, and folders seven.
+
+**Fix.** The new file is synced once, just before it gets its name. That leaves twelve.
+
+**Test.** `a_new_table_takes_one_sync_and_so_does_each_commit_after_it`. **Cost.** The database's file is no longer locked. Its folder is.
+
+**What remains.** Twelve such syncs are 8.4 s. The markers' order is what tells a power cut from a restore. Some folders are synced twice, and I left that.
