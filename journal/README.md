@@ -750,6 +750,12 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An index that was being copied cost the list](an-empty-index-cost-the-list.md).
 - [JavaScript never tried a cache's second address](javascript-never-tried-a-second-address.md).
 - [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
+- [A paused host took its seat back](a-paused-host-took-its-seat-back.md).
+- [A clone of hard links spent the live marker](a-clone-of-hard-links-spent-the-live-marker.md).
+- [A lost authority held new lists back](a-lost-authority-held-back-new-lists.md).
+- [A restart took 21 syncs](a-restart-took-21-syncs.md).
+- [The proofs of the waits, attacked](the-proofs-of-the-waits-attacked.md), and a pause that peers had run through.
+- Three waits that have ended: [a change of owner](a-marker-without-a-birth.md#generations), [a missing document](a-damaged-document-counted-as-a-lost-disk.md#if-it-comes-later-or-was-deleted) and [two void leavers](two-void-leavers-wait-for-each-other.md).
 - [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
