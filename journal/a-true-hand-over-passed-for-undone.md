@@ -31,6 +31,7 @@ With three others down, the leaver of a really void hand-over still waits in two
 
 - Its newcomer is down too. [No rule can help](a-void-newcomers-stamp-is-lost.md#why-six-connected-authorities-cant-always-publish).
 - Its newcomer never took the seat. That looks like one that stamped and then lost both folders. Peers would know the second one's number, but release 0.3 has no numbers, and one is forgotten when its key is revoked or expires. With the check switched off, two liars broke a receipt in `it_is_not_if_either_has_lost_a_folder`.
+  Peers also keep each member's first number, which outlasts its key. But one that loses its disk never learns another's again, and none shows it to a leaver. Handing those on might end the wait, and hasn't been built.
 
 ## Cost
 

@@ -197,7 +197,7 @@ async fn a_lost_authority_serves_new_documents_while_it_waits_for_its_stamps() {
     network.start_seat(0);
     status(&network, 0).await;
     let schedule = *network.trust().network().schedule();
-    let started = schedule.round_at(lanternway_net::system_time() + schedule.skew());
+    let started = schedule.round_at(Clock::system().now() + schedule.skew());
     let is_new = |body: &Body| body.period > started;
     network.document_where(1, "a new document", is_new).await;
     network.stop_seat(6).await;
