@@ -17,6 +17,14 @@ The rests were an earlier attempt, whose notes say that it made milder overloads
 
 **Cost.** In such an overload, relays' uploads and clients without datagrams wait longer to be accepted.
 
-**What remains.** The link is now what is full, and only about half of it carries the line. At a tenth of a core, a fifth goes on further parts of replies that have had their turn, a tenth on short replies on streams, and a sixth on offers and confirmations. I suspect joins that are repeated as a turn slips, but didn't show it.
+**On real sockets,** a third of that load ran once each on two cores of a busy machine: 15,000 clients and two caches, on seed 5501. A run is *void* if its generator was over 0.1 s late. At half of the load, all four runs were void, and most clients gave up with either build.
+
+| Each cache's share of a core | Gave up before | After |
+|---|---|---|
+| 0.06 | 11,472, void | 4,969 |
+| 0.1 | 10,100, void | 0 |
+| 0.15 | 0 | 0 |
+
+**What remains.** In simulation the link is now what is full, and only about half of it carries the line. I guessed that repeated joins drew replies twice, but ignoring them took 17,251 only to 16,782. Also making streams wait in a long line gave 14,988. Neither was kept.
 
 **Tests.** `caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd`. `caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd` is expected to fail.
