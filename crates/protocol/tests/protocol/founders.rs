@@ -257,3 +257,17 @@ fn one_that_never_met_the_seventh_learns_of_it_from_its_peers() {
     leave_six(&mut nine);
     assert_eq!(refusal(&mut nine, 2), None);
 }
+
+/// A known issue: these six can't tell that the other three have ever started.
+#[test]
+#[should_panic(expected = "lacks the upload")]
+fn four_founders_on_new_hosts_break_no_receipt() {
+    let (mut nine, has_receipt) = upload_to_founders(7);
+    assert!(has_receipt);
+    nine.split(&[&[0, 1, 2, 6, 7, 8]]);
+    for host in [0, 1, 2, 6] {
+        start_on_a_new_host(&mut nine, host);
+    }
+    nine.pass(2);
+    assert!(is_in_first_document(&nine, 8), "it lacks the upload");
+}

@@ -180,11 +180,12 @@ impl World {
                     own.clock_ahead_ms = number;
                 }
             }
-            Verb::OldDisk => {
+            Verb::OldDisk | Verb::Snapshot => {
+                let stays = |name: &_| verb == Verb::OldDisk && is_of_keys(name);
                 let (mut old, newest) =
                     own.backups[own.backups.len().saturating_sub(number as usize)].clone();
-                old.retain(|name, _| !is_of_keys(name) && !is_journal(name));
-                own.stored.retain(|name, _| is_of_keys(name));
+                old.retain(|name, _| !stays(name) && !is_journal(name));
+                own.stored.retain(|name, _| stays(name));
                 own.stored.extend(old);
                 own.newest = newest;
             }
