@@ -124,7 +124,11 @@ impl World<'_> {
         match action {
             Action::Store {
                 place, key, value, ..
-            } => storage.write(place, key, value),
+            } => {
+                self.checks
+                    .stored(&self.facts, host, &key, value.as_ref())?;
+                self.facts.hosts[host].storage.write(place, key, value)
+            }
             Action::Send {
                 to, lane, bytes, ..
             } => return self.send(host, to, lane, bytes),

@@ -27,8 +27,8 @@ pub use diary::{Diary, Told};
 pub use draw::Family;
 pub use gauges::{GOALS, Readings};
 pub use plan::{
-    Class, Disk, Fault, Hosts, LinkFault, Plan, Replaces, Restart, Trigger, Upload, schedule,
-    time_of,
+    Class, Content, Disk, Fault, Hosts, LinkFault, Plan, Replaces, Restart, Trigger, Upload,
+    schedule, time_of,
 };
 pub use report::{Counter, Counts, Failure, Outcome, Report};
 pub use verdict::Check;

@@ -14,7 +14,7 @@ use lanternway_format::{
 use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::{Judge, Now, Subject};
 
-use crate::{Plan, plan::ORIGIN, search::population};
+use crate::{Content, Plan, plan::ORIGIN, search::population};
 
 /// Enough that each founder can be wrong about one of its own.
 pub(crate) const RELAYS: u32 = 9;
@@ -27,7 +27,7 @@ pub(crate) const HONEST_WEIGHTS: RangeInclusive<u32> = 900..=999;
 /// Relays upload only when the plan says so, and never retry: a lost upload stays lost.
 pub(crate) struct Relays {
     keys: BTreeMap<u32, SecretKey>,
-    /// By identity, the relay's number and its descriptors in order of revision.
+    /// By identity, the relay's number and its descriptors in the order of their signing.
     sent: BTreeMap<PublicKey, (u32, Vec<SignedDescriptor>)>,
     stops: Option<Duration>,
     /// Whether the run starts with a script's list.
@@ -64,17 +64,20 @@ impl Relays {
     pub fn descriptor(
         &mut self,
         relay: u32,
-        repeats: bool,
+        content: Content,
         network: &Network,
         now: Timestamp,
     ) -> SignedDescriptor {
         let key = (self.keys.entry(relay)).or_insert_with(|| testing::key("relay", relay.into()));
         let (_, sent) = self.sent.entry(key.public()).or_insert((relay, Vec::new()));
-        if let Some(last) = sent.last().filter(|_| repeats) {
+        if let Some(last) = sent.last().filter(|_| content == Content::Repeat) {
             return last.clone();
         }
         let mut descriptor = testing::descriptor(relay, now);
-        descriptor.profile.revision = sent.len() as u32 + 1;
+        descriptor.profile.revision = match content {
+            Content::Revision(revision) => revision,
+            Content::Next | Content::Repeat => sent.len() as u32 + 1,
+        };
         descriptor.profile.onion_key = PublicKey(Digest::of_value(&(relay, sent.len())).0);
         if relay >= FIRST_OF_CROWD {
             let [a, b, c] = CROWD_RANGE;
@@ -97,6 +100,18 @@ impl Relays {
         self.sent
             .get(&profile.identity)
             .is_some_and(|(_, sent)| sent.len() > profile.revision as usize)
+    }
+
+    /// Whether a relay signed one of its profiles before the other.
+    pub fn is_earlier(&self, profile: &Profile, other: &Profile) -> bool {
+        let place = |of| {
+            self.sent
+                .get(&profile.identity)?
+                .1
+                .iter()
+                .position(|it| it.profile() == of)
+        };
+        place(profile).is_some_and(|it| Some(it) < place(other))
     }
 
     pub fn has_sent(&self, profile: &Profile) -> bool {

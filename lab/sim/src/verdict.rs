@@ -35,8 +35,11 @@ pub enum Check {
     RandomValue,
     /// An honest origin's receipt verifies, and names no period after the next that it votes in.
     TrueReceipt,
-    /// A receipt's upload is in every document from the period that it names.
+    /// A receipt's upload is in every document from the period that it names, unless its relay's later choice is.
     ReceiptHonoured,
+    /// An honest authority deletes its last copy of a stamped upload only once a final document has shown it, and then
+    /// only for a later upload of that relay, or 168 documents on.
+    StampsAreKept,
     /// Six connected honest authorities all serve the document by the deadline.
     OnTime,
     /// If six connect only later in the round, the document follows within a round's length.

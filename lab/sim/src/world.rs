@@ -334,14 +334,14 @@ impl<'a> World<'a> {
             Happening::Upload(Upload {
                 relay,
                 origin,
-                repeats,
+                content,
                 ..
             }) => {
                 let origin = self.holder(origin);
                 let descriptor =
                     self.facts
                         .relays
-                        .descriptor(relay, repeats, &self.network, ORIGIN + now);
+                        .descriptor(relay, content, &self.network, ORIGIN + now);
                 let profile = descriptor.profile();
                 let newest = self.checks.documents.newest();
                 if is_in_crowd(profile)

@@ -113,7 +113,7 @@ fn a_receipt_that_no_disk_outlives_is_excused_and_counted_as_broken() {
             at: at - Duration::from_secs(before),
             relay: before as u32 % 9,
             origin: 0,
-            repeats: false,
+            content: Content::Next,
         })
         .into();
     for host in 0..9 {

@@ -8,7 +8,7 @@ use rand::Rng as _;
 
 use super::draft::Draw;
 use crate::{
-    Disk, Fault, Restart, Trigger, Upload,
+    Content, Disk, Fault, Restart, Trigger, Upload,
     plan::{Crowd, SEATS, cut},
     relays::{FIRST_OF_CROWD, RELAYS},
 };
@@ -104,7 +104,7 @@ impl Draw {
             at,
             relay,
             origin,
-            repeats: true,
+            content: Content::Repeat,
         });
     }
 }

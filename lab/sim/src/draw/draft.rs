@@ -10,7 +10,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Disk, Hosts, Plan, Restart, Upload,
+    Content, Disk, Hosts, Plan, Restart, Upload,
     plan::{HOSTS, SEATS, cut},
     relays::RELAYS,
     schedule,
@@ -47,7 +47,10 @@ impl Draw {
             at,
             relay: self.rng.random_range(0..RELAYS),
             origin: liar.unwrap_or(self.rng.random_range(0..SEATS)),
-            repeats: self.rng.random_ratio(1, 8),
+            content: match self.rng.random_ratio(1, 8) {
+                true => Content::Repeat,
+                false => Content::Next,
+            },
         };
         self.plan.uploads.push(upload);
     }

@@ -6,6 +6,7 @@ mod draft;
 mod membership;
 mod network;
 mod restarts;
+mod rivals;
 mod upgrades;
 
 use std::time::Duration;
@@ -16,7 +17,7 @@ use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Fault, Hosts, Plan, Upload,
+    Content, Fault, Hosts, Plan, Upload,
     plan::{DIAL_INTERVAL, SEATS, cut},
     schedule,
 };
@@ -56,6 +57,9 @@ pub enum Family {
     Split,
     /// Liars, lost disks and the network work together to lose an acknowledged upload.
     Receipts,
+    /// An upload is cut short, its acceptors lose disks or seats in turn, and its relay uploads from another machine.
+    /// Odd seeds have two liars.
+    Rivals,
     /// A document reaches few or none, and the next may pass over it.
     Forks,
     /// New and revoked keys.
@@ -89,6 +93,7 @@ impl Family {
             Self::Expiry => 32,
             Self::Upgrades => upgrades::PERIODS,
             Self::Budgets => budgets::PERIODS,
+            Self::Rivals => rivals::PERIODS,
             Self::Operators => 20,
             Self::Handovers | Self::Replacements | Self::Everything => 14,
             _ => PERIODS,
@@ -117,6 +122,9 @@ impl Family {
         }
         if self == Self::ClockJumps {
             draw.clocks_jump_together();
+        }
+        if self == Self::Rivals {
+            draw.rivals();
         }
         if self == Self::Expiry {
             draw.stop_a_relay();
@@ -209,7 +217,9 @@ impl Draw {
                 )
             }
             Family::Handovers if seed % 5 == 4 => placement(2, 1),
+            Family::Rivals if seed.is_multiple_of(2) => placement(0, 0),
             Family::Split
+            | Family::Rivals
             | Family::Receipts
             | Family::Forks
             | Family::Expiry
@@ -259,7 +269,7 @@ impl Draw {
             at,
             relay: 0,
             origin,
-            repeats: false,
+            content: Content::Next,
         });
         self.plan.relay_stops = Some(cut(Period(3)));
     }
@@ -275,6 +285,16 @@ impl Draw {
             Family::Receipts => (
                 &[HoardedUploads, CensoringProposal, FalseOpinions],
                 &[FalseStamps, FalseCatchUp, HiddenDocument],
+            ),
+            Family::Rivals => (
+                &[],
+                &[
+                    HoardedUploads,
+                    SplitAcceptances,
+                    StaleCertificates,
+                    FalseStamps,
+                    FalseCatchUp,
+                ],
             ),
             Family::Expiry if self.plan.seed.is_multiple_of(2) => {
                 (&[InventedRelays], &[Replay, CensoringProposal])
