@@ -1,6 +1,6 @@
 # Four heirs waited for each other
 
-A tester, a model, suspected this from reading. A model then showed it in virtual time. No release has it.
+A tester, a model, suspected this from reading. A model then showed it in virtual time, and another tester on real processes. No release has it.
 
 An authority that has lost its disk fetches a large lot of [acceptances](lost-disks-forgot-acceptances.md) after its catch-up, from any six peers. It gave none itself meanwhile.
 So four that were lost before any had its lot found only five givers. Nobody lied, all nine were up, and no new revision got a receipt, which by the code lasts 16 documents.

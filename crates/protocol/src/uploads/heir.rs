@@ -63,14 +63,17 @@ impl Heir {
         is_first
     }
 
+    pub fn awaited(&self, cx: &Context) -> Vec<PublicKey> {
+        // A leaver is no peer.
+        let all = BTreeSet::from_iter(cx.peers().into_iter().chain(self.debtors.clone()));
+        Vec::from_iter(all.difference(&self.givers).copied())
+    }
+
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
         let time_needed = (2 * cx.timing.upload).min(cx.network().schedule().length / 3);
         if until_cut(cx) > time_needed && effects.every(&mut self.ask_again, time_needed / 2) {
-            // A leaver is no peer.
-            let all = BTreeSet::from_iter(cx.peers().into_iter().chain(self.debtors.clone()));
-            let others = Vec::from_iter(all.difference(&self.givers).copied());
             let Self { asked, is_lost, .. } = *self;
-            effects.send_to(&others, Message::AskAccepted { asked, is_lost });
+            effects.send_to(&self.awaited(cx), Message::AskAccepted { asked, is_lost });
         }
     }
 }

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternway_format::{
-    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, Seat, SignedDescriptor,
-    Standing,
+    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, PublicKey, Seat,
+    SignedDescriptor, Standing,
     admission::{self, AdmissionError, Crowding, params::Rules},
 };
 use lanternway_merge::{
@@ -58,6 +58,8 @@ pub(crate) struct Ledger {
     choices: Choices,
     inheritance: Inheritance,
     heir: Option<Heir>,
+    /// Those whose acceptances we last said that we wait for.
+    awaited: Vec<PublicKey>,
     /// How many of each relay's we have accepted since the newest document.
     new_revisions: BTreeMap<Fingerprint, usize>,
     retirements: Retirements,
@@ -150,6 +152,7 @@ impl Ledger {
             choices: Choices::restore(stored)?,
             inheritance,
             heir: records::read(stored, HEIR)?,
+            awaited: Vec::new(),
             revisions,
             new_revisions: BTreeMap::new(),
             retirements: Retirements::restore(stored)?,

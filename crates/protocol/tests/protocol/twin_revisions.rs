@@ -206,6 +206,29 @@ fn four_that_await_each_others_acceptances_go_on_once_all_have_answered() {
 }
 
 #[test]
+fn one_that_awaits_acceptances_says_so_until_a_sixth_gives_them_or_its_operator_gives_up() {
+    for gives_up in [false, true] {
+        let mut nine = after_a_document();
+        pile_up_acceptances(&mut nine);
+        lose_disk(&mut nine, 0, &ALL[..7]);
+        assert_eq!(nine.hosts[0].inherits_from, 8);
+        nine.split(&[&ALL[..6]]);
+        nine.is_lost = |_, _, _| false;
+        nine.restart(0);
+        nine.pass(1);
+        assert_eq!(nine.hosts[0].inherits_from, 3);
+        match gives_up {
+            true => nine.give(0, Input::GoOnWithoutPeers),
+            false => nine.split(&[&ALL[..7]]),
+        }
+        nine.pass(1);
+        assert_eq!(nine.hosts[0].inherits_from, 0);
+        let next = descriptor(&nine, 0, |it| it.revision = 2);
+        assert!(gets_receipt(&mut nine, &ALL[..6], &next));
+    }
+}
+
+#[test]
 fn an_upload_that_found_no_quorum_gets_its_receipt_after_its_acceptors_lost_their_disks() {
     let mut nine = after_a_document();
     let [earlier, upload] =

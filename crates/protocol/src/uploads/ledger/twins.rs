@@ -6,7 +6,7 @@ use lanternway_format::{
 
 use super::Ledger;
 use crate::{
-    CertificateError,
+    CertificateError, Event,
     context::Context,
     effects::Effects,
     message::{Accepted, Authorship, Certificate, Date},
@@ -34,6 +34,20 @@ impl Ledger {
         } else if self.heir.take().is_some() {
             effects.forget(HEIR);
         }
+        self.tell_awaited(cx, effects);
+    }
+
+    /// Its operator has told it to go on without the acceptances that it lacks.
+    pub fn give_up_peers(&mut self) {
+        self.heir.iter_mut().for_each(|it| it.debtors.clear());
+    }
+
+    fn tell_awaited(&mut self, cx: &Context, effects: &mut Effects) {
+        let awaited = self.heir.as_ref().map_or(Vec::new(), |it| it.awaited(cx));
+        if awaited != self.awaited {
+            self.awaited.clone_from(&awaited);
+            effects.emit(Event::Inherits(awaited));
+        }
     }
 
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
@@ -42,6 +56,7 @@ impl Ledger {
         } else if let Some(heir) = &mut self.heir {
             heir.tick(cx, effects);
         }
+        self.tell_awaited(cx, effects);
     }
 
     pub fn handle_all_accepted(
