@@ -155,6 +155,18 @@ fn six_clocks_that_jump_together_delay_no_period() {
 }
 
 #[test]
+fn no_rival_upload_displaces_one_with_a_receipt() {
+    let counts = run(Family::Rivals, [0, 5, 6]);
+    for name in [
+        Counter::StartsWithLostDisk,
+        Counter::HandoversCompleted,
+        Counter::UploadsDeleted,
+    ] {
+        assert!(counts.get(name) > 0, "no {name}");
+    }
+}
+
+#[test]
 fn every_family_keeps_the_promises() {
     let mut counts = Counts::default();
     for family in Family::value_variants() {

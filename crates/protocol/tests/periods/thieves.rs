@@ -59,21 +59,30 @@ fn a_thief_at_its_victims_address_does_not_stop_publication() {
 /// Seat 4 knows that it is lost. Its answers to pings must not show the three that they have missed nothing.
 #[test]
 fn two_thieves_beside_an_old_disk_undo_no_final_document() {
-    assert_free_of(&[Fault::FinalUndone], &two_thieves_beside("old-disk"));
+    let script = "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
+        5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 document old-disk 4 5; 6 29234 heal -";
+    assert_free_of(&[Fault::FinalUndone], script);
+}
+
+/// The same, but the liars then help seat 4 to catch up.
+fn two_thieves_undo_nothing_after(loss: &str) {
+    let script = format!(
+        "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
+        5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 1 {loss} 4 5; 5 2 second 3456; 7 29234 heal -"
+    );
+    assert_free_of(&[Fault::FinalUndone], &script);
 }
 
 /// A known issue: a snapshot that no peer exposes makes a third faulty seat.
 #[test]
 #[should_panic(expected = "FinalUndone")]
 fn two_thieves_beside_a_snapshot_undo_no_final_document() {
-    assert_free_of(&[Fault::FinalUndone], &two_thieves_beside("snapshot"));
+    two_thieves_undo_nothing_after("snapshot");
 }
 
-fn two_thieves_beside(loss: &str) -> String {
-    format!(
-        "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
-        5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 document {loss} 4 5; 6 29234 heal -"
-    )
+#[test]
+fn control_two_thieves_undo_none_if_the_key_folder_stays() {
+    two_thieves_undo_nothing_after("old-disk");
 }
 
 /// The manual's steps for two chains. Returns what goes wrong once the periods from this one on are void.
