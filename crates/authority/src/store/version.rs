@@ -11,8 +11,8 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{folders, table::Table};
 
-/// Of the store. Up to release 0.4 each record began with 1.
-const VERSION: u8 = 2;
+/// Of the store. Up to release 0.4 each record began with 1. Release 0.5 has 2, and would ignore inherited acceptances.
+const VERSION: u8 = 3;
 
 /// The data's record of its version and run. Every older release reads each record whose key begins with `entered`,
 /// and refuses another version. That stops one whose key folder has no [fence](raise_fence).
@@ -40,7 +40,16 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
     binary::encode(&(VERSION, value))
 }
 
-/// `None` for another version.
+/// `None` for a version whose values may differ.
 pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    binary::decode(bytes.strip_prefix(&[VERSION])?).ok()
+    match bytes {
+        [2..=VERSION, value @ ..] => binary::decode(value).ok(),
+        _ => None,
+    }
+}
+
+#[test]
+fn release_0_5_is_read_and_is_given_a_version_that_it_refuses() {
+    assert_eq!(open(&[2, 7]), Some(7u8));
+    assert!(seal(&7u8)[0] > 2);
 }
