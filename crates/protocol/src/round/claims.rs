@@ -10,6 +10,7 @@ use crate::{
     Checked, Claim, Equivocation, Event, Message, Quorum, Signed, Step, Topic,
     context::Context,
     effects::Effects,
+    message::NewView,
     offence::{Offence, require},
 };
 
@@ -49,11 +50,16 @@ impl Round {
                 && !change.prepared.as_ref().is_some_and(is_void)
         });
         self.progress.decided.take_if(|decided| is_void(decided));
-        self.progress.new_view.take_if(|new_view| {
+        let is_void_view = |new_view: &NewView| {
             let mut requests = new_view.requests.iter();
             requests.any(|request| is_revoked(&request.signed.endorsement, Revoked::ForGood))
                 || new_view.prepared.as_ref().is_some_and(is_void)
-        });
+        };
+        self.progress.new_view.take_if(|it| is_void_view(it));
+        // A proposal may repeat what only revoked keys got prepared. Our prepare would make that quorum a good one.
+        if !self.has_prepared() {
+            (self.proposal).take_if(|it| it.justification.as_ref().is_some_and(is_void_view));
+        }
     }
 
     /// Whether we know every revocation that a peer could hold against a quorum that we gather.

@@ -64,11 +64,11 @@ fn two_thieves_beside_an_old_disk_undo_no_final_document() {
     assert_free_of(&[Fault::FinalUndone], script);
 }
 
-/// The same, but the liars then help seat 4 to catch up.
+/// Seat 4 goes back before it meets the three that are cut off, and the liars help it to catch up.
 fn two_thieves_undo_nothing_after(loss: &str) {
     let script = format!(
-        "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
-        5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 1 {loss} 4 5; 5 2 second 3456; 7 29234 heal -"
+        "start 23; 2 -20000 cut 356; 2 -20000 first 0124xy; 2 -20000 revoke 01; 6 -20000 second 356; 6 -20000 lurk st;
+        6 -9000 {loss} 4 5; 6 -9000 alone 012; 6 -9000 first -; 6 -8000 second 3456; 8 29234 heal -"
     );
     assert_free_of(&[Fault::FinalUndone], &script);
 }
@@ -83,6 +83,14 @@ fn two_thieves_beside_a_snapshot_undo_no_final_document() {
 #[test]
 fn control_two_thieves_undo_none_if_the_key_folder_stays() {
     two_thieves_undo_nothing_after("old-disk");
+}
+
+/// Seat 4 holds their proposal while it is lost, and is ready as soon as it has the revocations.
+#[test]
+fn one_that_learns_of_two_thieves_prepares_nothing_that_they_got_prepared() {
+    let script = "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
+        5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 1 old-disk 4 5; 5 2 second 3456; 7 29234 heal -";
+    assert_free_of(&[Fault::FinalUndone, Fault::Stopped], script);
 }
 
 /// The manual's steps for two chains. Returns what goes wrong once the periods from this one on are void.
