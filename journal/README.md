@@ -725,11 +725,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
-- [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
-- [A round waited for an authority that was behind](a-round-waited-for-one-that-was-behind.md).
-- [Five authorities fetched a long change that they could have merged](five-fetched-what-they-could-have-merged.md).
-- [Answers that came late were fetched again](late-answers-were-fetched-again.md).
-- [What the bound on a round left out](what-the-bound-on-a-round-left-out.md).
 - [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
 - [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
 - [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
@@ -771,13 +766,20 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A bucket's edge told a mirror the period held](a-buckets-edge.md).
 - [A busy cache behind a proxy lost its weight](a-busy-cache-behind-a-proxy-lost-its-weight.md).
 - [A cache forgot its doubt](a-cache-forgot-its-doubt.md).
+- [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
+- [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
 - [After its fast clock was corrected, an authority refused every upload](a-corrected-clock-stopped-all-receipts.md).
 - [A client that was up to date fetched its list again from a mirror](a-current-client-fetched-its-list-again.md).
 - [A damaged index was believed, or kept](a-damaged-index-was-believed-or-kept.md).
 - [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
+- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
+- [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
+- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A failed read passed for a folder without guards](a-failed-read-passed-for-no-guards.md).
+- [A fast clock went unnamed once a mirror had the next list](a-fast-clock-went-unnamed-at-a-mirror.md).
 - [A forked child crashed in its parent's table of threads](a-forked-child-crashed-in-its-parents-table.md).
+- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [A full quota made a browser save for ever](a-full-quota-made-a-browser-save-for-ever.md).
 - [A hang-up ended servers](a-hang-up-ended-servers.md).
@@ -792,17 +794,28 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
 - [A mirror went on serving void lists](a-mirror-served-void-lists.md).
 - [A mirror started new clients from a void list](a-mirror-started-from-a-void-list.md).
+- [A mirror's clock was believed too far, or not at all](a-mirrors-clock-was-believed.md).
 - [A client gave up at a mirror's first odd reply](a-mirrors-first-reply.md).
+- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
 - [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
 - [A mounted file was only "busy"](a-mounted-file-was-only-busy.md).
 - [A new host brought back an old policy](a-new-host-brought-back-an-old-policy.md).
 - [A passed-over list blocked a mirror's last list](a-passed-over-list-at-a-mirror.md).
+- [A paused removal took a later base of the same name](a-paused-removal-took-a-later-base.md).
 - [A pin was used before it was stored](a-pin-was-used-before-it-was-stored.md).
+- [A proposal outlived the revoked keys behind it](a-proposal-outlived-its-revoked-keys.md).
+- [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
 - [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
+- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
+- [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
 - [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
 - [A refused upload displaced a later one](a-refused-upload-displaced-a-later-one.md).
 - [A repeat waited for an origin that had finished](a-repeat-waited-for-a-finished-origin.md).
 - [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
+- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
+- [A restart forgot usable maps](a-restart-forgot-usable-maps.md).
+- [A restart showed a mirror the edge of a bucket](a-restart-moved-the-bucket.md).
+- [A round waited for an authority that was behind](a-round-waited-for-one-that-was-behind.md).
 - [A bad exit shed its sanction by returning as a cache](a-sanction-was-shed-as-a-cache.md).
 - [A save's thread took the host's signal](a-saves-thread-took-the-hosts-signal.md).
 - [A second client dropped guards that had no addresses yet](a-second-client-dropped-guards-without-addresses.md).
@@ -812,6 +825,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A server could flood an operator's terminal](a-server-could-flood-a-terminal.md).
 - [A relay's signature outlives the accepting keys](a-signature-outlives-the-accepting-keys.md).
 - [A silent server held up each list of an audit](a-silent-server-held-up-each-list-of-an-audit.md).
+- [A sleep in a download was blamed on the clock](a-sleep-was-blamed-on-the-clock.md).
 - [A slow clock followed old lists at a mirror](a-slow-clock-at-a-mirror.md).
 - [A slow clock kept an expired list in use](a-slow-clock-kept-an-expired-list-in-use.md).
 - [A relay's slow clock made every key proof late](a-slow-clock-made-proofs-late.md).
@@ -819,8 +833,11 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A slow lookup was held against the server](a-slow-lookup-was-held-against-the-server.md).
 - [A stalled disk hung a cache](a-stalled-disk-hung-a-cache.md).
 - [A stalled disk hung Node, and any client's first refresh](a-stalled-disk-hung-node-and-a-first-refresh.md).
+- [A stalled read hung a cache](a-stalled-read-hung-a-cache.md).
+- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
 - [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
 - [A stored delta was never tried](a-stored-delta-was-never-tried.md).
+- [A test's free port was taken](a-tests-free-port-was-taken.md).
 - [A try that began before the deadline left no time for the witnesses](a-try-across-the-deadline.md).
 - [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
 - [A withdrawn hand-over hid the only copy of the log](a-withdrawn-hand-over-hid-the-log.md).
@@ -829,9 +846,12 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).
 - [A host that had booted on a fast clock kept the seat from its standby](an-earlier-host-took-the-seat-back.md).
 - [An emptied archive called its answers complete](an-emptied-archive-called-its-answers-complete.md).
+- [An index that was being copied cost the list](an-empty-index-cost-the-list.md).
+- [An heir passed for healthy](an-heir-passed-for-healthy.md).
 - [An old marker's own file came back, and a restore passed for a reboot](an-old-markers-own-file-came-back.md).
 - [An order back to merge version 4 was never carried out](an-order-back-was-never-carried-out.md).
 - [An origin repeated an old receipt](an-origin-repeated-an-old-receipt.md).
+- [An outage at the start of a rush passed for a narrow link](an-outage-passed-for-a-narrow-link.md).
 - [Audits named operators without proof](audits-named-operators-without-proof.md).
 - [Audits passed what they had not checked](audits-passed-what-they-had-not-checked.md).
 - [Browser tests demanded a guard that had stopped](browser-tests-demanded-a-guard-that-had-stopped.md).
@@ -839,21 +859,27 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Capabilities kept a relay out of the first list](capabilities-kept-a-founder-out.md).
 - [Checkpoints shrank and forked](checkpoints-shrank-and-forked.md).
 - [In Kotlin, `close()` stopped nothing while a call was pending](close-stopped-nothing-in-kotlin.md).
+- [Connections starved the line](connections-starved-the-line.md).
 - [Drafts from kills kept a small disk full](drafts-from-kills-kept-a-small-disk-full.md).
 - [Early requests froze a mirror behind a proxy](early-requests-froze-a-mirror.md).
 - [`explain` gave another relay, and another reason](explain-gave-another-relay-and-another-reason.md).
+- [Five authorities fetched a long change that they could have merged](five-fetched-what-they-could-have-merged.md).
 - [Four fuzz targets were wrong](four-fuzz-targets-were-wrong.md).
 - [Four heirs waited for each other](four-heirs-waited-for-each-other.md).
 - [Guards depended too much on the file of their addresses](guards-depended-on-the-file-of-addresses.md).
 - [Half a lookup dropped an address](half-a-lookup-dropped-an-address.md).
 - [Health checks passed wrong clocks](health-passed-wrong-clocks.md).
+- [JavaScript never tried a cache's second address](javascript-never-tried-a-second-address.md).
+- [Answers that came late were fetched again](late-answers-were-fetched-again.md).
 - [`--leave` said that a relay which had returned was leaving](leave-said-that-a-returned-relay-had-left.md).
 - [Liars founded a network on merge version 3](liars-founded-a-network-on-an-old-merge.md).
 - [Liars who work together](liars-who-work-together.md).
+- [Losses that need more faults than the promises allow](losses-beyond-the-promised-faults.md).
 - [Lost disks forgot acceptances](lost-disks-forgot-acceptances.md).
 - [Nothing said that most relays were unusable](most-relays-unusable-went-unsaid.md).
 - [New folders weren't synced](new-folders-were-not-synced.md).
 - [A censored client got no annex](no-annex-behind-a-censor.md).
+- [No poll kept its place in a long line](no-poll-kept-its-place.md).
 - [Node bypassed the program's proxy](node-bypassed-the-programs-proxy.md).
 - [Node resumed TLS sessions](node-resumed-tls-sessions.md).
 - [One address held up all calls](one-address-held-up-all-calls.md).
@@ -866,9 +892,11 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
 - [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
+- [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
 - [Revocations are dated from the archive](revocations-are-dated-from-the-archive.md).
 - [Rewriting the guards emptied the pins](rewriting-the-guards-emptied-the-pins.md).
 - [A file of roots with a byte-order mark was refused](roots-with-a-byte-order-mark.md).
+- [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
 - [Signers threw away a late list's votes](signers-threw-away-a-late-lists-votes.md).
 - [Silence passed for a spare authority](silence-passed-for-a-spare.md).
 - [Silent caches held back a late list](silent-caches-held-back-a-late-list.md).
@@ -876,8 +904,10 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Small faults on ordinary hosts](small-faults-on-ordinary-hosts.md).
 - [`status` believed an unchecked proof](status-believed-an-unchecked-proof.md).
 - [`status` blamed one authority when none had voted](status-blamed-its-own-authority.md).
+- [`status` passed a cache that served no list](status-passed-a-cache-that-served-nothing.md).
 - [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
 - [Swamped fallbacks kept clients from their guards](swamped-fallbacks-kept-clients-from-their-guards.md).
+- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [The archive's thread could die unnoticed](the-archives-thread-died-unnoticed.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
@@ -895,7 +925,8 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Two proxies gave a false time](two-proxies-gave-a-false-time.md).
 - [Two tests that drew lots](two-tests-that-drew-lots.md).
 - [Uploads on thin links cost the list](uploads-on-thin-links-cost-the-list.md).
-- [Waits of downloads that stay, and limits of tests that had moved](waits-of-downloads-that-stay.md).
 - [Vite's development server left the worker behind](vite-left-the-worker-behind.md).
+- [Waits of downloads that stay, and limits of tests that had moved](waits-of-downloads-that-stay.md).
+- [What the bound on a round left out](what-the-bound-on-a-round-left-out.md).
 - [A client of whole lists didn't know its guards' ids](whole-lists-pinned-no-guard.md).
 - [Why three mutants survived](why-three-mutants-survived.md).
