@@ -9,9 +9,6 @@ from .history import History
 # Later views double in length, and three bad leaders may each take one.
 SHORT_VIEWS = 4
 
-# A link is dialled again within this time of a heal, whatever the period.
-RELINK_MS = 2000
-
 
 def check(history: History, catalogue: Catalogue, availability: Availability) -> Finding:
     finding = Finding("on-time", needs="periods due")
@@ -88,11 +85,6 @@ def must_hold(history: History, catalogue: Catalogue, node: str, period: int, ti
     return not lost_disk or holders >= history.network.quorum
 
 
-def recovery_ms(round_ms: int) -> int:
-    """A round of 15 s has room for the links to come back. In a shorter one, only the other 13 s shrink."""
-    return max(round_ms, RELINK_MS + round_ms * 13 // 15)
-
-
 def check_recovery(history: History, catalogue: Catalogue, availability: Availability) -> Finding:
     """A round goes on until the next cut: six that come together late have a round's length from then."""
     finding = Finding("recovery", needs="rounds healed")
@@ -104,7 +96,7 @@ def check_recovery(history: History, catalogue: Catalogue, availability: Availab
         has_long_views = any(it.period == period and it.view >= SHORT_VIEWS for it in history.all(Decided))
         is_healed = False
         for healed_ms in availability.heals(cut_ms, next_cut_ms - network.round_ms):
-            allowed_ms = network.period_ms if has_long_views else recovery_ms(network.round_ms)
+            allowed_ms = network.period_ms if has_long_views else network.round_ms
             due_ms = min(healed_ms + allowed_ms, next_cut_ms)
             if connected := availability.connected(period, healed_ms, due_ms):
                 is_healed = True

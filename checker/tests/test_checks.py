@@ -9,7 +9,6 @@ from sample import NAMES, Sample, sha256
 
 from judge.availability import Availability, is_in_a_quorum
 from judge.history import read_history
-from judge.on_time import recovery_ms
 
 RIVAL = sha256("another list")
 
@@ -168,10 +167,6 @@ def test_six_that_connect_late_have_a_rounds_length(
     run.fault(NAMES[:5], "silence", run.cut(4), run.cut(4) + 3000)
     run.find(event="served", node=NAMES[4], period=4)[0]["time_ms"] = run.cut(4) + 3000 + allowed_ms + late_ms
     assert run.failures() == failures
-
-
-def test_the_time_that_links_take_to_return_does_not_shrink_with_the_period() -> None:
-    assert [recovery_ms(it) for it in (1500, 15_000, 900_000)] == [3300, 15_000, 900_000]
 
 
 def test_six_that_connect_after_another_six_have_parted_are_judged_too(run: Sample) -> None:

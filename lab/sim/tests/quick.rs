@@ -73,6 +73,13 @@ fn a_burst_that_meets_idle_thin_links_at_the_cut_delays_no_period() {
     run(Family::ThinLinks, [9302]);
 }
 
+/// A known issue: uploads of a new network's first seconds fill five links of 100 kbit/s, and two views fail.
+#[test]
+#[should_panic(expected = "don't serve period 1")]
+fn uploads_just_before_the_first_cut_on_thin_links_delay_no_period() {
+    run(Family::ThinLinks, [9334]);
+}
+
 #[test]
 fn a_two_faced_vote_leaves_a_proof() {
     let counts = run(Family::OneLie, [Lie::TwoFacedVote as u64]);
