@@ -20,7 +20,7 @@ These are simulated seconds from the cut until the last of six serves, at 8,000 
 
 **Tests.** `one_that_was_cut_off_until_shortly_before_the_cut_costs_no_deadline` was expected to fail, and passes. `one_or_two_on_thin_links_that_have_fallen_behind_cost_no_deadline` plays the next two rows.
 
-**Cost.** None was measured. A round that has six holders in time is unchanged.
+**Cost.** None was measured. A round that has six holders in time is unchanged. On thin links the view is longer, so liars can now spoil one in which a sixth holder would still have come.
 
 ## What remains
 

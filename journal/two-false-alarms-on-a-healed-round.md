@@ -4,6 +4,8 @@
 
 ## The checker
 
+This was [taken back](a-healed-rounds-bound.md).
+
 It allowed a round's length from the heal, which is 1.5 s at a period of 6 s. But links come back by timers that don't shrink with the period, and may take 2 s. In the one run whose logs I read they took 1.1 to 1.3 s.
 
 | Option | Verdict |

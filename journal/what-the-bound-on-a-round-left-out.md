@@ -34,4 +34,4 @@ A lost view costs little, since the next leader reuses the merge. What is late i
 
 ## The simulator's excuse for thin links
 
-It excused every refusal in any run with a thin line. It now excuses [only what such a line explains](../lab/simulator.md#checks). My first rule also asked for a burst, and three seeds failed it, since a round alone takes those lines. The old excuse had also hidden that a burst can pass a relay's limit of revisions.
+It excused every refusal in any run with a thin line. It now excuses [only what such a line explains](../lab/simulator.md#checks). My first rule also asked for a burst, and three seeds failed it, since a round alone takes those lines. It now catches origins that go on giving way between rounds. The old excuse had also hidden that a burst can pass a relay's limit of revisions.

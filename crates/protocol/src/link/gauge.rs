@@ -95,8 +95,10 @@ impl Gauge {
         self.is_thin(now) && self.has_queued_again
     }
 
+    /// A thin link loses packets whenever it is full, and is then silent for seconds.
     pub fn is_alive(&self, now: Duration) -> bool {
-        (self.samples.front()).is_some_and(|it| now.saturating_sub(it.at) <= WAIT_MEMORY)
+        self.is_thin(now)
+            || (self.samples.front()).is_some_and(|it| now.saturating_sub(it.at) <= WAIT_MEMORY)
     }
 
     pub fn window_bytes(&self) -> usize {

@@ -83,7 +83,7 @@ impl Outbox {
         self.gauge.stays_thin(now)
     }
 
-    /// Whether anything has lately arrived.
+    /// Whether anything has lately arrived, or it may only be losing packets.
     pub fn is_alive(&self, now: Duration) -> bool {
         self.gauge.is_alive(now)
     }

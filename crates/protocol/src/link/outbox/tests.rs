@@ -186,7 +186,13 @@ fn a_link_stays_thin_only_if_it_queues_again_and_then_on_the_next_connection_too
         }
         let slowest = |at| crate::Pace::of_link(&Outbox::default(), &outbox, at).slowest;
         assert_eq!(slowest(now).room_bytes == 0, stays_thin);
-        assert_eq!(slowest(now + MAX_AGE).room_bytes, usize::MAX);
+        // Its silence passes for lost packets until 20 s after it was last full.
+        let end = now + Duration::from_millis(20_000 - if stays_thin { 0 } else { last_ms });
+        assert_ne!(
+            slowest(end - Duration::from_millis(1)).room_bytes,
+            usize::MAX
+        );
+        assert_eq!(slowest(end).room_bytes, usize::MAX);
         outbox.restart(now, PeerVersion::default());
         assert_eq!(outbox.stays_thin(now), stays_thin);
     }
