@@ -725,6 +725,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [A link that lost packets passed for dead](a-link-that-lost-packets-passed-for-dead.md).
+- [The bound on a healed round](a-healed-rounds-bound.md).
 - [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
 - [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
 - [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
