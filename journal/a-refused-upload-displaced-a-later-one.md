@@ -32,10 +32,18 @@ The tests are in `twin_revisions/earlier_choices.rs`. `only_a_higher_revision_or
 
 ## The cost
 
-One record of about 60 bytes for each listed relay. A machine whose clock is slow can't replace another machine's upload until its clock has reached the time of that.
+One record of about 60 bytes for each listed relay. An agent whose clock is slow needs two more tries.
+
+## What a tester then found
+
+A model tested the fix on real processes.
+
+- A relay whose clock went back was shut out until the clock had caught up. I had taken that for an acceptable cost. An agent that three authorities refuse for a *lower* revision now dates its descriptor ahead.
+- An authority that booted on a slow clock took its dates for a fast clock's, and erased them. It now changes only those in void periods.
+- A date from a fast clock hid a later restatement of the same profile. That now counts.
 
 ## What remains
 
-- Once an upload is final, nobody hands its date on. If so many lose their disks or seats that six lack it, the refused one is renewed. `a_refused_upload_displaces_no_later_one_after_five_lost_disks` is expected to fail. Uploads that were accepted under release 0.5 have no date either.
+- Once an upload is final, nobody hands its date on. If so many lose their disks or seats that six lack it, at any time and counting those that were down, the refused one is renewed. `a_refused_upload_displaces_no_later_one_after_five_lost_disks` is expected to fail. Uploads that were accepted under release 0.5 have no date either.
   A bare date from a peer would let a liar bar every late upload. With signatures, each peer would hand on the whole list's descriptors.
 - If the first machine's clock is ahead of the second's by more than the time between the two, the bytes are those of a later choice. No authority can tell.

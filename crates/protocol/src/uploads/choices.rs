@@ -63,6 +63,9 @@ impl Choices {
         choice.height = choice.height.max(height);
         if published > choice.published {
             (choice.published, choice.signed_by) = (published, published.min(cx.now.wall));
+        } else if published < choice.published && published <= cx.now.wall {
+            // The later date was from a fast clock.
+            choice.signed_by = choice.signed_by.max(published);
         }
         if *choice != before {
             effects.store(record(&key), &(key, *choice));
@@ -81,7 +84,15 @@ impl Choices {
 
     /// Forgets what can't be listed any more, and dates anew what our own clock dated while it was fast.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects) {
-        for (key, choice) in (self.0.iter_mut()).filter(|(_, it)| it.signed_by > cx.now.wall) {
+        // We accept only while peers agree with our clock. So unless that period is void, the clock is slow now.
+        let was_fast = |at| {
+            let round = cx.network().schedule().round_at(at);
+            at > cx.now.wall
+                && [round, round.next()]
+                    .iter()
+                    .any(|it| cx.network().is_void(*it))
+        };
+        for (key, choice) in (self.0.iter_mut()).filter(|(_, it)| was_fast(it.signed_by)) {
             (choice.published, choice.signed_by) = (cx.now.wall, cx.now.wall);
             effects.store(record(key), &(key, choice));
         }

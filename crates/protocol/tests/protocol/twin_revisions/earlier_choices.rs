@@ -127,3 +127,29 @@ fn a_date_is_kept_while_its_descriptor_is_listed_or_may_yet_be() {
         );
     }
 }
+
+#[test]
+fn a_date_from_a_fast_clock_hides_no_later_restatement() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    assert!(rig.accepts(&rig.descriptor(1, |it| it.published = it.published + secs(3600))));
+    let refused = rig.revision(1, 5);
+    rig.wait(secs(1));
+    assert!(rig.accepts(&rig.relay(1)));
+    assert!(!rig.accepts(&refused));
+}
+
+#[test]
+fn a_start_on_a_slow_clock_erases_no_date() {
+    let mut nine = after_a_document();
+    nine.restart_ahead(60);
+    nine.wait_for_document();
+    let refused = revision(&nine, 5);
+    nine.wait(secs(1));
+    nine.receipt(1, &revision(&nine, 2)).unwrap();
+    nine.restart_ahead(0);
+    nine.wait(secs(1));
+    nine.restart_ahead(60);
+    nine.pass(2);
+    let refusal = Err(UploadError::Revision { known: 2 });
+    assert_eq!(nine.upload_to(&[1], &refused), [refusal]);
+}
