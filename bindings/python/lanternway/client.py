@@ -194,7 +194,7 @@ class Client:
             raise InputError(take(refusal))
 
     def set_mirrors(self, urls: Iterable[str]) -> None:
-        """Replaces the mirrors that the client was opened with."""
+        """Replaces the `mirrors` that the client was opened with."""
         answer(library.lanternway_set_mirrors(self._open, json.dumps(_names(urls)).encode()))
 
     def import_list(self, content: bytes, timeout: float | None = None) -> bool:

@@ -151,7 +151,7 @@ impl App {
         Ok(())
     }
 
-    /// Replaces the mirrors that the options named.
+    /// Replaces the mirrors that the option `mirrors` named.
     pub fn set_mirrors(&self, urls: &[String]) -> Result<()> {
         self.client.set_mirrors(parse_each(urls)?);
         Ok(())

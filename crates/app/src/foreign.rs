@@ -116,7 +116,7 @@ impl Client {
         self.0.app().map(|app| app.set_dormant(dormant))
     }
 
-    /// Replaces the mirrors that the options named.
+    /// Replaces the mirrors that the option `mirrors` named.
     fn set_mirrors(&self, urls: Vec<String>) -> Result<(), Failure> {
         self.0.app()?.set_mirrors(&urls)
     }

@@ -40,6 +40,8 @@ pub(crate) struct Settings {
     pub only: Option<Vec<Endpoint>>,
     /// Those that the program named at first.
     pub mirrors: Vec<Mirror>,
+    /// Those among them that [`Client::set_mirrors`] leaves in place.
+    pub lasting_mirrors: Vec<Mirror>,
     pub roots: Roots,
     pub first: Option<Endpoint>,
     pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
@@ -63,6 +65,7 @@ impl Builder {
             store: None,
             only: None,
             mirrors: Vec::new(),
+            lasting_mirrors: Vec::new(),
             roots: Roots::default(),
             first: None,
             on_progress: Box::new(drop),
@@ -109,7 +112,10 @@ impl Builder {
             match source {
                 Source::Server(server) if servers.contains(&server) => {}
                 Source::Server(server) => servers.push(server),
-                Source::Mirror(mirror) => self.settings.mirrors.push(mirror),
+                Source::Mirror(mirror) => {
+                    self.settings.mirrors.push(mirror.clone());
+                    self.settings.lasting_mirrors.push(mirror);
+                }
             }
         }
         self

@@ -126,7 +126,7 @@ char *lanternway_split_document(const lanternway_client *client, uint64_t period
 /* A dormant client sends nothing. On waking it catches up at once. */
 void lanternway_set_dormant(const lanternway_client *client, bool dormant);
 
-/* Replaces the mirrors that the options named. urls is a list in JSON. Gives an ANSWER. */
+/* Replaces the mirrors that the option `mirrors` named. urls is a list in JSON. Gives an ANSWER. */
 char *lanternway_set_mirrors(const lanternway_client *client, const char *urls);
 
 /* Has the client add this to the system's time, in place of any earlier offset. Gives an ANSWER, which is

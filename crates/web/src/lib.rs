@@ -174,7 +174,7 @@ impl Core {
         give(self.0.split_document(take("period", &period)?))
     }
 
-    /// Replaces the mirrors that the options named.
+    /// Replaces the mirrors that the option `mirrors` named.
     #[wasm_bindgen(js_name = setMirrors)]
     pub fn set_mirrors(
         &self,

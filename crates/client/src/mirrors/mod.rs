@@ -98,7 +98,8 @@ impl Client {
     /// Replaces the mirrors that [`Builder::mirrors`](crate::Builder::mirrors) named. A client that
     /// [follows](Self::follow) the list, and lacks one, tries them at once. They aren't stored.
     pub fn set_mirrors(&self, mirrors: impl IntoIterator<Item = Mirror>) {
-        self.held().mirrors.named = distinct(mirrors.into_iter().collect());
+        let lasting = self.0.settings.lasting_mirrors.clone();
+        self.held().mirrors.named = distinct(mirrors.into_iter().chain(lasting).collect());
         self.0.new_sources.notify_one();
     }
 }

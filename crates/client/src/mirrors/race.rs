@@ -135,6 +135,9 @@ impl Client {
         let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
         let mut has_news = false;
         loop {
+            // The program may have removed one meanwhile.
+            let named = self.held().mirrors.named.clone();
+            waiting.retain(|party| !matches!(party, Party::Named(it) if !named.contains(it)));
             let lease = started
                 .iter()
                 .filter_map(|(_, it)| it.upgrade()?.end())

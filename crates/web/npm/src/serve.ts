@@ -10,6 +10,8 @@ export interface Host {
   /** The state folder, which it names in `options`. It calls `saveAgain` if what it has taken is lost. */
   files(options: Options, saveAgain: () => void): Files;
   backlog?(): Backlog | undefined;
+  /** How often a busy program has held a request up. */
+  holdUps?(): number;
 }
 
 /** For what can't do without the storage. `work` may also block this thread, and so keep any timer from firing. */
@@ -28,6 +30,7 @@ export function serve(host: Host): (call: Call) => Promise<void> {
   let core: Core;
   /** Whether the client has had guards at a time when no write was under way, as none is at the start of a turn. */
   let hadGuards = false;
+  let wasCutShort: boolean | undefined;
 
   async function start(options: Options): Promise<string[]> {
     await load({ module_or_path: host.wasm() });
@@ -51,8 +54,9 @@ export function serve(host: Host): (call: Call) => Promise<void> {
     hadGuards = core.__hasGuards();
     files.turn = (work) =>
       turn(() => {
-        hadGuards = core.__hasGuards();
+        if (!wasCutShort) hadGuards = core.__hasGuards();
         work();
+        wasCutShort = host.backlog?.()?.wasCutShort;
       });
     const names = Object.getOwnPropertyNames(Object.getPrototypeOf(core));
     return names.filter((name) => !/^(constructor$|free$|__)/.test(name));
@@ -69,10 +73,17 @@ export function serve(host: Host): (call: Call) => Promise<void> {
   async function perform(method: string, args: unknown[]): Promise<unknown> {
     if (method === "open") return start(args[0] as Options);
     const call = async () => Reflect.get(core, method).apply(core, args);
+    if (!host.backlog?.()?.isBusy && !wasCutShort) hadGuards = core.__hasGuards();
+    const holdUps = host.holdUps?.();
+    // No server is to blame for that.
+    if (method === "refresh")
+      return call().catch((error) => (host.holdUps?.() === holdUps ? Promise.reject(error) : call()));
     const idle = async () => host.backlog?.()?.idle();
-    if (!host.backlog?.()?.isBusy) hadGuards = core.__hasGuards();
     // First guards that a kill could lose would be drawn again at each start.
-    if ((method === "path" || method === "guards") && !hadGuards && core.__hasGuards()) await inTime(idle);
+    if ((method === "path" || method === "guards") && !hadGuards && core.__hasGuards()) {
+      await inTime(idle);
+      if (wasCutShort) throw { kind: "storage", message: stallOf(PATIENCE_S) } satisfies Failure;
+    }
     const value = await (method === "flush" ? inTime(() => call().then(idle)) : call());
     if (method === "status" || method === "listAfter") return { ...value, unsaved: await unsaved() };
     if (method === "flush" || method === "importList") {

@@ -35,6 +35,12 @@ int mkdir(const char *path, mode_t mode) {
     return has("read-only") && !rmdir(path) ? fail(EROFS) : 0;
 }
 
+ssize_t write(int file, const void *bytes, size_t count) {
+    struct stat found;
+    while (!fstat(file, &found) && S_ISREG(found.st_mode) && file > 2 && has("stalled")) usleep(10000);
+    return NEXT(write)(file, bytes, count);
+}
+
 int fsync(int file) {
     while (has("stalled")) usleep(10000);
     return has("full") ? fail(ENOSPC) : NEXT(fsync)(file);

@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
+import { once } from "node:events";
 import { writeFileSync } from "node:fs";
+import { createSecureServer } from "node:http2";
+import type { AddressInfo } from "node:net";
 import { it } from "node:test";
 import type { TLSSocket } from "node:tls";
 import { open } from "lanternway";
@@ -70,6 +73,23 @@ export function withoutCaches({ text: network, file, cache }: Network): void {
       await runScript(before + script, { env: { NODE_EXTRA_CA_CERTS: roots } });
       assert.ok(resumed.length > 1 && !resumed.includes(true), `${resumed}`);
     }
+  });
+
+  it("lets no program end in its own request to a mirror's site over HTTP/2", async () => {
+    const roots = `${newFolder()}/roots.pem`;
+    writeFileSync(roots, pem);
+    const site = createSecureServer({ key: pem, cert: pem }, (request, reply) => {
+      if (request.url !== "/own") reply.writeHead(404).end();
+      else setTimeout(() => reply.end("answered"), 4000);
+    });
+    await once(site.listen(0, "127.0.0.1").unref(), "listening");
+    const url = `https://127.0.0.1:${(site.address() as AddressInfo).port}`;
+    const script = `import undici from "undici7";
+      undici.setGlobalDispatcher(new undici.Agent({ allowH2: true, connections: 1, pipelining: 100 }));
+      await (await fetch("${url}/first")).text();
+      await open(${JSON.stringify({ network, stateDir: null, onlyFrom: [`${url}/`] })});
+      console.log(await (await fetch("${url}/own")).text());`;
+    assert.equal(await runScript(script, { env: { NODE_EXTRA_CA_CERTS: roots } }), "answered\n");
   });
 
   it("imports a list, and refuses a changed one", async () => {

@@ -83,6 +83,27 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.equal(await runScript(script), "");
   });
 
+  it("gets its list though the program's thread was busy for longer than a server may take", async () => {
+    const script = `${opening(cache)} const refresh = client.refresh();
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 12_000);
+      console.log((await refresh).via);`;
+    assert.equal(await runScript(script), "snapshot\n");
+  });
+
+  // A known issue: no abort reaches a connection that is still being made.
+  it("is expected to fail to let the program end while its proxy is silent", async () => {
+    const script = `import undici from "undici";
+      import { once } from "node:events";
+      import { createServer } from "node:net";
+      const proxy = createServer((it) => it.unref()).listen(0, "127.0.0.1");
+      await once(proxy, "listening");
+      ${setAgent('ProxyAgent("http://127.0.0.1:" + proxy.address().port)')}
+      const asked = once(proxy, "connection");
+      ${opening(cache, false)} await asked; proxy.unref(); await client.close();
+      setTimeout(() => process.exit(console.log("still alive")), 3000).unref();`;
+    assert.equal(await runScript(script), "still alive\n");
+  });
+
   it("takes no server for silent while the program's thread is busy", async () => {
     const script = `const client = await open(${JSON.stringify({ network, stateDir: null, dormant: true })});
       const [own, asked] = [fetch, new Set()];

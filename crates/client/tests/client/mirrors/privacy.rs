@@ -224,3 +224,17 @@ async fn a_false_delta_draws_the_same_requests_from_the_whole_bucket() {
     }
     assert_eq!(seen[0], seen[1], "the bucket fell apart");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_mirror_sees_nothing_and_the_only_source_stays() {
+    let scene = Scene::new(&[]);
+    let client = scene.from(&[A]).mirrors(mirror(B)).build().unwrap();
+    let remove = async {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        client.set_mirrors([]);
+    };
+    tokio::join!(client.refresh(), remove).0.unwrap_err();
+    assert_eq!(scene.net.b.state().connections, 0);
+    scene.publish(100);
+    assert_eq!(outcome(&client.refresh().await.unwrap()).0, 100);
+}

@@ -1,8 +1,8 @@
 /**
  * The thread that calls the disk, since no such call can be cancelled. The folder has the same files as any other client's.
  *
- * Syncs and renamings are *changes*, and are made in order. The other calls don't wait for them, but answer as if they
- * had been made. So a client can finish a save whose syncs are slow, and leave the rest to this thread. To other
+ * Writes, syncs and renamings are *changes*, and are made in order. Other calls don't wait for them, but answer as if
+ * they had been made. So a client can finish a save on a slow disk, and leave the rest to this thread. To other
  * clients that looks like a pause, and a failure like a kill.
  */
 
@@ -30,6 +30,9 @@ interface Change {
 
 const { port, bell }: DiskLine = workerData;
 const sync = promisify(fs.fsync);
+const write = promisify(fs.writeFile);
+/** What each open file will have after the changes. */
+const contents = new Map<number, { path: string; chunks: Uint8Array[] }>();
 const unmade = new Set<Change>();
 /** The last change, until it has ended. */
 let last: Promise<unknown> | undefined;
@@ -80,18 +83,31 @@ async function syncFolder(path: string): Promise<void> {
   await sync(folder).finally(() => fs.closeSync(folder));
 }
 
+function unwritten(path: string): Uint8Array | undefined {
+  const open = [...contents.values()].find((it) => it.path === present(path));
+  return open && Buffer.concat(open.chunks);
+}
+
 const calls = {
-  read: (path: string): Uint8Array => fs.readFileSync(present(path)),
-  create: (path: string, isNew: boolean): number => fs.openSync(path, isNew ? "wx" : "w"),
-  append: (file: number, bytes: Uint8Array): void => fs.writeFileSync(file, bytes),
+  read: (path: string): Uint8Array => unwritten(path) ?? fs.readFileSync(present(path)),
+  create(path: string, isNew: boolean): number {
+    const file = fs.openSync(path, isNew ? "wx" : "w");
+    contents.set(file, { path, chunks: [] });
+    return file;
+  },
+  append(file: number, bytes: Uint8Array): Promise<void> {
+    contents.get(file)?.chunks.push(bytes);
+    return inOrder({ make: () => write(file, bytes) });
+  },
   sync: (file: number) => inOrder({ make: () => sync(file) }),
   async close(file: number): Promise<void> {
     await last?.catch(() => {});
+    contents.delete(file);
     fs.closeSync(file);
   },
   size(path: string): number | undefined {
     const found = fs.statSync(present(path));
-    return found.isFile() ? found.size : undefined;
+    return found.isFile() ? (unwritten(path)?.length ?? found.size) : undefined;
   },
   list(folder: string): string[] {
     const names = new Set(fs.readdirSync(folder));

@@ -5,11 +5,12 @@ import { type Backlog, type Files, PATIENCE_S, STORAGE_LIMIT_S, stallOf, type Wr
 import type { DiskCall, DiskCalls, DiskLine, DiskReply } from "./disk.js";
 
 /** The calls whose outcome a save can do without, since the disk's thread makes none after one that has failed. */
-const CHANGES: (keyof DiskCalls)[] = ["sync", "close", "rename"];
+const CHANGES: (keyof DiskCalls)[] = ["append", "sync", "close", "rename"];
 
 export class Folder implements Files, Backlog {
   /** A turn has done all its waiting by the time that it ends. */
   readonly stored = Promise.resolve();
+  wasCutShort = false;
   readonly #line: DiskLine;
   readonly #saveAgain: () => void;
   #lastId = 0;
@@ -19,6 +20,8 @@ export class Folder implements Files, Backlog {
   #idlers: (() => void)[] = [];
   /** When the turn under way stops waiting for changes. */
   #deadline: number | undefined;
+  /** When it stops waiting for anything, since the waits of its calls add up. */
+  #end = 0;
   /** How long any other call may take. The first turn is that of `open`, which has nothing to go on with. */
   #limitS = STORAGE_LIMIT_S;
   /** A stall, or the failure of a change that the client took for made. The rest of its turn fails with it. */
@@ -48,7 +51,8 @@ export class Folder implements Files, Backlog {
     else {
       this.#deadline = performance.now() + 1000 * PATIENCE_S;
       this.#faultsInARow = this.#fault ? (this.#faultsInARow + 1) % 3 : 0;
-      if (this.#faultsInARow < 2) this.#fault = undefined;
+      this.#end = performance.now() + 1000 * STORAGE_LIMIT_S;
+      if (this.#faultsInARow < 2) [this.#fault, this.wasCutShort] = [undefined, false];
       work();
       [this.#deadline, this.#limitS] = [undefined, PATIENCE_S];
       queueMicrotask(() => this.#goOn());
@@ -82,12 +86,13 @@ export class Folder implements Files, Backlog {
     const isChange = CHANGES.includes(name);
     if (this.#fault && name !== "close") throw this.#fault;
     const id = this.#post(name, args);
-    const reply = this.#await(id, isChange ? (this.#deadline ?? 0) : performance.now() + 1000 * this.#limitS);
+    const limit = Math.min(this.#end, performance.now() + 1000 * this.#limitS);
+    const reply = this.#await(id, isChange ? (this.#deadline ?? 0) : limit);
     if (reply?.failure) throw errorOf(reply.failure);
     if (reply) return reply.value as Value;
     this.#late.set(id, name);
     if (isChange) return undefined as Value;
-    this.#fault = new Error(stallOf(this.#limitS));
+    [this.#fault, this.wasCutShort] = [new Error(stallOf(this.#limitS)), true];
     throw this.#fault;
   }
 

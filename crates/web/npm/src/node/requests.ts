@@ -21,6 +21,11 @@ export interface Errand {
 type Head = { status: number; headers: [string, string][] };
 type Piece = { value: Head | Uint8Array | undefined } | { failure: string };
 
+/** Well below the time after which a client gives a server up. */
+const HOLD_UP_MS = 1000;
+/** How often the program's thread has taken that long to see a request. */
+export let holdUps = 0;
+
 /** In the worker: as much of `fetch` as the client uses. */
 export async function fetchThrough(program: MessagePort, url: string, given: RequestInit): Promise<unknown> {
   const { signal, headers, ...rest } = given;
@@ -30,6 +35,7 @@ export async function fetchThrough(program: MessagePort, url: string, given: Req
   const errand: Errand = { url, options: { ...rest, headers: Object.fromEntries(new Headers(headers)) }, port, seen };
   program.postMessage(errand, [port]);
   // A busy program would pass for a silent server, and the client would show itself to one more after another.
+  if (Atomics.wait(seen, 0, 0, HOLD_UP_MS) === "timed-out") holdUps++;
   Atomics.wait(seen, 0, 0);
 
   async function next(): Promise<unknown> {

@@ -39,6 +39,8 @@ function resumeNoSessionWithMirrors(): void {
 /** Only a call keeps the program alive. The agent may use the same connection for the program's own request next. */
 function letTheProgramEnd(message: unknown): void {
   const { request, socket } = message as { request: { origin: string; path: string }; socket: Socket };
+  // Over HTTP/2 it may do so at the same time.
+  if ((socket as tls.TLSSocket).alpnProtocol === "h2") return;
   // A proxy may be given the whole URL as the path.
   if ([...underWay].some(({ href }) => href === request.path || href === request.origin + request.path))
     unreferenced.add(socket.unref());

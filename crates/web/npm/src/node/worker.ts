@@ -3,7 +3,7 @@ import { resolve, sep } from "node:path";
 import { type MessagePort, parentPort, workerData } from "node:worker_threads";
 import { serve } from "../serve.js";
 import { Folder } from "./folder.js";
-import { fetchThrough } from "./requests.js";
+import { fetchThrough, holdUps } from "./requests.js";
 
 const program = parentPort as MessagePort;
 let folder: Folder | undefined;
@@ -19,6 +19,7 @@ const answer = serve({
     folder = new Folder(workerData, saveAgain);
     return folder;
   },
+  holdUps: () => holdUps,
   backlog: () => folder,
 });
 program.on("message", answer);
