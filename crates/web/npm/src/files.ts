@@ -24,7 +24,7 @@ export interface Writer {
 /** What the client has written, where that isn't stored at once. */
 export interface Backlog {
   readonly isBusy: boolean;
-  /** Whether the last turn was given up as too slow. The client takes that for a failure, and goes on in memory. */
+  /** Whether the last turn was given up as too slow, or overtaken. The client then holds guards in memory only. */
   readonly wasCutShort?: boolean;
   /** Settles when it is stored, has failed to be, or has stalled. */
   readonly stored: Promise<unknown>;

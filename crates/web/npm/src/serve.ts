@@ -30,7 +30,7 @@ export function serve(host: Host): (call: Call) => Promise<void> {
   let core: Core;
   /** Whether the client has had guards at a time when no write was under way, as none is at the start of a turn. */
   let hadGuards = false;
-  let wasCutShort: boolean | undefined;
+  const wasCutShort = () => host.backlog?.()?.wasCutShort;
 
   async function start(options: Options): Promise<string[]> {
     await load({ module_or_path: host.wasm() });
@@ -54,9 +54,8 @@ export function serve(host: Host): (call: Call) => Promise<void> {
     hadGuards = core.__hasGuards();
     files.turn = (work) =>
       turn(() => {
-        if (!wasCutShort) hadGuards = core.__hasGuards();
+        if (!wasCutShort()) hadGuards = core.__hasGuards();
         work();
-        wasCutShort = host.backlog?.()?.wasCutShort;
       });
     const names = Object.getOwnPropertyNames(Object.getPrototypeOf(core));
     return names.filter((name) => !/^(constructor$|free$|__)/.test(name));
@@ -73,7 +72,7 @@ export function serve(host: Host): (call: Call) => Promise<void> {
   async function perform(method: string, args: unknown[]): Promise<unknown> {
     if (method === "open") return start(args[0] as Options);
     const call = async () => Reflect.get(core, method).apply(core, args);
-    if (!host.backlog?.()?.isBusy && !wasCutShort) hadGuards = core.__hasGuards();
+    if (!host.backlog?.()?.isBusy && !wasCutShort()) hadGuards = core.__hasGuards();
     const holdUps = host.holdUps?.();
     // No server is to blame for that.
     if (method === "refresh")
@@ -82,7 +81,7 @@ export function serve(host: Host): (call: Call) => Promise<void> {
     // First guards that a kill could lose would be drawn again at each start.
     if ((method === "path" || method === "guards") && !hadGuards && core.__hasGuards()) {
       await inTime(idle);
-      if (wasCutShort) throw { kind: "storage", message: stallOf(PATIENCE_S) } satisfies Failure;
+      if (wasCutShort()) throw { kind: "storage", message: stallOf(PATIENCE_S) } satisfies Failure;
     }
     const value = await (method === "flush" ? inTime(() => call().then(idle)) : call());
     if (method === "status" || method === "listAfter") return { ...value, unsaved: await unsaved() };

@@ -106,6 +106,21 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     });
   }
 
+  it("draws one set of guards for clients that start together in a stall", async () => {
+    const place = await newPlace();
+    const both = await Promise.all([place.start(), place.start()]);
+    for (const { setFaults } of both) await setFaults("stalled");
+    await Promise.all(both.map(({ client }) => client.refresh()));
+    for (const { setFaults } of both) await setFaults();
+    async function draw({ client }: Running): Promise<Guards> {
+      await client.flush();
+      await client.refresh();
+      return guardsOf(client);
+    }
+    assertSameGuards(await draw(both[0]), await draw(both[1]));
+    for (const { kill } of both) await kill();
+  });
+
   it("confirms no save that stalls and then fails", async () => {
     const [place, running, guards] = await inUse();
     await running.setFaults("stalled");

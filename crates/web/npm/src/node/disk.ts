@@ -33,6 +33,8 @@ const sync = promisify(fs.fsync);
 const write = promisify(fs.writeFile);
 /** What each open file will have after the changes. */
 const contents = new Map<number, { path: string; chunks: Uint8Array[] }>();
+/** Those of the save under way. */
+const ownDrafts = new Set<string>();
 const unmade = new Set<Change>();
 /** The last change, until it has ended. */
 let last: Promise<unknown> | undefined;
@@ -92,6 +94,7 @@ const calls = {
   read: (path: string): Uint8Array => unwritten(path) ?? fs.readFileSync(present(path)),
   create(path: string, isNew: boolean): number {
     const file = fs.openSync(path, isNew ? "wx" : "w");
+    if (isNew) ownDrafts.add(path);
     contents.set(file, { path, chunks: [] });
     return file;
   },
@@ -121,9 +124,18 @@ const calls = {
     };
     return inOrder({ from, to, make });
   },
-  remove(path: string): void {
-    // A draft is cancelled at once. Any other file may be needed until the changes are made, and is left to a later save.
-    if (!last || path.endsWith(".draft")) fs.unlinkSync(present(path));
+  async remove(path: string): Promise<void> {
+    const isOwn = ownDrafts.delete(path);
+    const from = present(path);
+    if (!last || isOwn) return fs.unlinkSync(from);
+    // Any other file may be needed until the changes are made, and is left to a later save.
+    if (!path.endsWith(".draft")) return;
+    // Of two slow saves, the first to be ready wins. This one ends here if it was cancelled, or the other has been made.
+    const make = (): void => {
+      for (const it of unmade) if (it.from?.endsWith(".draft") && it.to) fs.statSync(it.from);
+      fs.unlinkSync(from);
+    };
+    await inOrder({ from, make });
   },
   // Node's own `recursive` reports a read-only disk as a missing folder.
   makeFolder(path: string): void {

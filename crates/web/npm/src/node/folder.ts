@@ -5,7 +5,7 @@ import { type Backlog, type Files, PATIENCE_S, STORAGE_LIMIT_S, stallOf, type Wr
 import type { DiskCall, DiskCalls, DiskLine, DiskReply } from "./disk.js";
 
 /** The calls whose outcome a save can do without, since the disk's thread makes none after one that has failed. */
-const CHANGES: (keyof DiskCalls)[] = ["append", "sync", "close", "rename"];
+const CHANGES: (keyof DiskCalls)[] = ["append", "sync", "close", "rename", "remove"];
 
 export class Folder implements Files, Backlog {
   /** A turn has done all its waiting by the time that it ends. */
@@ -52,8 +52,9 @@ export class Folder implements Files, Backlog {
       this.#deadline = performance.now() + 1000 * PATIENCE_S;
       this.#faultsInARow = this.#fault ? (this.#faultsInARow + 1) % 3 : 0;
       this.#end = performance.now() + 1000 * STORAGE_LIMIT_S;
-      if (this.#faultsInARow < 2) [this.#fault, this.wasCutShort] = [undefined, false];
+      if (this.#faultsInARow < 2) this.#fault = undefined;
       work();
+      if (!this.#fault) this.wasCutShort = false;
       [this.#deadline, this.#limitS] = [undefined, PATIENCE_S];
       queueMicrotask(() => this.#goOn());
     }
@@ -71,7 +72,9 @@ export class Folder implements Files, Backlog {
   #hearLate({ id, value, failure }: DiskReply): void {
     const name = this.#late.get(id);
     this.#late.delete(id);
-    if (failure && name && CHANGES.includes(name)) this.#fault ??= errorOf(failure);
+    if (failure && name && name !== "remove" && CHANGES.includes(name)) this.#fault ??= errorOf(failure);
+    // Another client has overtaken the save, which is no fault of the disk.
+    if (failure?.code === "ENOENT" && name === "rename") [this.wasCutShort, this.#faultsInARow] = [true, 0];
     if (name === "create" && !failure) this.#late.set(this.#post("close", [value]), "close");
   }
 
