@@ -126,8 +126,9 @@ const calls = {
   },
   async remove(path: string): Promise<void> {
     const isOwn = ownDrafts.delete(path);
+    if ([...unmade].some((it) => it.from === path)) return;
     const from = present(path);
-    if (!last || isOwn) return fs.unlinkSync(from);
+    if (!last || isOwn) return fs.rmSync(from, { force: true });
     // Any other file may be needed until the changes are made, and is left to a later save.
     if (!path.endsWith(".draft")) return;
     // Of two slow saves, the first to be ready wins. This one ends here if it was cancelled, or the other has been made.

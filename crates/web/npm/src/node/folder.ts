@@ -72,9 +72,10 @@ export class Folder implements Files, Backlog {
   #hearLate({ id, value, failure }: DiskReply): void {
     const name = this.#late.get(id);
     this.#late.delete(id);
-    if (failure && name && name !== "remove" && CHANGES.includes(name)) this.#fault ??= errorOf(failure);
+    if (failure && name && CHANGES.includes(name)) this.#fault ??= errorOf(failure);
     // Another client has overtaken the save, which is no fault of the disk.
-    if (failure?.code === "ENOENT" && name === "rename") [this.wasCutShort, this.#faultsInARow] = [true, 0];
+    if (failure?.code === "ENOENT" && (name === "rename" || name === "remove"))
+      [this.wasCutShort, this.#faultsInARow] = [true, 0];
     if (name === "create" && !failure) this.#late.set(this.#post("close", [value]), "close");
   }
 
