@@ -727,6 +727,13 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 
 - [A link that lost packets passed for dead](a-link-that-lost-packets-passed-for-dead.md).
 - [The bound on a healed round](a-healed-rounds-bound.md).
+- [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
+- [A round waited for an authority that was behind](a-round-waited-for-one-that-was-behind.md).
+- [Faults of Node's disk thread and borrowed `fetch`](faults-of-nodes-new-threads.md).
+- [Five authorities fetched a long change that they could have merged](five-fetched-what-they-could-have-merged.md).
+- [Answers that came late were fetched again](late-answers-were-fetched-again.md).
+- [`set_mirrors` dropped the only source](set-mirrors-dropped-the-only-source.md).
+- [What the bound on a round left out](what-the-bound-on-a-round-left-out.md).
 - [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
 - [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
 - [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
