@@ -10,8 +10,10 @@ from lanternway.errors import BY_KIND
 with lanternway.Client(**json.loads(sys.argv[1])) as client:
     for line in sys.stdin:
         method, *arguments = json.loads(line)
+        call = getattr(client, method.replace("ClockOffset", "_clock_offset"))
+        named = arguments.pop() if arguments and isinstance(arguments[-1], dict) else {}
         try:
-            answer = {"value": getattr(client, method)(**dict(*arguments))}
+            answer = {"value": call(*arguments, **named)}
         except lanternway.Error as error:
             kinds = [kind for kind, each in BY_KIND.items() if isinstance(error, each)]
             answer = {"kind": "".join(kinds), "message": str(error)}

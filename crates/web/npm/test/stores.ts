@@ -12,14 +12,34 @@ async function nextList(client: Client): Promise<number> {
   return (await until(() => client.refresh().then((it) => (it.via === "unchanged" ? null : it)))).period;
 }
 
-/** Kills a client whose `flush` has succeeded. The next must have its list and these guards, and ask nobody. */
+/** A dormant client's list may expire at any step of a test. */
+async function guardsNow(client: Client): Promise<Guards> {
+  return guardsOf(client).catch(async (error) => {
+    if (!/has expired/.test(error.message)) throw error;
+    await client.refresh();
+    return guardsNow(client);
+  });
+}
+
+/** The period of the list that a client holds, for which its clock goes back until that hasn't expired. */
+async function periodHeld(client: Client): Promise<number> {
+  let period: number | null = null;
+  for (let back = 0; back < 240_000 && !period; back += 8000) {
+    await client.setClockOffset(0 - back);
+    ({ period } = await client.status());
+  }
+  await client.setClockOffset(0);
+  return period ?? 0;
+}
+
+/** Kills a client whose `flush` has succeeded. The next must have its list without asking, and these guards. */
 async function assertStored(place: Place, { client, kill }: Running, guards: Guards): Promise<void> {
   const { period } = await client.refresh();
   await client.flush();
   await kill();
   const next = await place.start();
-  assert.ok(((await next.client.status()).period ?? 0) >= period, "the list wasn't stored");
-  assertSameGuards(guards, await guardsOf(next.client));
+  assert.ok((await periodHeld(next.client)) >= period, "the list wasn't stored");
+  assertSameGuards(guards, await guardsNow(next.client));
   await next.kill();
 }
 
@@ -28,7 +48,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     const place = await newPlace();
     const running = await place.start();
     await running.client.refresh();
-    return [place, running, await guardsOf(running.client)];
+    return [place, running, await guardsNow(running.client)];
   }
 
   it("keeps the guards that it has given, whichever write a kill follows", async () => {
@@ -41,7 +61,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       await running.kill();
       const next = await place.start();
       await next.client.refresh();
-      assertSameGuards(guards, await guardsOf(next.client));
+      assertSameGuards(guards, await guardsNow(next.client));
       await next.kill();
       if (outcome) return assert.ok(write > 1, "nothing was killed");
     }
@@ -50,7 +70,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
   it("draws one set of guards for clients that start together", async () => {
     const place = await newPlace();
     const [one, other] = await Promise.all([place.start(), place.start()]);
-    const draw = ({ client }: Running) => client.refresh().then(() => guardsOf(client));
+    const draw = ({ client }: Running) => client.refresh().then(() => guardsNow(client));
     const guards = await Promise.all([draw(one), draw(other)]);
     assertSameGuards(...guards);
     await other.kill();
@@ -81,7 +101,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       await setFaults(fault);
       await nextList(client);
       await client.refresh();
-      assertSameGuards(guards, await guardsOf(client));
+      assertSameGuards(guards, await guardsNow(client));
       assert.ok((await client.status()).unsaved);
       await assert.rejects(client.flush(), { kind: "storage" });
       await setFaults();
@@ -102,7 +122,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       await setFaults();
       await client.flush();
       await client.refresh();
-      await assertStored(place, running, await guardsOf(client));
+      await assertStored(place, running, await guardsNow(client));
     });
   }
 
@@ -115,7 +135,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     async function draw({ client }: Running): Promise<Guards> {
       await client.flush();
       await client.refresh();
-      return guardsOf(client);
+      return guardsNow(client);
     }
     assertSameGuards(await draw(both[0]), await draw(both[1]));
     for (const { kill } of both) await kill();
