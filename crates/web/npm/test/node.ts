@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
 import { open } from "lanternway";
+import { assertSameGuards } from "./guards.js";
 import { checkText, LANTERNWAY, listen, type Network, newFolder, start, startNetwork, until } from "./rig.js";
 
 const run = promisify(execFile);
@@ -42,12 +43,15 @@ export function inNode({ text: network, file, cache }: Network): void {
     const script = `import { open } from "lanternway";
       const client = await open(${JSON.stringify({ network, stateDir })});
       await client.refresh();
-      console.log((await client.guards())[0].id);`;
+      await client.setDormant(true);
+      const fit = (await client.relays()).filter((it) => it.flags.includes("Guard") && !it.flags.includes("BadExit"));
+      const [allowed, own] = [fit, await client.guards()].map((relays) => relays.map((it) => it.id));
+      console.log(JSON.stringify({ allowed, own }));`;
     const runScript = (end: string) => run(process.execPath, ["--input-type=module", "--eval", script + end]);
     const killed = await runScript("process.kill(process.pid, 'SIGKILL')").catch((error) => error);
     assert.equal(killed.signal, "SIGKILL");
     // This one also ends by itself, though its client is still open.
-    assert.equal((await runScript("")).stdout, killed.stdout);
+    assertSameGuards(JSON.parse(killed.stdout), JSON.parse((await runScript("")).stdout));
     const fetched = await run(LANTERNWAY, ["fetch", "--network", file, "--state", stateDir, "--json"]);
     assert.notEqual(JSON.parse(fetched.stdout).via, "snapshot");
   });
