@@ -28,3 +28,5 @@ The rests were an earlier attempt, whose notes say that it made milder overloads
 **What remains.** In simulation the link is now what is full, and only about half of it carries the line. I guessed that repeated joins drew replies twice, but ignoring them took 17,251 only to 16,782. Also making streams wait in a long line gave 14,988. Neither was kept.
 
 **Tests.** `caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd`. `caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd` is expected to fail.
+
+**What went wrong at first.** A tester, a model, kept the datagrams behind from one address, and filled the kernel's queue with connections. Other ranges then waited 2 s, and some failed. Now only a connection from a range that wasn't among the last 64 makes way for datagrams: `a_flood_from_one_range_is_new_once_and_each_of_a_crowd_is`. A flood from more ranges still has that effect.

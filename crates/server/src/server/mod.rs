@@ -20,6 +20,7 @@ mod sealed;
 mod seats;
 mod socket;
 mod steering;
+mod strangers;
 mod uplink;
 mod workers;
 
@@ -318,13 +319,17 @@ where
             self.downloads.archive.assert_working();
             self.update_gauges(report.open);
         };
+        let strangers = std::sync::Mutex::new(strangers::Strangers::default());
+        let strangers = || strangers.lock().expect("no holder panics");
         let next_client = &|| async {
             // A client whose datagram lies unread opens a stream. If those were accepted by the dozen, yet
             // more would lie unread. See `journal/connections-starved-the-line.md`.
-            if self.downloads.are_datagrams_behind.load(Ordering::Relaxed) {
+            // A flood's are, or they would fill the kernel's queue, which knows no ranges.
+            let is_crowd = strangers().was_last_new;
+            if is_crowd && self.downloads.are_datagrams_behind.load(Ordering::Relaxed) {
                 tokio::task::yield_now().await;
             }
-            clients.accept().await
+            (clients.accept().await).inspect(|(_, from)| strangers().note(from.ip()))
         };
         let accept = || async {
             match servers {
