@@ -57,13 +57,14 @@ pub enum CacheError {
 /// Runs a cache until the future is dropped.
 pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
+    // First, since it may be the parent of the other.
+    create_private_dir(&config.keys)?;
     // Opening the archive clears away drafts, which would cancel a running cache's write.
     create_dir(&config.data_dir).map_err(|error| FileError::new(&config.data_dir, error))?;
     let _lock = lock_dir(
         &config.data_dir,
         "another server is using this folder; each needs its own data_dir",
     )?;
-    create_private_dir(&config.keys)?;
     for name in [KEY_FILE, lanternway_files::keyring::SEALING_KEY_FILE] {
         if let Some(damage) = set_aside_damaged_key(&config.keys.join(name))? {
             tracing::error!(
