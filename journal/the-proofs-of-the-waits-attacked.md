@@ -30,3 +30,5 @@ A model that had written none of [the proofs](../docs/promises.md#where-time-mus
 - Release 0.4 counts every pong as word that no newer list is final, so a newcomer can't tell it the time. `release_0_4_is_sent_a_pong_only_by_one_that_has_kept_its_memory` tests that.
 - Six clocks that start far ahead look like six that were off for that long.
 - Release 0.4 signs no testimony, so an agent must reach it. `those_that_stay_busy_are_asked_at_most_four_times_a_second_and_not_for_ever` tests that.
+
+**That fix was taken back.** A tester, a model, cut three authorities off past one deadline, stepped all clocks by 0.7 periods, and restarted the three. The other six followed them, so every list was signed early, and each repeat added to it. The fix had trusted any reboot within a period of the noted time. A wrong time is worse than the wait, so the first test is now expected to fail.

@@ -26,7 +26,7 @@ use crate::{
     context::Context,
     effects::Effects,
     nonces::{Nonces, for_peer},
-    records::{self, CLOCK, LAST_TIME, StartError},
+    records::{self, CLOCK, StartError},
     steady_clock::{SteadyClock, offset},
 };
 
@@ -100,9 +100,6 @@ impl Clocks {
         let (now, mut steady) = (cx.now, SteadyClock::new(cx.now));
         let drift = millis(cx.network().schedule().skew()) / LEAST_JUMPS_IN_A_SKEW;
         if !records::read(stored, CLOCK)?.is_some_and(|record| steady.resume(record, drift)) {
-            if let Some(last) = records::read(stored, LAST_TIME)? {
-                steady.resume_after_boot(last, cx.network().schedule().length);
-            }
             effects.store(CLOCK, &steady.record());
         }
         Ok(Self {
@@ -237,18 +234,8 @@ impl Clocks {
             effects.wake_at(cx.after(interval));
             self.ping(cx, effects, nonces, &cx.clock_peers());
             self.report(cx, effects);
-            self.note_time(cx, effects);
         }
         due
-    }
-
-    /// A document is overdue, so a peer may be paused that will have only our clocks to go by. Ours must be able to
-    /// show that it ran on, even if we reboot before that peer wakes.
-    fn note_time(&self, cx: &Context, effects: &mut Effects) {
-        let schedule = cx.network().schedule();
-        if cx.now.wall > schedule.deadline(cx.newest_period().next()) {
-            effects.store(LAST_TIME, &(cx.now.wall, self.setting()));
-        }
     }
 
     pub fn ping(

@@ -54,14 +54,6 @@ impl SteadyClock {
         is_unset
     }
 
-    /// The same without a journal, if this run begins less than `lapse` after a time that an earlier one went by.
-    /// A bad time server can have moved it by no more than that.
-    pub fn resume_after_boot(&mut self, (last, setting): (Timestamp, u64), lapse: Duration) {
-        if (last..last + lapse).contains(&Timestamp(self.setting)) {
-            self.setting = setting;
-        }
-    }
-
     /// Takes a reading of the machine's clocks, and returns the one to go by.
     pub fn read(&mut self, machine: Now) -> Now {
         self.system = offset(machine);

@@ -369,6 +369,7 @@ fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
 }
 
 #[test]
+#[should_panic(expected = "the six are behind the time")]
 fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted() {
     let mut nine = Nine::without(&[6, 7, 8], |_| 0);
     nine.wait(PERIOD);
