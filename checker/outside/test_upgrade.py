@@ -314,7 +314,7 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
     # Beside a key folder from before the upgrade, the data refuses by itself.
     unfenced.kill()
     (unfenced.home / "keys" / FENCE).rmdir()
-    assert "`entered-by-release-0.5-or-later` (Disk) can't be read: it has format version 2" in refusal(
+    assert "`entered-by-release-0.5-or-later` (Disk) can't be read: it has format version 3" in refusal(
         unfenced
     )
     net.restart(unfenced)
