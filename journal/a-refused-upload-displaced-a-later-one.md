@@ -38,7 +38,7 @@ One record of about 60 bytes for each listed relay. An agent whose clock is slow
 
 A model tested the fix on real processes.
 
-- A relay whose clock went back was shut out until the clock had caught up. I had taken that for an acceptable cost. An agent that three authorities refuse for a *lower* revision now dates its descriptor ahead.
+- A relay whose clock went back was shut out until the clock had caught up. I had taken that for an acceptable cost. I had an agent that three authorities refused for a *lower* revision date its descriptor 119 minutes ahead. The next tester showed that such an upload, once it had failed, displaced a later receipt. A wait is better than that, so the fix was taken back, and the relay is still shut out: `it_dates_no_descriptor_ahead_though_three_refuse_a_fresh_one_for_a_lower_revision`. Dating by the clock's measured error is untried.
 - An authority that booted on a slow clock took its dates for a fast clock's, and erased them. It now changes only those in void periods.
 - A date from a fast clock hid a later restatement of the same profile. That now counts.
 

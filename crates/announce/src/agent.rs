@@ -367,20 +367,6 @@ impl Agent {
         }
         let step = conflicts[0].min(self.revision().saturating_add(MAX_DOUBTFUL_STEP));
         self.revise_above(vouched.unwrap_or(step).max(self.revision()));
-        let outcome = self.try_for_vouched(newest).await;
-        let conflicts = outcome
-            .as_ref()
-            .err()
-            .into_iter()
-            .flat_map(NoReceipt::conflicts);
-        if conflicts.filter(|it| *it < self.revision()).count() <= self.trust.committee().liars() {
-            return outcome;
-        }
-        // A lower revision bars only what is dated before it, so our clock is slow. Authorities count no date as
-        // later than its arrival, and so the latest that they allow will do.
-        let mut descriptor = self.signed.descriptor().clone();
-        descriptor.published = system_time() + MAX_DATE_ERROR * 119 / 120;
-        self.sign_as_dated(descriptor, self.revision());
         self.try_for_vouched(newest).await
     }
 
@@ -543,12 +529,8 @@ impl Agent {
     }
 
     fn sign_above(&mut self, mut descriptor: Descriptor, revision: u32) {
+        descriptor.profile.revision = revision.saturating_add(1);
         descriptor.published = system_time();
-        self.sign_as_dated(descriptor, revision);
-    }
-
-    fn sign_as_dated(&mut self, mut descriptor: Descriptor, above: u32) {
-        descriptor.profile.revision = above.saturating_add(1);
         if self.omits_extras {
             descriptor.profile.extras = Default::default();
         }

@@ -272,7 +272,7 @@ async fn before_the_first_list_a_relay_is_uploaded_without_its_second_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_dates_a_descriptor_ahead_once_three_refuse_a_fresh_one_for_a_lower_revision() {
+async fn it_dates_no_descriptor_ahead_though_three_refuse_a_fresh_one_for_a_lower_revision() {
     fn answer<const REFUSING: u16>(seat: u16, revision: u32) -> Answer {
         match revision {
             ..=2 if seat < REFUSING => Answer::Conflict(1),
@@ -280,15 +280,12 @@ async fn it_dates_a_descriptor_ahead_once_three_refuse_a_fresh_one_for_a_lower_r
             _ => GOOD,
         }
     }
-    for (script, minutes) in [
-        (answer::<2> as fn(_, _) -> _, 0..1),
-        (answer::<3>, 110..120),
-    ] {
+    for script in [answer::<2> as fn(_, _) -> _, answer::<3>] {
         let report = |event: Event<'_>| match event {
             Event::Acknowledged(signed, _) => ControlFlow::Break(signed.descriptor().published),
             _ => ControlFlow::Continue(()),
         };
         let published = Authorities::new(script).agent().run(|| None, report).await;
-        assert!(minutes.contains(&(published.since(system_time()).as_secs() / 60)));
+        assert!(published.since(system_time()).as_secs() < 60);
     }
 }
