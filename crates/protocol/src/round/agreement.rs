@@ -28,7 +28,9 @@ impl Round {
         // Six authorities prepared this document in an earlier view, so somebody may have decided
         // and signed it. Proposing any other could give the period two documents (promise 1).
         let locked = justification.as_ref().and_then(NewView::locked);
-        let choice = match locked.or(self.inherited.documents.get(&cx.identity).copied()) {
+        // Where a fresh document is allowed it is better: the newcomer can sign it, and release 0.5 takes it.
+        let inherited = self.inherited.documents.get(&cx.identity).copied();
+        let choice = match locked.or(inherited.filter(|_| self.inherited.is_binding)) {
             Some(digest) => Some((digest, Vec::new())),
             None => self.choose_document(cx, effects),
         };
