@@ -21,3 +21,13 @@ The simulator then caught a member that parted from a round which it had release
 In virtual time, with a heal 6 s after the cut, the list comes 11.1 to 13.2 s after the cut.
 
 **Cost.** One kind of message, and one record in the key folder. Releases 0.4 and 0.5 don't part. Beside them the period can still be lost, and a parting can end a round that was stalled and might have finished late.
+
+## What a tester then found
+
+A model tested the fix on real processes, with no liar. It found no second list and no broken receipt, but three new ways to lose time.
+
+- A leader preferred the inherited document even where a fresh one was allowed. Release 0.5 refuses that, so a mixed committee lost five views.
+- For the same reason a period was lost when the leaver stopped with three down, since the newcomer can't sign an inherited document.
+- With five upgraded members and four of 0.5, partings can cost a period that would have been late. This one is open.
+
+A leader now inherits only where it must. No test here pins that, and a lying leader can still cause the second case.

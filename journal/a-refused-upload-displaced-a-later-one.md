@@ -32,7 +32,7 @@ The tests are in `twin_revisions/earlier_choices.rs`. `only_a_higher_revision_or
 
 ## The cost
 
-One record of about 60 bytes for each listed relay. An agent whose clock is slow needs two more tries.
+One record of about 60 bytes for each listed relay. An agent whose clock is slow must wait for it.
 
 ## What a tester then found
 
