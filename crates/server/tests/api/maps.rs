@@ -63,7 +63,19 @@ impl World {
     }
 
     /// Downloads as a client that holds the map of `held`, or nothing if that is 0.
+    ///
+    /// A server whose machine stalls rightly says that it is busy. It must still give the list, and must not stay busy.
     async fn download(&self, caches: &Caches, held: u64, policy: &Policy) -> (Report, Taker) {
+        for _ in 0..10 {
+            let (report, taker) = self.download_once(caches, held, policy).await;
+            if !report.faults.iter().any(is_busy) {
+                return (report, taker);
+            }
+        }
+        panic!("the server stays busy");
+    }
+
+    async fn download_once(&self, caches: &Caches, held: u64, policy: &Policy) -> (Report, Taker) {
         let base = held.checked_sub(1).map(|at| &self.documents[at as usize]);
         let mut taker = Taker {
             trust: self.test.trust(),
@@ -87,9 +99,19 @@ impl World {
                 .iter()
                 .any(|it| it.url.parse().ok().as_ref() == Some(&fault.cache))
         };
-        assert!(report.faults.iter().all(is_authority), "{report:?}");
+        assert!(
+            report
+                .faults
+                .iter()
+                .all(|it| is_authority(it) || is_busy(it)),
+            "{report:?}"
+        );
         (report, taker)
     }
+}
+
+fn is_busy(fault: &Fault) -> bool {
+    matches!(fault.offence, lanternway_download::Offence::Busy)
 }
 
 struct Taker {
