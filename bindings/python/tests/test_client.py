@@ -141,6 +141,8 @@ def test_bad_input_is_named(client: Client) -> None:
         Client(network="format = ")
     with pytest.raises(InputError, match="SOCKS5"):
         Client(NETWORK, proxy="http://127.0.0.1:1")
+    with pytest.raises(InputError, match="state_dir is not UTF-8"):
+        Client(NETWORK, state_dir=os.fsdecode(b"caf\xe9"))
     for port in 0, -1, 65536 + 443:
         with pytest.raises(InputError):
             client.path(port)
@@ -163,6 +165,19 @@ client.list_after()"""
             assert "KeyboardInterrupt" in child.communicate(timeout=PATIENCE)[1]
     finally:
         child.kill()
+
+
+def test_ctrl_c_ends_a_long_call_that_asyncio_has_given_to_a_thread() -> None:
+    script = f"""
+import asyncio, lanternway, signal
+signal.signal(signal.SIGINT, signal.default_int_handler)
+client = lanternway.Client({NETWORK!r}, dormant=True)
+async def main():
+    asyncio.get_running_loop().call_later(0.2, signal.raise_signal, signal.SIGINT)
+    await asyncio.to_thread(client.list_after)
+asyncio.run(main())"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=PATIENCE, check=False)
+    assert b"KeyboardInterrupt" in ended.stderr
 
 
 def test_a_timeout_or_another_threads_close_ends_a_long_call(silent: socket.socket) -> None:

@@ -11,6 +11,7 @@ mod error;
 #[cfg(feature = "uniffi")]
 mod foreign;
 mod list;
+mod names;
 mod paths;
 mod records;
 mod requests;

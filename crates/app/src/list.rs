@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use lanternway_client::format::{LeanDocument, Word};
-use lanternway_client::{Directory, LeanEntry, Period};
+use lanternway_client::{ChoiceError, Directory, LeanEntry, Period};
 use serde::{Serialize, Serializer, ser};
 
+use crate::names::{find, id_of};
 use crate::{App, Details, Failure, Relay, Result, SharedRandom};
 
 impl App {
@@ -22,7 +23,15 @@ impl App {
 
     /// The three guards that the client prefers among those that it can use, the best first.
     pub fn guards(&self) -> Result<Vec<Relay>> {
-        Ok(self.client.directory()?.guards()?.map(describe).collect())
+        let directory = self.client.directory()?;
+        let guards = Vec::from_iter(directory.guards()?.map(describe));
+        match guards
+            .is_empty()
+            .then(|| self.explain(ChoiceError::NoGuard))
+        {
+            Some(fault @ Failure::Storage(_)) => Err(fault),
+            _ => Ok(guards),
+        }
     }
 
     /// The relays that paths may use.
@@ -92,19 +101,9 @@ impl Serialize for InTurn {
     }
 }
 
-pub(crate) fn find<'a>(directory: &'a Directory, name: &str) -> Result<Option<&'a LeanEntry>> {
-    match (name.parse(), name.parse()) {
-        (Ok(id), _) => Ok(directory.relay(id)?),
-        (_, Ok(address)) => Ok(directory.relay_at(address)?),
-        _ => Err(Failure::Input(format!(
-            "{name:?} is neither a relay's id nor an address with a port"
-        ))),
-    }
-}
-
 fn describe(relay: &LeanEntry) -> Relay {
     Relay {
-        id: relay.id.to_string(),
+        id: id_of(relay).to_string(),
         onion_key: (!relay.lacks_keys()).then(|| relay.onion_key.to_string()),
         addresses: relay.addresses().map(|it| it.to_string()).collect(),
         flags: relay.flags.names().map(Into::into).collect(),

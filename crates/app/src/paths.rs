@@ -3,21 +3,23 @@
 use lanternway_client::format::binary;
 use lanternway_client::{self as client, ChoiceError, LeanEntry, Target};
 
-use crate::list::find;
+use crate::names::{find, id_of, translate};
 use crate::requests::{checked_port, parse_each};
 use crate::{App, Choice, Failure, Hop, Keys, Path, Position, Result, Route};
 
 impl App {
     /// A path from the first of the client's guards that fits `route`.
     pub fn path(&self, route: &Route) -> Result<Path> {
-        let unreachable = parse_each(&route.avoiding)?;
+        let mut unreachable = parse_each(&route.avoiding)?;
         let set_of = |names: &[String]| names.join(",").parse().map_err(Failure::input);
         let (of_all, of_exit) = (set_of(&route.requiring)?, set_of(&route.exit_requiring)?);
-        let mut wanted = client::Route::to(checked_port(route.port)?)
+        let port = checked_port(route.port)?;
+        let directory = self.client.directory()?;
+        translate(&directory, &mut unreachable)?;
+        let mut wanted = client::Route::to(port)
             .avoiding(&unreachable)
             .requiring(&of_all)
             .exit_requiring(&of_exit);
-        let directory = self.client.directory()?;
         if route.stable {
             wanted = wanted.stable();
         }
@@ -74,7 +76,7 @@ impl App {
     }
 
     /// No guard is drawn while the folder stalls or can't be read, and the relays are not to blame for that.
-    fn explain(&self, cause: ChoiceError) -> Failure {
+    pub(crate) fn explain(&self, cause: ChoiceError) -> Failure {
         match (cause, self.client.unsaved()) {
             (ChoiceError::NoGuard, Some(fault)) if !self.has_guards() => {
                 Failure::Storage(format!("the guards can't be read or stored: {fault}"))
@@ -86,7 +88,7 @@ impl App {
 
 fn describe(relay: &LeanEntry, target: &Target) -> Hop {
     Hop {
-        id: relay.id.to_string(),
+        id: id_of(relay).to_string(),
         onion_key: (!target.needs_proof()).then(|| relay.onion_key.to_string()),
         addresses: target.addresses().iter().map(ToString::to_string).collect(),
         capabilities: relay.capabilities().map(Into::into).collect(),

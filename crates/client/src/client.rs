@@ -13,7 +13,6 @@ use crate::memory::{Base, Memory};
 use crate::mirrors::Mirrors;
 use crate::opening::Found;
 use crate::path_guards::PathGuards;
-use crate::runtime::driven;
 use crate::saving::{Saved, extent_of};
 use crate::settlement::Settlement;
 use crate::split::Splits;
@@ -183,7 +182,7 @@ impl Client {
     /// each [`directory`](Self::directory) from now on, even if new guards could not be saved.
     pub async fn set_reach(&self, reach: Reach) -> Result<(), FileError> {
         self.held().next_reach = reach;
-        driven(self.save()).await
+        self.driven(self.save()).await
     }
 
     /// Holds a verified document. It comes into use with the next save.

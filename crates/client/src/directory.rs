@@ -94,14 +94,40 @@ impl Directory {
     /// Anyone can claim an address, and an old identity stays listed for a time. Neither is `Running`, and
     /// neither may stand for a guard: it could put that guard out of reach, and so have another drawn.
     pub(crate) fn listed_at(&self, address: SocketAddr) -> Option<&LeanEntry> {
-        let merit = |it: &&LeanEntry| (self.admits(Hop::Guard, it), it.is_usable(), it.weight);
-        let best = match self.map() {
-            Some(map) => map.relays_at(address).max_by_key(merit),
-            None => (self.document.body().relays())
-                .filter(|relay| relay.address() == Some(address))
-                .max_by_key(merit),
+        self.best_at(address, |_| false)
+    }
+
+    /// The same, where a relay that `is_known` comes before a heavier one.
+    pub(crate) fn best_at(
+        &self,
+        address: SocketAddr,
+        is_known: impl Fn(&LeanEntry) -> bool,
+    ) -> Option<&LeanEntry> {
+        let merit = |it: &&LeanEntry| (self.admits(Hop::Guard, it), is_known(it), it.weight);
+        self.all_at(address).max_by_key(merit)
+    }
+
+    /// The usable relays with this first address.
+    pub(crate) fn all_at(&self, address: SocketAddr) -> impl Iterator<Item = &LeanEntry> {
+        let mapped = self.map().map(|map| map.relays_at(address));
+        let whole = mapped.is_none().then(|| self.document.body().relays());
+        (mapped.into_iter().flatten())
+            .chain(whole.into_iter().flatten())
+            .filter(move |relay| relay.address() == Some(address) && relay.is_usable())
+    }
+
+    /// A guard, and then its *twins*: the other guards that a map has at just its addresses. One relay answers for
+    /// all of them, and only its proof shows which is the true one.
+    pub(crate) fn with_twins<'a>(
+        &'a self,
+        guard: &'a LeanEntry,
+    ) -> impl Iterator<Item = &'a LeanEntry> {
+        let address = guard.address().filter(|_| self.map().is_some());
+        let is_twin = move |it: &&LeanEntry| {
+            *it != guard && it.addresses().eq(guard.addresses()) && self.admits(Hop::Guard, it)
         };
-        best.filter(|relay| relay.is_usable())
+        let others = address.into_iter().flat_map(|it| self.all_at(it));
+        std::iter::once(guard).chain(others.filter(is_twin))
     }
 
     /// What this list says of a relay that may be from another.

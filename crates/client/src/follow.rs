@@ -6,7 +6,6 @@ use std::time::Duration;
 use lanternway_format::{DocumentId, LeanDocument, Period, Timestamp};
 use lanternway_net::time::{Instant, sleep, timeout};
 
-use crate::runtime::driven;
 use crate::{Client, Directory, Refresh, RefreshError, Via};
 use lanternway_download::pace::{self, Miss, Retries};
 use lanternway_download::{Offence, Watches};
@@ -47,7 +46,7 @@ impl Client {
         self,
         observe: impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
-        driven(self.follow_unless_dormant(observe)).await
+        (self.clone().driven(self.follow_unless_dormant(observe))).await
     }
 
     async fn follow_unless_dormant(
@@ -166,7 +165,7 @@ impl Client {
                 .filter(|switch| *switch > now)
                 .unwrap_or(now + MAX_SLEEP);
             let limit = switch.since(now).min(MAX_SLEEP);
-            let _ = driven(async { timeout(limit, gained).await }).await;
+            let _ = self.driven(async { timeout(limit, gained).await }).await;
         }
     }
 

@@ -2,7 +2,6 @@
 
 use lanternway_format::{AgeError, ParseError, Period, UnverifiedLean, VerifyError};
 
-use crate::runtime::driven;
 use crate::{Client, FileError};
 
 /// What came of [`Client::import`].
@@ -52,7 +51,7 @@ impl Client {
         let newest = self.held().lists.newest_period();
         if Some(period) <= newest.max(self.0.settings.holding.passed()) {
             // The list may be held from a call that failed to store it.
-            driven(self.save()).await?;
+            self.driven(self.save()).await?;
             return Ok(Imported {
                 period,
                 is_new: false,
@@ -70,7 +69,7 @@ impl Client {
         let document = self.0.settings.holding.keep(document);
         self.adopt(document.ok_or(ImportError::OnlyMap)?);
         self.held().name_newest();
-        driven(self.save()).await?;
+        self.driven(self.save()).await?;
         self.0.new_sources.notify_one();
         Ok(Imported {
             period,

@@ -55,6 +55,8 @@ impl Found {
 
     fn read(folder: PathBuf, trust: &Trust, now: Timestamp) -> Result<Self, FileError> {
         let store = Store::open(folder)?;
+        #[cfg(unix)]
+        store.make_guards_private();
         // Each save tries again, and reports the failure.
         let memory = store
             .load_memory()

@@ -50,7 +50,10 @@ impl Guard {
     fn find<'a>(&self, directory: &'a Directory) -> Option<&'a LeanEntry> {
         match (directory.map(), directory.pins.id_of(self.id)) {
             (None, Some(id)) => directory.choices().find(id),
-            _ => directory.listed_at(*self.addresses.first()?),
+            // A heavier relay could otherwise draw the client to a second address of its own.
+            _ => directory.best_at(*self.addresses.first()?, |relay| {
+                relay.addresses().eq(self.addresses.iter().copied())
+            }),
         }
     }
 }
@@ -81,7 +84,10 @@ impl PathGuards {
 
     /// Those of the guards that this entry stands for. An address may have had two in turn.
     pub fn names_of(&self, directory: &Directory, relay: &LeanEntry) -> Vec<Fingerprint> {
-        let is_it = |guard: &&Guard| guard.find(directory) == Some(relay);
+        let is_it = |guard: &&Guard| {
+            (guard.find(directory))
+                .is_some_and(|found| directory.with_twins(found).any(|it| it == relay))
+        };
         self.0.iter().filter(is_it).map(|guard| guard.id).collect()
     }
 

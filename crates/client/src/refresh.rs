@@ -12,7 +12,6 @@ use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
 use crate::clock::Moment;
 use crate::mirrors::Lease;
-use crate::runtime::driven;
 use crate::saving::extent_of;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
@@ -52,7 +51,7 @@ impl Client {
     ///
     /// It succeeds whenever a usable list is held afterwards, even a stale one.
     pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
-        driven(self.refresh_once()).await
+        self.driven(self.refresh_once()).await
     }
 
     async fn refresh_once(&self) -> Result<Refresh, RefreshError> {

@@ -19,7 +19,6 @@ use lanternway_net::time::{Instant, timeout};
 pub(crate) use self::spawn::new_thread;
 use self::spawn::on_runtime;
 use crate::Client;
-use crate::runtime::driven;
 
 /// A little longer than another client can keep the folder's lock.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -89,7 +88,7 @@ impl Client {
     /// end needs it only if something is [`unsaved`](Self::unsaved).
     pub async fn flush(&self) -> Result<(), FileError> {
         let save = async { timeout(LIMIT, self.result_of(&self.ask_to_save(on_runtime))).await };
-        (driven(save).await).unwrap_or_else(|_| Err(stall_of(self.folder(), LIMIT)))
+        (self.driven(save).await).unwrap_or_else(|_| Err(stall_of(self.folder(), LIMIT)))
     }
 
     /// Stores what is held, and then brings it into use.

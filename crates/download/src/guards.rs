@@ -7,7 +7,7 @@
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 use rand::RngExt;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Caches, Server};
 
@@ -22,6 +22,7 @@ pub(super) const POLLED_GUARDS: usize = 3;
 #[serde(default)]
 pub struct Guards {
     /// The one that delivered last comes first.
+    #[serde(serialize_with = "write_drawn", deserialize_with = "read_drawn")]
     sample: Vec<Guard>,
     /// The servers of the network file that have been asked, in the order to ask them again.
     witnesses: Vec<Endpoint>,
@@ -50,9 +51,10 @@ impl Guards {
     /// A guard is kept for this many periods, or up to twice as many: one to two months of hours.
     pub const MIN_LIFETIME_PERIODS: u64 = 720;
 
-    /// Makes `cache` the first guard, listed or not.
+    /// Makes `cache` the first guard, listed or not. That is never stored, and a drawn guard stays one beside it.
     pub fn impose(&mut self, cache: Endpoint) {
-        self.sample.retain(|guard| guard.cache != cache);
+        self.sample
+            .retain(|guard| !guard.imposed || guard.cache != cache);
         let (until, imposed) = (u64::MAX, true);
         self.sample.insert(
             0,
@@ -119,7 +121,8 @@ impl Guards {
         let (imposed, own): (Vec<_>, Vec<_>) = self.sample.drain(..).partition(|it| it.imposed);
         let most = Self::MAX_SAMPLE + imposed.len();
         for guard in imposed.iter().chain(&stored.sample).chain(&own) {
-            if self.sample.len() < most && self.sample.iter().all(|it| it.cache != guard.cache) {
+            let is_same = |it: &Guard| it.cache == guard.cache && it.imposed == guard.imposed;
+            if self.sample.len() < most && !self.sample.iter().any(is_same) {
                 self.sample.push(guard.clone());
             }
         }
@@ -204,7 +207,14 @@ impl Guards {
     }
 
     fn usable<'a>(&'a self, caches: &'a Caches) -> impl Iterator<Item = &'a Endpoint> {
-        let usable = |guard: &&Guard| guard.imposed || caches.listed.get(&guard.cache).is_some();
+        let is_imposed = |cache: &Endpoint| {
+            self.sample
+                .iter()
+                .any(|it| it.imposed && it.cache == *cache)
+        };
+        let usable = move |guard: &&Guard| {
+            guard.imposed || caches.listed.get(&guard.cache).is_some() && !is_imposed(&guard.cache)
+        };
         self.sample.iter().filter(usable).map(|guard| &guard.cache)
     }
 
@@ -228,8 +238,67 @@ impl Guards {
     }
 }
 
+fn write_drawn<S: Serializer>(sample: &[Guard], serializer: S) -> Result<S::Ok, S::Error> {
+    Vec::from_iter(sample.iter().filter(|it| !it.imposed)).serialize(serializer)
+}
+
+/// Earlier releases stored an imposed guard too, with no end.
+fn read_drawn<'de, D: Deserializer<'de>>(stored: D) -> Result<Vec<Guard>, D::Error> {
+    let mut sample = Vec::<Guard>::deserialize(stored)?;
+    sample.retain(|it| it.until != u64::MAX);
+    Ok(sample)
+}
+
 fn discard<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
     stored: D,
 ) -> Result<T, D::Error> {
     T::deserialize(stored).map(|_| T::default())
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::binary;
+
+    use super::*;
+
+    fn cache(number: u16) -> Endpoint {
+        std::net::SocketAddr::from(([127, 0, 0, 1], number)).into()
+    }
+
+    fn drawn(numbers: impl Iterator<Item = u16>, until: u64) -> Vec<Guard> {
+        let guard = |number| Guard {
+            cache: cache(number),
+            until,
+            imposed: false,
+        };
+        numbers.map(guard).collect()
+    }
+
+    #[test]
+    fn a_first_choice_ends_with_its_client_and_costs_no_drawn_guard() {
+        let before = Guards {
+            sample: drawn(1..9, 1000),
+            ..Guards::default()
+        };
+        for number in [3, 20] {
+            let mut guards = before.clone();
+            guards.impose(cache(number));
+            guards.join(&before);
+            assert_eq!(
+                binary::decode::<Guards>(&binary::encode(&guards)).unwrap(),
+                before
+            );
+        }
+    }
+
+    #[test]
+    fn a_first_choice_that_an_earlier_release_stored_is_dropped() {
+        let stored = [drawn(20..22, u64::MAX), drawn(1..5, 1000)].concat();
+        let file = binary::encode(&(stored, vec![cache(9)], 0u32, None::<u32>));
+        let guards: Guards = binary::decode(&file).unwrap();
+        assert_eq!(
+            (guards.sample, guards.witnesses),
+            (drawn(1..5, 1000), vec![cache(9)])
+        );
+    }
 }

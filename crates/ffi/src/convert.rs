@@ -14,14 +14,15 @@ pub struct Text(*const c_char);
 impl Text {
     pub(crate) const NULL: Self = Self(std::ptr::null());
 
-    pub(crate) fn optional(&self) -> Result<Option<&str>> {
+    pub(crate) fn optional(&self, name: &str) -> Result<Option<&str>> {
         // SAFETY: the host vouches for a pointer that isn't null.
         let text = (!self.0.is_null()).then(|| unsafe { CStr::from_ptr(self.0) });
-        text.map(CStr::to_str).transpose().map_err(Failure::input)
+        (text.map(CStr::to_str).transpose())
+            .map_err(|_| Failure::Input(format!("{name} is not UTF-8")))
     }
 
     pub(crate) fn needed(&self, name: &str) -> Result<&str> {
-        (self.optional()?).ok_or_else(|| Failure::Input(format!("{name} is NULL")))
+        (self.optional(name)?).ok_or_else(|| Failure::Input(format!("{name} is NULL")))
     }
 
     pub(crate) fn json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {

@@ -26,8 +26,8 @@ pub extern "C" fn lanternway_open(
     let opened = contained(|| {
         Session::open(Options {
             network: network.needed("the network")?.into(),
-            state_dir: state_dir.optional()?.map(Into::into),
-            proxy: proxy.optional()?.map(Into::into),
+            state_dir: state_dir.optional("the name of state_dir")?.map(Into::into),
+            proxy: proxy.optional("the proxy")?.map(Into::into),
             ..Options::default()
         })
     });
@@ -88,7 +88,11 @@ pub extern "C" fn lanternway_path_with(
     needs: Text,
 ) -> *mut c_char {
     bare_answer(|| {
-        let route = words::route(unreachable.optional()?, port, needs.optional()?)?;
+        let route = words::route(
+            unreachable.optional("unreachable")?,
+            port,
+            needs.optional("needs")?,
+        )?;
         client.app()?.path(&route)
     })
 }
@@ -160,7 +164,7 @@ pub extern "C" fn lanternway_int_params(client: &Session) -> *mut c_char {
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_set_reach(client: &Session, reach: Text) -> *mut c_char {
     let outcome = contained(|| {
-        let reach = words::reach(reach.optional()?)?;
+        let reach = words::reach(reach.optional("reach")?)?;
         let mut set = client.start(|app| async move { app.set_reach(reach).await });
         set.wait(Duration::MAX).transpose()
     });

@@ -36,17 +36,41 @@ impl Draft {
         target: &Path,
         fill: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> Result<Self, FileError> {
+        Self::write_new(
+            target,
+            |path| File::create_new(path),
+            |file| {
+                #[cfg(not(target_family = "wasm"))]
+                inherit(file, target)?;
+                fill(file)
+            },
+        )
+    }
+
+    /// As [`write`](Self::write), for a file that only those may read who may write its folder. In WebAssembly the
+    /// host sees to that, and on Windows the folder's own rights do.
+    pub fn write_private(target: &Path, content: &[u8]) -> Result<Self, FileError> {
+        #[cfg(unix)]
+        let create = |path: &Path| crate::privacy::create(path, target);
+        #[cfg(not(unix))]
+        let create = |path: &Path| File::create_new(path);
+        Self::write_new(target, create, |file| file.write_all(content))
+    }
+
+    fn write_new(
+        target: &Path,
+        create: impl FnOnce(&Path) -> io::Result<File>,
+        fill: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> Result<Self, FileError> {
         let path = new_path(target);
         let write = || -> io::Result<Self> {
-            let mut file = File::create_new(&path)?;
+            let mut file = create(&path)?;
             let target = target.to_owned();
             let draft = Self {
                 path,
                 target,
                 change: Change::Write,
             };
-            #[cfg(not(target_family = "wasm"))]
-            inherit(&file, &draft.target)?;
             fill(&mut file)?;
             file.sync_all()?;
             Ok(draft)

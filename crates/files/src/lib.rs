@@ -20,6 +20,8 @@ mod lock;
 pub mod merge_order;
 #[cfg(feature = "operator")]
 pub mod pledges;
+#[cfg(unix)]
+mod privacy;
 #[cfg(feature = "operator")]
 mod secrets;
 #[cfg_attr(target_family = "wasm", expect(clippy::disallowed_methods))]
@@ -30,4 +32,6 @@ pub use draft::Draft;
 #[cfg(unix)]
 pub use folder::{create_dir, create_private_dir, lock_dir};
 pub use lock::Lock;
+#[cfg(unix)]
+pub use privacy::make_private;
 pub use takeover::take_over;

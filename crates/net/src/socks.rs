@@ -89,6 +89,10 @@ impl Socks5 {
 }
 
 impl Transport for Socks5 {
+    fn needs_tokio_io(&self) -> bool {
+        true
+    }
+
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         let blame = move |kind| {
             move |cause| io::Error::new(kind, format!("SOCKS5 proxy {}: {cause}", self.proxy))

@@ -57,6 +57,10 @@ impl Tcp {
 }
 
 impl Transport for Tcp {
+    fn needs_tokio_io(&self) -> bool {
+        true
+    }
+
     fn prepare<'a>(&'a self, server: &'a Endpoint) -> Preparing<'a> {
         Box::pin(server.await_first_lookup())
     }

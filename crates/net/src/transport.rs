@@ -41,6 +41,12 @@ pub trait Transport: Send + Sync {
         false
     }
 
+    /// Whether it makes Tokio's sockets. A client then won't run it on a runtime that lacks I/O.
+    #[doc(hidden)]
+    fn needs_tokio_io(&self) -> bool {
+        false
+    }
+
     /// A new UDP socket, connected to `server`. It is asked for only if datagrams are carried.
     #[cfg(not(target_family = "wasm"))]
     fn datagram_socket<'a>(&'a self, _server: &'a Endpoint) -> Binding<'a> {

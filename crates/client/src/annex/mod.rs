@@ -14,7 +14,6 @@ use lanternway_net::time::{Instant, timeout_at};
 use tokio::sync::Notify;
 
 use self::request::{AnnexRequest, Fault};
-use crate::runtime::driven;
 use crate::{Client, Directory};
 
 /// After a silence of this many patiences the next server is asked too: 2 s, or 18 s with a proxy.
@@ -42,7 +41,7 @@ impl Client {
         directory: &Directory,
         base: Option<&Document>,
     ) -> Result<Document, AnnexError> {
-        driven(self.join_annex(directory, base)).await
+        self.driven(self.join_annex(directory, base)).await
     }
 
     async fn join_annex(

@@ -18,6 +18,7 @@ use crate::pins::Pinned;
 const MEMORY_FILE: &str = "guards";
 const ADDRESSES_FILE: &str = "guard-addresses";
 const PINS_FILE: &str = "guard-pins";
+const FILES: [&str; 3] = [MEMORY_FILE, PINS_FILE, ADDRESSES_FILE];
 /// Far above what the guards and every server of a network file take.
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
@@ -29,6 +30,16 @@ impl Store {
         memory.path_guards.recall(addresses.unwrap_or_default());
         memory.pins = self.load_pins()?;
         Ok(memory)
+    }
+
+    /// Earlier releases let every user of the machine read them.
+    #[cfg(unix)]
+    pub fn make_guards_private(&self) {
+        for path in FILES.map(|name| self.folder.join(name)) {
+            // They may be missing, or on a read-only disk.
+            let _ = lanternway_files::make_private(&checked::aside_path(&path));
+            let _ = lanternway_files::make_private(&path);
+        }
     }
 
     /// What `guards` alone can give. An alias is of no use without its address, and not safe without its pin.
@@ -86,7 +97,7 @@ impl Store {
         if drafts.iter().any(Draft::is_cancelled) {
             return overtaken;
         }
-        for name in [MEMORY_FILE, PINS_FILE, ADDRESSES_FILE] {
+        for name in FILES {
             Draft::cancel_others(&self.folder.join(name), &Vec::from_iter(&drafts));
         }
         let is_changed = self.length_of(MEMORY_FILE)?.is_some()
@@ -149,10 +160,10 @@ impl Store {
         self.make_folder()?;
         let path = self.folder.join(name);
         let content = checked::wrap(&binary::encode(record));
-        Draft::write(&path, &content).or_else(|_| {
+        Draft::write_private(&path, &content).or_else(|_| {
             // What a kill left may take the room that the draft needs.
             Draft::cancel_others(&path, &[]);
-            self.with_room(|| Draft::write(&path, &content))
+            self.with_room(|| Draft::write_private(&path, &content))
         })
     }
 }

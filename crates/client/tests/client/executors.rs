@@ -45,11 +45,25 @@ fn a_task_of_smol_follows_the_list() {
     assert_eq!(directory.period(), Period(100));
 }
 
-/// A known issue: Tokio doesn't say what a runtime lacks, but by this panic.
 #[test]
-#[should_panic(expected = "timers are disabled")]
 fn a_runtime_without_timers_is_done_without() {
     let client = crate::world::World::new([]).client().build().unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().build();
     runtime.unwrap().block_on(client.flush()).unwrap();
+}
+
+#[test]
+fn a_list_comes_whichever_driver_the_runtime_lacks() {
+    use tokio::runtime::Builder;
+    let world = World::new([]);
+    let (_runtime, cache) = serve(&world);
+    let drivers: [fn(&mut Builder) -> &mut Builder; 3] =
+        [Builder::enable_time, Builder::enable_io, |it| it];
+    for enable in drivers {
+        let state = tempfile::tempdir().unwrap();
+        let client = world.client().state_dir(state.path()).only(cache.into());
+        let runtime = enable(&mut Builder::new_current_thread()).build().unwrap();
+        let refresh = runtime.block_on(client.build().unwrap().refresh()).unwrap();
+        assert!(refresh.directory.period() == Period(100) && refresh.unsaved.is_none());
+    }
 }

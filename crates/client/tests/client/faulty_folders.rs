@@ -1,7 +1,7 @@
 //! Guards, their addresses and their pins, where a save is cut short or a file can't be read.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -219,4 +219,28 @@ fn a_client_of_whole_lists_takes_the_guard_that_it_drew() {
 fn a_client_of_maps_refuses_a_stranger_at_a_guard_that_it_never_contacted() {
     let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
     assert_refuses_the_stranger(&usurped(&start(&map, folder.path()).0), folder.path());
+}
+
+#[test]
+fn only_those_who_may_write_the_folder_can_read_the_guards() {
+    let chmod =
+        |path: &Path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
+    for (of_folder, expected) in [(0o755, 0o600), (0o775, 0o640), (0o777, 0o644)] {
+        let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
+        let files = FILES.map(|it| folder.path().join(it));
+        let modes = || {
+            files
+                .each_ref()
+                .map(|it| it.metadata().unwrap().permissions().mode() & 0o644)
+        };
+        chmod(folder.path(), of_folder);
+        let (client, directory) = start(&map, folder.path());
+        greet(&client, &map).unwrap();
+        // The umask may allow less.
+        assert_eq!(modes().map(|it| it | expected), [expected; 3]);
+        // As earlier releases left them.
+        files.iter().for_each(|it| chmod(it, 0o644));
+        assert_eq!(guards(&start(&map, folder.path()).1), guards(&directory));
+        assert_eq!(modes(), [expected; 3]);
+    }
 }

@@ -236,6 +236,40 @@ fn entries_that_only_claim_a_guards_address_do_not_take_its_place() {
     assert!(client.keys_of(&guard, &proof(&list, &guard)).is_ok());
 }
 
+/// Whoever can open a port on a guard's host can have such an entry `Running`.
+#[test]
+fn a_heavier_twin_neither_hides_a_guard_nor_leads_its_client_to_another_address() {
+    for has_own_address in [false, true] {
+        let mut relays = relays();
+        relays.retain(|it| it.profile.ipv4.is_some());
+        let (folder, first) = (tempfile::tempdir().unwrap(), list(1, relays.clone(), true));
+        let before = first_hop(&start(&first, folder.path()).1);
+        let id = listed(&first, &before).id;
+        let mut twin = at(&mut relays, before.addresses()[0]).clone();
+        (twin.profile.identity, twin.weight) = (key("twin", 0).public(), 999_999);
+        if has_own_address {
+            twin.profile.ipv6 = "[fd00:99::1]:9001".parse().ok();
+        }
+        relays.push(twin);
+        let second = list(2, relays, true);
+        let proof = second.body().key_tree().prove(id).unwrap().to_bytes();
+        let ((client, directory), mut failed) = (start(&second, folder.path()), Vec::new());
+        loop {
+            let guard = directory.path_avoiding(&failed, 443).unwrap().guard;
+            let target = directory.target(Hop::Guard, guard);
+            assert_eq!(target.addresses(), before.addresses());
+            match client.keys_of(&target, &proof) {
+                Ok(_) => break,
+                Err(_) => failed.push(guard.id),
+            }
+        }
+        // That has pinned the true one.
+        let twin = second.body().key_tree().prove(key("twin", 0).public().id());
+        let refusal = client.keys_of(&first_hop(&directory), &twin.unwrap().to_bytes());
+        assert!(refusal.is_err());
+    }
+}
+
 #[test]
 fn claims_to_departed_guards_addresses_cause_no_new_guard() {
     let (folder, mut relays) = (tempfile::tempdir().unwrap(), relays());

@@ -122,9 +122,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     }
     let refresh = refresh?;
     refresh.log();
-    if options.map && !refresh.directory.proves_keys() {
-        tracing::warn!("this network's relays don't prove their keys, so the whole list is held");
-    }
+    warn_if_no_map(options, &refresh.directory);
     // Write the list first. Otherwise a server could keep an old list in the file by withholding the annex.
     let delivered = deliver(&refresh.directory, out.as_ref()).await?;
     let annex = match (&out, &delivered) {
@@ -172,6 +170,12 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn warn_if_no_map(options: &Options, directory: &Directory) {
+    if options.map && !directory.proves_keys() {
+        tracing::warn!("this network's relays don't prove their keys, so the whole list is held");
+    }
+}
+
 pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
     // The list matters more than any line about it.
     crate::spool::start()?;
@@ -187,7 +191,12 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
             tokio::time::sleep(MAX_SLEEP).await;
         }
     };
+    let warn = async {
+        warn_if_no_map(options, &client.directory_after(None).await);
+        std::future::pending::<Infallible>().await
+    };
     tokio::select! {
+        never = warn => match never {},
         never = client.clone().follow() => match never {},
         failure = deliver_lists => match failure? {},
         failure = deliver_annexes(out.as_ref(), delivered.subscribe()) => match failure? {},

@@ -142,8 +142,11 @@ impl Out<'_> {
         }
     }
 
-    /// When the list in the file expires. A void one always has.
+    /// When the list in the file expires. A void one always has, and so has a part of one.
     pub fn expiry(&self) -> Option<Timestamp> {
+        if Mounted::is_unfinished(self.path) {
+            return Some(Timestamp(0));
+        }
         let (network, period) = (self.client.network(), self.period()?);
         Some(match network.is_void(period) {
             true => Timestamp(0),
@@ -167,7 +170,7 @@ impl Out<'_> {
             let annex = annex.and_then(Removal::commit);
             if !matches!(annex, Ok(false)) && list.commit()? {
                 let path = self.path.display();
-                tracing::warn!("removed {path}: its list has expired, or is void");
+                tracing::warn!("removed {path}: its list has expired, or is void or unfinished");
                 return annex.map(drop);
             }
         }

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -433,4 +434,60 @@ fn an_expired_list_goes_though_its_mounted_annex_is_locked() {
     let mut fetch = with_mounted("list.txt.annex", &site, FETCH);
     assert!(!fetch.0.wait().unwrap().success());
     assert!(!list.exists());
+}
+
+/// A kill can end a write between any two pages. Here a limit ends it, and the kill comes before the clearing up.
+fn kill_in_a_mounted_write(site: &Site) {
+    fs::write(site.folder.path().join("list.txt"), "").unwrap();
+    let script = format!(
+        "mount --bind list.txt list.txt && exec strace -f -P list.txt \
+         -e inject=ftruncate:error=EIO:signal=KILL:when=2 prlimit --fsize=1000 \"$0\" {FETCH}"
+    );
+    let mut container = Command::new("unshare");
+    container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
+    container.arg(crate::support::PROGRAM);
+    let ended = container.current_dir(&site.folder).output().unwrap();
+    assert_eq!(ended.status.signal(), Some(9), "{ended:?}");
+}
+
+#[test]
+#[ignore = "needs unshare and strace"]
+fn what_a_kill_leaves_in_a_mounted_file_does_not_begin_as_a_list_and_goes_at_the_next_run() {
+    for run in ["fetch", "follow"] {
+        let site = Site::new(HOUR);
+        site.publish(10, 5);
+        kill_in_a_mounted_write(&site);
+        assert_eq!(site.list()[0], 0);
+        let offline = FETCH.replace("fetch", run) + " --socks5 127.0.0.1:1";
+        let _next = with_mounted("list.txt", &site, &offline);
+        assert!(eventually(|| site.list().is_empty()), "{run}");
+    }
+}
+
+/// No program can prevent it: see "A kill while a mounted file is written" in docs/promises.md.
+#[test]
+#[ignore = "needs unshare and strace"]
+#[should_panic(expected = "part of a list")]
+fn a_kill_leaves_a_mounted_file_whole_or_empty() {
+    let site = Site::new(HOUR);
+    let list = site.publish(10, 5);
+    kill_in_a_mounted_write(&site);
+    let left = site.list();
+    assert!(left.is_empty() || left == list.text()[..], "part of a list");
+}
+
+#[test]
+fn both_commands_warn_that_there_is_no_map() {
+    for run in ["fetch", "follow"] {
+        let site = Site::new(HOUR);
+        let (dir, _) = (site.folder.path(), site.publish(10, 5));
+        let mut client = command(dir, &(FETCH.replace("fetch", run) + " --map"));
+        client.stderr(File::create(dir.join("log")).unwrap());
+        let _client = Running(client.stdout(Stdio::null()).spawn().unwrap());
+        let log = || fs::read_to_string(dir.join("log")).unwrap();
+        assert!(
+            eventually(|| log().contains("the whole list is held")),
+            "{run}"
+        );
+    }
 }

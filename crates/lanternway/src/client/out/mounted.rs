@@ -1,7 +1,8 @@
 //! A file that is a mount point, as when a container is given one file. It can't be renamed over or removed.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, Write as _};
+use std::io;
+use std::os::unix::fs::FileExt as _;
 use std::path::Path;
 use std::time::Duration;
 
@@ -58,11 +59,22 @@ impl Mounted {
         (locked.with_context(|| name(path))?).with_context(|| name(path))
     }
 
-    /// It is emptied first, so a kill leaves no mix of two texts. A write that fails leaves it empty.
-    pub fn write(mut self, pieces: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
+    /// Whether a write to it has begun and not ended.
+    pub fn is_unfinished(path: &Path) -> bool {
+        let mut first = [1];
+        Self::is_at(path)
+            && File::open(path).is_ok_and(|it| it.read_at(&mut first, 0).is_ok() && first == [0])
+    }
+
+    /// It is emptied first, so a kill leaves no mix of two texts. The first byte comes last, so what a kill
+    /// does leave begins with a zero, as no text does. A write that fails leaves it empty.
+    pub fn write(self, pieces: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
         let text = Vec::from_iter(pieces).concat();
         self.0.set_len(0)?;
-        let written = self.0.write_all(&text).and_then(|()| self.0.sync_all());
+        let (first, rest) = text.split_at(text.len().min(1));
+        let written = (self.0.write_all_at(rest, 1))
+            .and_then(|()| self.0.write_all_at(first, 0))
+            .and_then(|()| self.0.sync_all());
         written.inspect_err(|_| drop(self.0.set_len(0)))
     }
 }

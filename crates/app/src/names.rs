@@ -1,0 +1,50 @@
+//! The ids by which an app names relays.
+//!
+//! In a map, the stand-in of a relay with only IPv6 is its rank among such relays, which in the next list is another's.
+//! An app can't keep one list from call to call, so it is given one that is made of the address, as the others are.
+
+use lanternway_client::format::{Digest, Fingerprint};
+use lanternway_client::{Directory, LeanEntry};
+
+use crate::{Failure, Result};
+
+/// The bytes that spell `unknown+`.
+const MARK_BYTES: usize = 6;
+
+fn is_ranked(relay: &LeanEntry) -> bool {
+    relay.lacks_keys() && relay.ipv4.is_none()
+}
+
+pub(crate) fn id_of(relay: &LeanEntry) -> Fingerprint {
+    let mut id = relay.id;
+    if let Some(address) = relay.ipv6.filter(|_| is_ranked(relay)) {
+        let rest = &mut id.0[MARK_BYTES..];
+        rest.copy_from_slice(&Digest::of(address.to_string().as_bytes()).0[..rest.len()]);
+    }
+    id
+}
+
+/// Turns each id that [`id_of`] gave into the one that this list has.
+pub(crate) fn translate(directory: &Directory, ids: &mut [Fingerprint]) -> Result<()> {
+    if !ids.is_empty() {
+        // They come first in a map.
+        for relay in directory.relays()?.take_while(|it| is_ranked(it)) {
+            let given = id_of(relay);
+            (ids.iter_mut().filter(|id| **id == given)).for_each(|id| *id = relay.id);
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn find<'a>(directory: &'a Directory, name: &str) -> Result<Option<&'a LeanEntry>> {
+    match (name.parse(), name.parse()) {
+        (Ok(mut id), _) => {
+            translate(directory, std::slice::from_mut(&mut id))?;
+            Ok(directory.relay(id)?)
+        }
+        (_, Ok(address)) => Ok(directory.relay_at(address)?),
+        _ => Err(Failure::Input(format!(
+            "{name:?} is neither a relay's id nor an address with a port"
+        ))),
+    }
+}

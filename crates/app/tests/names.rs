@@ -1,0 +1,61 @@
+//! An app can't hold a list between two calls, so an id must not pass to another relay at a switch.
+
+use std::time::Duration;
+
+use lanternway_app::{App, Options, Route};
+use lanternway_format::testing::{self, TestNetwork};
+use lanternway_format::{Flags, Period, Timestamp};
+
+/// It holds a map whose relays have only IPv6. Nothing connects to them.
+fn app_with(relays: std::ops::Range<u32>) -> App {
+    let test = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
+    let relay = |number| {
+        let mut relay = testing::entry(number);
+        relay.flags |= Flags::GUARD | Flags::FAST;
+        relay.profile.ipv4 = None;
+        relay.profile.ipv6 = format!("[fd00:{number}::1]:9001").parse().ok();
+        relay.profile.policy = "accept:443".parse().unwrap();
+        relay
+    };
+    let mut body = test.body(Period(1), None, relays.map(relay).collect());
+    testing::prove_keys(&mut body);
+    let options = Options {
+        network: test.network.file().to_toml(),
+        ..Options::default()
+    };
+    App::open_with(options, |it| {
+        it.holding(test.sign(body))
+            .clock(|| Timestamp::from_secs(60))
+    })
+    .unwrap()
+}
+
+#[test]
+fn an_id_names_the_same_relay_after_others_have_joined_and_none_after_it_has_left() {
+    let (earlier, later) = (app_with(5..20), app_with(1..19));
+    let relays = earlier.relays().unwrap();
+    let (departed, staying) = relays.split_last().unwrap();
+    assert!(later.relay(&departed.id).unwrap().is_none());
+    let route = |avoiding, from_guard| Route {
+        port: 443,
+        stable: false,
+        exit_family: None,
+        requiring: Vec::new(),
+        exit_requiring: Vec::new(),
+        avoiding,
+        from_guard,
+    };
+    for relay in staying {
+        let guard = later
+            .path(&route(Vec::new(), Some(relay.id.clone())))
+            .unwrap()
+            .guard;
+        assert_eq!((&guard.id, &guard.addresses), (&relay.id, &relay.addresses));
+    }
+    let guards = later.guards().unwrap();
+    let second = later
+        .path(&route(vec![guards[0].id.clone()], None))
+        .unwrap()
+        .guard;
+    assert_eq!(second.id, guards[1].id);
+}
