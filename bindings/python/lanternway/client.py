@@ -62,7 +62,7 @@ class Client:
                 raise InputError(f"{network_file} is not UTF-8 text") from cause
         self._handle: Handle | None = Handle(
             network=network,
-            state_dir=None if state_dir is None else os.fspath(state_dir),
+            state_dir=None if state_dir is None else _folder(state_dir),
             proxy=proxy,
             only_from=None if only_from is None else _names(only_from),
             mirrors=_names(mirrors),
@@ -231,6 +231,13 @@ class Client:
                     raise TimeoutError(f"gave up after {timeout} s" + (f": {cause}" if cause else ""))
         finally:
             library.lanternway_task_free(task)
+
+
+def _folder(path: str | os.PathLike[str]) -> str:
+    try:
+        return os.fspath(path).encode().decode()
+    except UnicodeError as cause:
+        raise InputError(f"the name of state_dir is not UTF-8: {path!r}") from cause
 
 
 def _names(names: Iterable[str]) -> list[str]:

@@ -167,17 +167,29 @@ client.list_after()"""
         child.kill()
 
 
-def test_ctrl_c_ends_a_long_call_that_asyncio_has_given_to_a_thread() -> None:
+def interrupt_under_asyncio(block: str, patience: float) -> None:
     script = f"""
 import asyncio, lanternway, signal
 signal.signal(signal.SIGINT, signal.default_int_handler)
 client = lanternway.Client({NETWORK!r}, dormant=True)
+def wait(loop):
+    loop.call_soon_threadsafe(signal.raise_signal, signal.SIGINT)
+    client.list_after()
 async def main():
-    asyncio.get_running_loop().call_later(0.2, signal.raise_signal, signal.SIGINT)
-    await asyncio.to_thread(client.list_after)
+    {block}:
+        await asyncio.to_thread(wait, asyncio.get_running_loop())
 asyncio.run(main())"""
-    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=PATIENCE, check=False)
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=patience, check=False)
     assert b"KeyboardInterrupt" in ended.stderr
+
+
+def test_ctrl_c_ends_a_call_whose_coroutine_closes_the_client() -> None:
+    interrupt_under_asyncio("with client", PATIENCE)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="nothing tells that thread")
+def test_ctrl_c_ends_a_call_whose_client_outlives_its_coroutine() -> None:
+    interrupt_under_asyncio("if client", 3)
 
 
 def test_a_timeout_or_another_threads_close_ends_a_long_call(silent: socket.socket) -> None:

@@ -53,3 +53,12 @@ int rename(const char *from, const char *to) {
     sprintf(fault, "kill-%d", ++writes);
     return has(fault) ? kill(getpid(), SIGKILL) : 0;
 }
+
+/* This is how Chromium syncs. */
+int fdatasync(int file) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FAULTY")))
+        while (has("unsynced")) usleep(10000);
+    return NEXT(fdatasync)(file);
+}

@@ -59,4 +59,23 @@ export function assertSameGuards(one: Guards, other: Guards): void {
   const story = `list ${one.period} gave the guards ${one.own}, and list ${other.period} gave ${other.own}`;
   assert.notEqual(inBoth(one).length, 0, story);
   assert.deepEqual(inBoth(other), inBoth(one), story);
+  // A client draws all its guards at once, so one more is a new one, even if the other list rules it out.
+  assert.ok(new Set([...one.own, ...other.own]).size <= 16, story);
+  if (one.period === other.period) assert.deepEqual(other, one);
+}
+
+/** The guards by the very list that a dormant client holds. Its clock goes back until that hasn't expired. */
+export async function guardsHeld(client: Client): Promise<Guards> {
+  try {
+    for (let back = 8000; ; back += 8000) {
+      try {
+        return await guardsOf(client);
+      } catch (error) {
+        if (!/has expired/.test(`${error}`) || back > 240_000) throw error;
+      }
+      await client.setClockOffset(-back);
+    }
+  } finally {
+    await client.setClockOffset(0);
+  }
 }

@@ -7,7 +7,7 @@ import { inNode } from "./node.js";
 import { PLACES } from "./places.js";
 import { inPrograms } from "./programs.js";
 import { endAll, startNetwork, until } from "./rig.js";
-import { withFaultyStorage } from "./storage.js";
+import { onRealDisk, withFaultyStorage } from "./storage.js";
 import { keepsItsPromises } from "./stores.js";
 
 const network = await startNetwork("--relays", "400", "--caches", "6");
@@ -27,6 +27,7 @@ const PARTS: Record<string, () => void> = {
   },
   programs: () => inPrograms(network),
   stores() {
+    onRealDisk(network);
     for (const [name, newPlace] of Object.entries(PLACES))
       describe(`of ${name}`, { concurrency: 4 }, () => keepsItsPromises(() => newPlace(network.text)));
   },

@@ -1,12 +1,22 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { chmodSync, existsSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
 import { open } from "lanternway";
-import { assertSameGuards } from "./guards.js";
-import { checkText, LANTERNWAY, listen, type Network, newFolder, start, startNetwork, until } from "./rig.js";
+import { assertSameGuards, guardsHeld, guardsOf } from "./guards.js";
+import {
+  checkText,
+  LANTERNWAY,
+  listen,
+  type Network,
+  newFolder,
+  runScript,
+  start,
+  startNetwork,
+  until,
+} from "./rig.js";
 
 const run = promisify(execFile);
 
@@ -40,20 +50,39 @@ export function inNode({ text: network, file, cache }: Network): void {
 
   it("has stored a guard before it gives it, in a folder that the command reads too", async () => {
     const stateDir = newFolder();
-    const script = `import { open } from "lanternway";
-      const client = await open(${JSON.stringify({ network, stateDir })});
-      await client.refresh();
-      await client.setDormant(true);
-      const fit = (await client.relays()).filter((it) => it.flags.includes("Guard") && !it.flags.includes("BadExit"));
-      const [allowed, own] = [fit, await client.guards()].map((relays) => relays.map((it) => it.id));
-      console.log(JSON.stringify({ allowed, own }));`;
-    const runScript = (end: string) => run(process.execPath, ["--input-type=module", "--eval", script + end]);
-    const killed = await runScript("process.kill(process.pid, 'SIGKILL')").catch((error) => error);
+    const script = (dormant: boolean, steps: string) => `${guardsOf}; ${guardsHeld};
+      const client = await open(${JSON.stringify({ network, stateDir, dormant })}); ${steps}`;
+    const untilKilled = `await client.refresh();
+      console.log(JSON.stringify((await client.guards()).map((it) => it.id))); process.kill(process.pid, "SIGKILL");`;
+    const killed = await runScript(script(true, untilKilled)).catch((error) => error);
     assert.equal(killed.signal, "SIGKILL");
-    // This one also ends by itself, though its client is still open.
-    assertSameGuards(JSON.parse(killed.stdout), JSON.parse((await runScript("")).stdout));
+    // It asks no server, so it goes by the same list.
+    const show = "console.log(JSON.stringify(await guardsHeld(client)));";
+    const stored = JSON.parse(await runScript(script(true, show)));
+    assert.deepEqual(stored.own.slice(0, 3), JSON.parse(killed.stdout));
+    // This one also ends by itself, though its client is still following.
+    assertSameGuards(stored, JSON.parse(await runScript(script(false, `await client.refresh(); ${show}`))));
     const fetched = await run(LANTERNWAY, ["fetch", "--network", file, "--state", stateDir, "--json"]);
     assert.notEqual(JSON.parse(fetched.stdout).via, "snapshot");
+  });
+
+  it("lets only those read its guards who may write their folder", async () => {
+    for (const [ofFolder, expected] of [
+      [0o755, 0o600],
+      [0o775, 0o640],
+      [0o777, 0o644],
+    ] as const) {
+      const stateDir = newFolder();
+      const files = ["guards", "guard-addresses"].map((it) => join(stateDir, it));
+      chmodSync(stateDir, ofFolder);
+      const client = await open({ network, stateDir, dormant: true });
+      await client.refresh().then(client.flush).then(client.close);
+      for (const file of files) assert.equal(statSync(file).mode & 0o644 & ~expected, 0);
+      // As earlier releases left them.
+      for (const file of files) chmodSync(file, 0o644);
+      await (await open({ network, stateDir, dormant: true })).close();
+      for (const file of files) assert.equal(statSync(file).mode & 0o644, expected);
+    }
   });
 
   it("runs the manual's example", async () => {

@@ -1,13 +1,13 @@
 /** The three stores, each with a way to start clients on it and to give them faults. */
 
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readdirSync, rmSync, truncateSync, writeFileSync } from "node:fs";
+import { readdirSync, rmSync, truncateSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import type { Client } from "lanternway";
 import { calling, clientIn } from "./guards.js";
-import { endings, newFolder, openTab, preludes, startBrowser, startSite } from "./rig.js";
+import { endings, newFolder, openTab, preludes, startBrowser, startSite, withFaultyDisk } from "./rig.js";
 
 /** A `stalled` store takes a write and doesn't finish it. A `hung` one doesn't even read. */
 export type Fault = "full" | "read-only" | "stalled" | "hung" | `kill-${number}`;
@@ -51,7 +51,6 @@ export const PLACES: Record<string, (network: string) => Promise<Place>> = {
 };
 
 function folderFor(command: (folder: string) => [string, ...string[]]): Place {
-  if (!existsSync("disk.so")) execFileSync("cc", "-Wall -Werror -shared -fPIC -o disk.so disk.c".split(" "));
   const folder = join(newFolder(), "app", "state");
   async function start(...faults: Fault[]): Promise<Running> {
     const [cwd, [program, ...words]] = [newFolder(), command(folder)];
@@ -60,9 +59,7 @@ function folderFor(command: (folder: string) => [string, ...string[]]): Place {
       for (const fault of readdirSync(cwd)) if (!faults.includes(fault)) rmSync(join(cwd, fault));
     }
     await setFaults(...faults);
-    // No preload sees the calls of io_uring.
-    const env = { ...process.env, LD_PRELOAD: resolve("disk.so"), FAULTY: folder, UV_USE_IO_URING: "0" };
-    const child = spawn(program, words, { cwd, env, stdio: ["pipe", "pipe", "inherit"] });
+    const child = spawn(program, words, { cwd, env: withFaultyDisk(folder), stdio: ["pipe", "pipe", "inherit"] });
     const [exit, lines] = [once(child, "exit"), createInterface(child.stdout)[Symbol.asyncIterator]()];
     const kill = async () => child.kill("SIGKILL") && exit;
     endings.push(kill);

@@ -1,14 +1,27 @@
 /** The client as a guest in a program of Node's, whose proxy, flags and life it must respect. */
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { existsSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
-import { LANTERNWAY, listen, type Network, newFolder, runScript, start, startProxy, startSite } from "./rig.js";
+import { setTimeout } from "node:timers/promises";
+import {
+  LANTERNWAY,
+  listen,
+  NEW_NODE,
+  type Network,
+  newFolder,
+  runScript,
+  start,
+  startProxy,
+  startSite,
+  until,
+  withFaultyDisk,
+} from "./rig.js";
 
 export function inPrograms({ text: network, file, cache }: Network): void {
-  const opening = (only: string, dormant: boolean = true): string =>
-    `const client = await open(${JSON.stringify({ network, stateDir: null, only, dormant })});`;
+  const opening = (only: string, dormant: boolean = true, text: string = network): string =>
+    `const client = await open(${JSON.stringify({ network: text, stateDir: null, only, dormant })});`;
   const refresh = "console.log((await client.refresh()).via);";
   const setAgent = (agent: string): string => `undici.setGlobalDispatcher(new undici.${agent});`;
   const byEnvironment = (proxy: string): string =>
@@ -90,18 +103,66 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.equal(await runScript(script), "snapshot\n");
   });
 
-  // A known issue: no abort reaches a connection that is still being made.
-  it("is expected to fail to let the program end while its proxy is silent", async () => {
-    const script = `import undici from "undici";
-      import { once } from "node:events";
-      import { createServer } from "node:net";
-      const proxy = createServer((it) => it.unref()).listen(0, "127.0.0.1");
-      await once(proxy, "listening");
-      ${setAgent('ProxyAgent("http://127.0.0.1:" + proxy.address().port)')}
-      const asked = once(proxy, "connection");
-      ${opening(cache, false)} await asked; proxy.unref(); await client.close();
-      setTimeout(() => process.exit(console.log("still alive")), 3000).unref();`;
-    assert.equal(await runScript(script), "still alive\n");
+  for (const [name, undici, node] of [
+    ["6", "undici"],
+    ["7", "undici7"],
+    ["7 on Node 26", "undici7", NEW_NODE],
+    ["6 on Node 26", "undici", NEW_NODE],
+  ]) {
+    it(`lets the program end while its proxy is silent, with undici ${name}`, async () => {
+      for (const closing of ["", "await client.close();"]) {
+        const script = `import undici from "${undici}";
+          import { once } from "node:events";
+          import { createServer } from "node:net";
+          const proxy = createServer((it) => it.unref()).listen(0, "127.0.0.1");
+          await once(proxy, "listening");
+          ${setAgent('ProxyAgent("http://127.0.0.1:" + proxy.address().port)')}
+          const asked = once(proxy, "connection");
+          ${opening(cache, false)} await asked; proxy.unref(); ${closing}
+          setTimeout(() => process.exit(console.log("still alive")), 30_000).unref();`;
+        assert.equal(await runScript(script, { node }), "");
+      }
+    });
+  }
+
+  it("keeps the program alive while its own tunnel to the same server is being made", async () => {
+    const proxy = await startProxy(1500);
+    const script = `import undici from "undici"; ${setAgent(`ProxyAgent("${proxy.url}")`)}
+      const own = fetch;
+      const asked = new Promise((tell) => (globalThis.fetch = (...args) => (tell(), own(...args))));
+      ${opening(cache, false)} await asked;
+      console.log((await own("${new URL("/v1/document", cache)}", { method: "HEAD" })).status > 0);`;
+    assert.equal(await runScript(script), "true\n");
+  });
+
+  // Its own `fetch` ignores such a dispatcher, and its first call even removes it.
+  for (const [when, first] of Object.entries({ before: "", after: 'await fetch("data:,");' })) {
+    it(`uses and keeps a proxy that undici 6 sets on Node 26 ${when} the first \`fetch\``, async () => {
+      const [site, proxy] = [await startSite(".", { cache }), await startProxy()];
+      const script = `${first} const { default: undici } = await import("undici");
+        ${setAgent(`ProxyAgent("${proxy.url}")`)}
+        ${opening(site.url, true, network.replaceAll(new URL(cache).origin, site.url))} ${refresh}
+        await client.setDormant(false); await client.listAfter((await client.listAfter(0)).period);
+        console.log(undici.getGlobalDispatcher() instanceof undici.ProxyAgent);`;
+      const said = await runScript(script, { node: NEW_NODE });
+      assert.ok(site.ports.length > 1 && site.ports.every((it) => proxy.ports.includes(it)), "one went direct");
+      assert.equal(said, "snapshot\ntrue\n");
+    });
+  }
+
+  // A known issue: at its end, Node waits for each of its threads.
+  it("is expected to fail to let the program end while its disk hangs", async () => {
+    const [cwd, stateDir] = [newFolder(), newFolder()];
+    const script = `import { writeFileSync } from "node:fs";
+      const client = await open(${JSON.stringify({ network, stateDir, dormant: true })});
+      writeFileSync("stalled", "");
+      await client.refresh(); await client.close();
+      writeFileSync("closed", ""); process.exit();`;
+    const ended = runScript(script, { cwd, env: withFaultyDisk(stateDir) }).then(() => "ended");
+    await Promise.race([ended, until(() => existsSync(join(cwd, "closed")))]);
+    const outcome = await Promise.race([ended, setTimeout(3000, "still alive")]);
+    rmSync(join(cwd, "stalled"));
+    assert.deepEqual([outcome, await ended], ["still alive", "ended"]);
   });
 
   it("takes no server for silent while the program's thread is busy", async () => {

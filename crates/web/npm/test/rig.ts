@@ -1,7 +1,7 @@
 /** Networks, web servers and Chromium, all on loopback. These files run in an app that has installed the package. */
 
 import assert from "node:assert/strict";
-import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync } from "node:fs";
 import * as http from "node:http";
@@ -19,6 +19,8 @@ declare global {
 }
 
 export const LANTERNWAY = process.env.LANTERNWAY ?? "lanternway";
+/** Node 26, whose `fetch` is built otherwise. */
+export const NEW_NODE = process.env.NEW_NODE ?? assert.fail("NEW_NODE isn't set");
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
 const POLICY = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src *";
 export const endings: (() => unknown)[] = [];
@@ -42,14 +44,25 @@ export function start(program: string, ...words: string[]): ChildProcess {
 }
 
 /** Runs a module that has `open`, and returns what it prints. */
-export async function runScript(script: string, given: { flags?: string[]; env?: object } = {}): Promise<string> {
+export async function runScript(
+  script: string,
+  given: { flags?: string[]; env?: object; node?: string; cwd?: string } = {},
+): Promise<string> {
   const words = [
     ...(given.flags ?? []),
     "--input-type=module",
     "--eval",
     `import { open } from "lanternway"; ${script}`,
   ];
-  return (await promisify(execFile)(process.execPath, words, { env: { ...process.env, ...given.env } })).stdout;
+  const options = { cwd: given.cwd, env: { ...process.env, ...given.env } };
+  return (await promisify(execFile)(given.node ?? process.execPath, words, options)).stdout;
+}
+
+/** The environment in which `disk.c` gives faults to the paths that have `part` in them. */
+export function withFaultyDisk(part: string): NodeJS.ProcessEnv {
+  if (!existsSync("disk.so")) execFileSync("cc", "-Wall -Werror -shared -fPIC -o disk.so disk.c".split(" "));
+  // No preload sees the calls of io_uring.
+  return { ...process.env, LD_PRELOAD: resolve("disk.so"), FAULTY: part, UV_USE_IO_URING: "0" };
 }
 
 export async function until<T>(find: () => T | Promise<T>): Promise<NonNullable<T>> {
@@ -121,11 +134,12 @@ export async function startSite(folder: string, more: { cache?: string; pem?: Bu
 }
 
 /** A proxy for tunnels to loopback, with the ports from which it has connected. */
-export async function startProxy(): Promise<{ url: string; ports: unknown[] }> {
+export async function startProxy(delayMs: number = 0): Promise<{ url: string; ports: unknown[] }> {
   const ports: unknown[] = [];
   const server = http.createServer().on("connect", (request, near) => {
-    const far = connect(Number(request.url?.split(":")[1]), "127.0.0.1", () => {
+    const far = connect(Number(request.url?.split(":")[1]), "127.0.0.1", async () => {
       ports.push(far.localPort);
+      await setTimeout(delayMs);
       near.write("HTTP/1.1 200 OK\r\n\r\n");
     });
     pipeline(near, far, near, () => {});
@@ -145,8 +159,17 @@ async function addressOf(server: http.Server): Promise<string> {
   return `127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-export async function startBrowser(profile: string = newFolder(), ...flags: string[]): Promise<BrowserContext> {
+export function startBrowser(profile: string = newFolder(), ...flags: string[]): Promise<BrowserContext> {
+  return startBrowserIn(process.env, profile, ...flags);
+}
+
+export async function startBrowserIn(
+  env: NodeJS.ProcessEnv,
+  profile: string,
+  ...flags: string[]
+): Promise<BrowserContext> {
   const browser = await chromium.launchPersistentContext(profile, {
+    env,
     executablePath: process.env.CHROMIUM,
     args: ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", ...flags],
   });

@@ -1,9 +1,20 @@
 import assert from "node:assert/strict";
+import { mkdtempSync, readlinkSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { it } from "node:test";
 import type { Page } from "playwright-core";
 import { refreshIn } from "./browser.js";
-import { assertSameGuards, guardsIn } from "./guards.js";
-import { type Network, openTab, preludes, startBrowser, startSite } from "./rig.js";
+import { assertSameGuards, clientIn, guardsHeld, guardsIn } from "./guards.js";
+import {
+  type Network,
+  openTab,
+  preludes,
+  startBrowser,
+  startBrowserIn,
+  startSite,
+  until,
+  withFaultyDisk,
+} from "./rig.js";
 
 /** Has each later worker of this tab run `fault` first. */
 async function reloadWith(tab: Page, fault: () => void): Promise<void> {
@@ -89,5 +100,35 @@ export function withFaultyStorage({ text: network, cache }: Network): void {
       network,
     });
     await assert.rejects(opening, /serve the package from the page's origin/);
+  });
+}
+
+export function onRealDisk({ text: network }: Network): void {
+  it("confirms a list on a real disk only once that has synced it, and has it and its guards after a kill", async () => {
+    const [profile, { url }] = [mkdtempSync(join(`${process.env.REAL_DISK}`, "profile-")), await startSite(".")];
+    const tab = await openTab(await startBrowserIn(withFaultyDisk("IndexedDB"), profile), url);
+    const own = clientIn(tab);
+    // Other programs may keep a real disk busy for any time.
+    const flush = () => until(async () => (await outcomeOfFlush(tab)) === "stored");
+    await refreshIn(tab, { network });
+    await flush();
+    const guards = await guardsHeld(own);
+    writeFileSync("unsynced", "");
+    const { period } = await until(() => own.refresh().then((it) => (it.via === "unchanged" ? null : it)));
+    const { unsaved } = await own.status();
+    rmSync("unsynced");
+    assert.match(`${unsaved}`, /over 4 s/);
+    await flush();
+    // The browser leads a group, which has all its processes.
+    const closed = tab.context().waitForEvent("close");
+    process.kill(-Number(/\d+$/.exec(readlinkSync(join(profile, "SingletonLock")))?.[0]), "SIGKILL");
+    await closed;
+    const next = await openTab(await startBrowser(profile), url);
+    await next.evaluate(async (network) => {
+      globalThis.client = await lanternway.open({ network, dormant: true });
+    }, network);
+    const held = await guardsHeld(clientIn(next));
+    assert.equal(held.period, period);
+    assertSameGuards(guards, held);
   });
 }

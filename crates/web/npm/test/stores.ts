@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Client } from "lanternway";
-import { assertSameGuards, type Guards, guardsOf } from "./guards.js";
+import { assertSameGuards, type Guards, guardsHeld } from "./guards.js";
 import type { Place, Running } from "./places.js";
 import { until } from "./rig.js";
 
@@ -12,34 +12,15 @@ async function nextList(client: Client): Promise<number> {
   return (await until(() => client.refresh().then((it) => (it.via === "unchanged" ? null : it)))).period;
 }
 
-/** A dormant client's list may expire at any step of a test. */
-async function guardsNow(client: Client): Promise<Guards> {
-  return guardsOf(client).catch(async (error) => {
-    if (!/has expired/.test(error.message)) throw error;
-    await client.refresh();
-    return guardsNow(client);
-  });
-}
-
-/** The period of the list that a client holds, for which its clock goes back until that hasn't expired. */
-async function periodHeld(client: Client): Promise<number> {
-  let period: number | null = null;
-  for (let back = 0; back < 240_000 && !period; back += 8000) {
-    await client.setClockOffset(0 - back);
-    ({ period } = await client.status());
-  }
-  await client.setClockOffset(0);
-  return period ?? 0;
-}
-
 /** Kills a client whose `flush` has succeeded. The next must have its list without asking, and these guards. */
 async function assertStored(place: Place, { client, kill }: Running, guards: Guards): Promise<void> {
   const { period } = await client.refresh();
   await client.flush();
   await kill();
   const next = await place.start();
-  assert.ok((await periodHeld(next.client)) >= period, "the list wasn't stored");
-  assertSameGuards(guards, await guardsNow(next.client));
+  const held = await guardsHeld(next.client);
+  assert.ok((held.period ?? 0) >= period, "the list wasn't stored");
+  assertSameGuards(guards, held);
   await next.kill();
 }
 
@@ -48,7 +29,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     const place = await newPlace();
     const running = await place.start();
     await running.client.refresh();
-    return [place, running, await guardsNow(running.client)];
+    return [place, running, await guardsHeld(running.client)];
   }
 
   it("keeps the guards that it has given, whichever write a kill follows", async () => {
@@ -61,7 +42,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       await running.kill();
       const next = await place.start();
       await next.client.refresh();
-      assertSameGuards(guards, await guardsNow(next.client));
+      assertSameGuards(guards, await guardsHeld(next.client));
       await next.kill();
       if (outcome) return assert.ok(write > 1, "nothing was killed");
     }
@@ -70,7 +51,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
   it("draws one set of guards for clients that start together", async () => {
     const place = await newPlace();
     const [one, other] = await Promise.all([place.start(), place.start()]);
-    const draw = ({ client }: Running) => client.refresh().then(() => guardsNow(client));
+    const draw = ({ client }: Running) => client.refresh().then(() => guardsHeld(client));
     const guards = await Promise.all([draw(one), draw(other)]);
     assertSameGuards(...guards);
     await other.kill();
@@ -101,7 +82,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       await setFaults(fault);
       await nextList(client);
       await client.refresh();
-      assertSameGuards(guards, await guardsNow(client));
+      assertSameGuards(guards, await guardsHeld(client));
       assert.ok((await client.status()).unsaved);
       await assert.rejects(client.flush(), { kind: "storage" });
       await setFaults();
@@ -118,11 +99,12 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       const { client, setFaults } = running;
       await setFaults(fault);
       await client.refresh();
-      await assert.rejects(client.path({ port: 443 }), { kind: "storage" });
+      const calls = [client.path({ port: 443 }), client.guards()];
+      await Promise.all(calls.map((it) => assert.rejects(it, { kind: "storage" })));
       await setFaults();
       await client.flush();
       await client.refresh();
-      await assertStored(place, running, await guardsNow(client));
+      await assertStored(place, running, await guardsHeld(client));
     });
   }
 
@@ -135,7 +117,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     async function draw({ client }: Running): Promise<Guards> {
       await client.flush();
       await client.refresh();
-      return guardsNow(client);
+      return guardsHeld(client);
     }
     assertSameGuards(await draw(both[0]), await draw(both[1]));
     for (const { kill } of both) await kill();

@@ -10,6 +10,7 @@ import * as fs from "node:fs";
 import { basename, dirname } from "node:path";
 import { promisify } from "node:util";
 import { type MessagePort, parentPort, workerData } from "node:worker_threads";
+import { create, makePrivate } from "./privacy.js";
 
 /** One end of the line between this thread and the worker. */
 export interface DiskLine {
@@ -91,9 +92,12 @@ function unwritten(path: string): Uint8Array | undefined {
 }
 
 const calls = {
-  read: (path: string): Uint8Array => unwritten(path) ?? fs.readFileSync(present(path)),
+  read(path: string): Uint8Array {
+    makePrivate(path);
+    return unwritten(path) ?? fs.readFileSync(present(path));
+  },
   create(path: string, isNew: boolean): number {
-    const file = fs.openSync(path, isNew ? "wx" : "w");
+    const file = create(path, isNew ? "wx" : "w");
     if (isNew) ownDrafts.add(path);
     contents.set(file, { path, chunks: [] });
     return file;

@@ -7,7 +7,8 @@
 
 import { once } from "node:events";
 import { MessageChannel, type MessagePort } from "node:worker_threads";
-import { adopt } from "./sockets.js";
+import { withProgramsAgent } from "./older-agent.js";
+import { adopt, onBehalfOf } from "./sockets.js";
 
 export interface Errand {
   url: string;
@@ -66,8 +67,9 @@ export async function runErrand({ url, options, port, seen }: Errand): Promise<v
   }
   let release: (() => void) | undefined;
   try {
-    release = adopt(new URL(url));
-    const reply = await fetch(url, { ...options, signal: hangUp.signal });
+    const [target, start] = [new URL(url), () => fetch(url, { ...options, signal: hangUp.signal })];
+    release = adopt(target);
+    const reply = await onBehalfOf.run(target, () => withProgramsAgent(start));
     await give({ value: { status: reply.status, headers: [...reply.headers] } });
     // A view would take its whole buffer along.
     for await (const bytes of reply.body ?? []) await give({ value: new Uint8Array(bytes) });

@@ -1,5 +1,6 @@
 /** What the client needs of its connections, though the program's agent makes them and `fetch` has no option for it. */
 
+import { AsyncLocalStorage } from "node:async_hooks";
 import { subscribe } from "node:diagnostics_channel";
 import { syncBuiltinESMExports } from "node:module";
 import type { Socket } from "node:net";
@@ -11,10 +12,19 @@ const underWay = new Set<URL>();
 const mirrors = new Set<unknown>();
 const unreferenced = new WeakSet<Socket>();
 let isSubscribed = false;
+/** The client's request from which the running code comes. The program may want a tunnel to the same server. */
+export const onBehalfOf = new AsyncLocalStorage<URL>();
+/** The requests for tunnels that those have caused. No abort reaches one, and a silent proxy holds it for minutes. */
+const tunnels = new WeakSet<Request>();
+
+type Request = { method: string; origin: string; path: string };
 
 /** Takes the connection for this request as a client's, until the function that it returns is called. */
 export function adopt(url: URL): () => void {
-  if (!isSubscribed) subscribe("undici:client:sendHeaders", letTheProgramEnd);
+  if (!isSubscribed) {
+    subscribe("undici:request:create", noteTunnel);
+    subscribe("undici:client:sendHeaders", letTheProgramEnd);
+  }
   isSubscribed = true;
   if (url.protocol === "https:") {
     if (mirrors.size === 0) resumeNoSessionWithMirrors();
@@ -36,13 +46,22 @@ function resumeNoSessionWithMirrors(): void {
   syncBuiltinESMExports();
 }
 
+function noteTunnel(message: unknown): void {
+  const [{ request }, url] = [message as { request: Request }, onBehalfOf.getStore()];
+  if (request.method === "CONNECT" && url && underWay.has(url) && request.path.startsWith(url.host))
+    tunnels.add(request);
+}
+
 /** Only a call keeps the program alive. The agent may use the same connection for the program's own request next. */
 function letTheProgramEnd(message: unknown): void {
-  const { request, socket } = message as { request: { origin: string; path: string }; socket: Socket };
+  const { request, socket } = message as { request: Request; socket: Socket };
   // Over HTTP/2 it may do so at the same time.
   if ((socket as tls.TLSSocket).alpnProtocol === "h2") return;
   // A proxy may be given the whole URL as the path.
-  if ([...underWay].some(({ href }) => href === request.path || href === request.origin + request.path))
+  if (
+    tunnels.has(request) ||
+    [...underWay].some(({ href }) => href === request.path || href === request.origin + request.path)
+  )
     unreferenced.add(socket.unref());
   else if (unreferenced.delete(socket)) socket.ref();
 }
