@@ -133,7 +133,7 @@ impl Builder {
         self
     }
 
-    /// Makes this cache the first directory guard, whether or not the list names it.
+    /// Makes this cache the first directory guard, whether or not the list names it. That choice isn't stored.
     pub fn first_choice(mut self, cache: Endpoint) -> Self {
         self.settings.first = Some(cache);
         self
