@@ -891,6 +891,18 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [No poll kept its place in a long line](no-poll-kept-its-place.md).
 - [Node bypassed the program's proxy](node-bypassed-the-programs-proxy.md).
 - [Node resumed TLS sessions](node-resumed-tls-sessions.md).
+- [A kill left part of a list in a mounted file](a-kill-left-part-of-a-mounted-list.md).
+- [Any user of the machine could read the guards](any-user-could-read-the-guards.md).
+- [A first choice stayed after the app had dropped it](a-first-choice-stayed.md).
+- [On Node 26, the client bypassed a proxy that undici 6 had set](node-26-bypassed-undici-6s-proxy.md).
+- [A heavier twin hid a guard from clients of maps](a-heavier-twin-hid-a-guard.md).
+- [The client panicked on a Tokio runtime without timers or I/O](a-runtime-without-timers-panicked.md).
+- [An id passed to another relay at a switch of maps](an-id-passed-to-another-relay.md).
+- [`guards()` gave an empty list during a first stall](guards-gave-none-in-a-first-stall.md).
+- [`follow --map` gave no warning where there is no map](follow-gave-no-warning-of-a-missing-map.md).
+- [A folder's name that isn't UTF-8 was blamed on JSON](a-folders-name-was-blamed-on-json.md).
+- [Ctrl-C didn't reach a Python call under asyncio](ctrl-c-did-not-reach-a-call-under-asyncio.md).
+- [A silent proxy kept a program in Node alive](a-silent-proxy-kept-node-alive.md).
 - [One address held up all calls](one-address-held-up-all-calls.md).
 - [One handler's panic would have ended the listener](one-handlers-panic-ended-the-listener.md).
 - [One liar makes a sound leaver lost](one-liar-makes-a-sound-leaver-lost.md).
