@@ -49,7 +49,7 @@ pub(super) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
         }
     };
     let run = || async { match accept::run(room, || listener.accept(), serve, |_| {}).await {} };
-    super::restart::restarted("the peers' port", run).await;
+    lanternway_server::restarted("the peers' port", run).await;
 }
 
 /// A dialler may finish several handshakes, but names a lane only on the connection that it keeps.

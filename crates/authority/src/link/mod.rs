@@ -18,7 +18,6 @@ mod credential;
 mod dial;
 mod frame;
 mod held;
-pub mod restart;
 mod roster;
 mod shared;
 #[cfg(test)]
@@ -136,7 +135,7 @@ impl Links {
                 let channel = channel.or_insert_with(|| Channel::new(identity, &peer.name, lane));
                 let (channel, shared) = (channel.clone(), self.shared.clone());
                 let addresses = peer.addresses.clone();
-                let work = restart::restarted("a dialler", move || {
+                let work = lanternway_server::restarted("a dialler", move || {
                     dial::maintain(channel.clone(), (Tcp, addresses.clone()), shared.clone())
                 });
                 AbortOnDropHandle::new(self.runtime.spawn(work))

@@ -30,7 +30,22 @@ struct Datagrams<'a> {
     seats: &'a Seats,
 }
 
+/// A datagram that makes its handler panic costs the places in line, and doesn't end the server.
 pub(super) async fn serve(
+    port: &Arc<DatagramPort>,
+    downloads: &Downloads,
+    key: &Arc<SealingKey>,
+) -> Infallible {
+    crate::restarted("the service of datagrams", || {
+        // This panics if the last panic left the scheduler half changed. Nothing could be served
+        // then, so the process must end.
+        downloads.uplink.has_turn();
+        serve_until_a_panic(port, downloads, key)
+    })
+    .await
+}
+
+async fn serve_until_a_panic(
     port: &Arc<DatagramPort>,
     downloads: &Downloads,
     key: &Arc<SealingKey>,

@@ -3,6 +3,7 @@
 //! One thread still reads the port and keeps the line, so the order of turns is the same on any
 //! number of cores. It does a job itself whenever the workers have enough, so no queue forms here.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -74,7 +75,8 @@ impl Workers {
         let unfinished = self.unfinished.clone();
         unfinished.fetch_add(1, Relaxed);
         pool.spawn(move || {
-            job();
+            // Rayon would abort the process. The panic is printed, and ends the job's caller if it waits.
+            let _ = catch_unwind(AssertUnwindSafe(job));
             unfinished.fetch_sub(1, Relaxed);
         });
     }
@@ -137,6 +139,18 @@ mod tests {
             assert_eq!(doer != thread::current().id(), is_shared);
             assert_eq!(workers.pool.get().is_some(), is_shared);
         }
+    }
+
+    #[tokio::test]
+    async fn a_job_that_panics_on_a_worker_ends_only_its_caller_and_keeps_no_place() {
+        let workers = Arc::new(workers(1, true));
+        for _ in 0..=JOBS_PER_WORKER {
+            let workers = workers.clone();
+            let caller = tokio::spawn(async move { workers.run(|| panic!("a job")).await });
+            assert!(caller.await.is_err());
+        }
+        let doer = workers.run(|| thread::current().id()).await;
+        assert_ne!(doer, thread::current().id());
     }
 
     #[test]

@@ -7,9 +7,12 @@ use futures_util::FutureExt as _;
 /// Keeps a task that always panics from filling the log.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Starts a task anew until it ends without a panic.
-pub async fn restarted<F: Future<Output = ()>>(name: &str, mut start: impl FnMut() -> F) {
-    while AssertUnwindSafe(start()).catch_unwind().await.is_err() {
+/// Starts a task anew until it ends without a panic. One in `start` itself, outside its future, is passed on.
+pub async fn restarted<F: Future>(name: &str, mut start: impl FnMut() -> F) -> F::Output {
+    loop {
+        if let Ok(output) = AssertUnwindSafe(start()).catch_unwind().await {
+            return output;
+        }
         tracing::error!("{name} crashed, and starts again");
         tokio::time::sleep(PAUSE).await;
     }
