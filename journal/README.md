@@ -725,6 +725,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [A lightened load, a turned test, and tests that CI left out](a-lightened-load-and-a-turned-test.md).
+- [Eighteen contradictions in the manual](contradictions-in-the-manual.md).
+- [The outside check of the deadlines, traced](the-outside-check-traced.md).
+- [Releases wrapped on overflow, and a datagram's panic ended the server](releases-wrapped-on-overflow.md).
 - [A link that lost packets passed for dead](a-link-that-lost-packets-passed-for-dead.md).
 - [The bound on a healed round](a-healed-rounds-bound.md).
 - [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).

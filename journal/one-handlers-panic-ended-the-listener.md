@@ -16,4 +16,4 @@ That first try catches a panic, as a task does. It costs nothing unless there is
 
 ## What remains
 
-An authority's diallers and admission probes have the opposite fault: if one panics, nothing notices. Releases also still wrap on overflow, where tests panic.
+The same was later done for [an authority's other tasks](tasks-died-unnoticed.md) and [datagrams](releases-wrapped-on-overflow.md).

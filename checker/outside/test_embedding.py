@@ -15,7 +15,8 @@ import pytest
 from .test_operators import configure, flags
 from .testnet import PRODUCT, Testnet, lines, sleep_until, wait_for
 
-LIBRARY = Path(PRODUCT).with_name("liblanternway_ffi.so")
+# Cargo leaves it there in a build of the tests too.
+LIBRARY = Path(PRODUCT).parent / "deps" / "liblanternway_ffi.so"
 ARM64 = os.environ.get("LANTERNWAY_ARM64", "").split()
 
 

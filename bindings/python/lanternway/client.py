@@ -45,7 +45,7 @@ class Client:
 
         state_dir: where the guards and lists are kept. Without it, each start draws new guards.
         proxy: socks5h://USER:PASSWORD@HOST:PORT.
-        only_from: the URLs of servers and mirrors to ask, and no others. If empty, only the app's mirrors.
+        only_from: the URLs of servers and mirrors to ask, and no others but the app's mirrors.
         mirrors, first_choice: the URLs of mirrors, or that of a cache, to ask first.
         tls_roots: the certificates, in PEM, to recognise mirrors by instead of the system's.
         reach_family, reach_ports: see `set_reach`.

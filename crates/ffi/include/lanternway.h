@@ -36,7 +36,7 @@ lanternway_client *lanternway_open(const char *network, const char *state_dir, c
 /* The same. It gives an ANSWER, and stores the client, or NULL. options is JSON, and needs only network:
  *   network, state_dir, proxy  as above
  *   only                       the URL of a server to ask, and no other
- *   only_from                  a list of the URLs of servers and mirrors to ask, and no others, even if it is empty
+ *   only_from                  a list of the URLs of servers and mirrors to ask, and no others but `mirrors`, even if it is empty
  *   mirrors                    a list of the URLs of mirrors to ask first
  *   tls_roots                  the certificates, in PEM, to recognise mirrors by instead of the system's
  *   first_choice               the URL of a cache to ask first

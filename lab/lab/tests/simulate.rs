@@ -502,3 +502,12 @@ fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
     let gave_up = give_up_in_a_lasting_overload(0.1);
     assert!(gave_up < 4_500.0, "too many gave up: {gave_up}");
 }
+
+#[test]
+fn nobody_goes_without_when_a_third_of_the_caches_fail_and_deltas_overfill_the_rest() {
+    let scenario = include_str!("../../../scenarios/herd/third-fails-far-behind.toml");
+    let waits = &report(scenario, &["--shrink", "10"])["periods"][0]["waits"];
+    for class in ["warm", "cold"] {
+        assert_eq!(waits[class]["unfinished"], 0, "{waits}");
+    }
+}
