@@ -4,11 +4,11 @@
 
 With the same seed at cb69a8ab, on eight cores that it often filled, 28 of 204 did. It judged 38,217 receipts and 20,878 fetches, and found no other promise broken.
 
-I read the authorities' logs, or the plan of faults, for each of the 28.
+I read the authorities' logs, or the plan of faults, for the 26 of them that the check printed.
 
 | Lists | One of the last six had | The wait |
 |---|---|---|
-| 23 | Lost its disk | [It needs a sixth peer](../docs/promises.md#a-lost-disk-among-the-last-six) |
+| 21 | Lost its disk | [It needs a sixth peer](../docs/promises.md#a-lost-disk-among-the-last-six) |
 | 4 | Rebooted in the round | [It sits that out](../docs/promises.md#a-reboot-in-the-round) |
 | 1 | Taken a dead leaver's seat | [It needs a sixth peer](../docs/promises.md#a-seat-whose-other-holder-is-dead) |
 
