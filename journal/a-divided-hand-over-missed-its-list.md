@@ -28,6 +28,6 @@ A model tested the fix on real processes, with no liar. It found no second list 
 
 - A leader preferred the inherited document even where a fresh one was allowed. Release 0.5 refuses that, so a mixed committee lost five views.
 - For the same reason a period was lost when the leaver stopped with three down, since the newcomer can't sign an inherited document.
-- With five upgraded members and four of 0.5, partings can cost a period that would have been late. This one is open.
+- With five upgraded members and four of 0.5, partings can cost a period that would have been late. That has [its own fix](partings-ended-a-round-beside-release-0-5.md).
 
-A leader now inherits only where it must. No test here pins that, and a lying leader can still cause the second case.
+A document is now [inherited only where it must be](a-lying-leader-made-a-round-need-the-leaver.md).

@@ -8,4 +8,4 @@ The first load is back as `third-fails-far-behind`. Simulated at a tenth of its 
 **The test.** Commit 9c560309 turned a failing test, that a new client asks a withdrawn member only once, into one that it asks twice. The turn stands. A new client gets the same bytes from a withdrawn member as from a true newcomer, since only a list tells them apart, so the first test could pass only by shutting true newcomers out.
 The new test asserts that the second question tells nothing but that a snapshot is wanted.
 
-**CI** left out seven files of `checker/outside`. It now runs them, each test in a network namespace of its own. One test still needs a build of the command for ARM64, and is skipped.
+**CI** left out seven files of `checker/outside`. It now runs four of them, each test in a network namespace of its own. Those on faults, disks and bad caches take twenty minutes, and CI has no room for that. One test still needs a build of the command for ARM64, and is skipped.

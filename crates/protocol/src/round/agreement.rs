@@ -28,9 +28,7 @@ impl Round {
         // Six authorities prepared this document in an earlier view, so somebody may have decided
         // and signed it. Proposing any other could give the period two documents (promise 1).
         let locked = justification.as_ref().and_then(NewView::locked);
-        // Where a fresh document is allowed it is better: the newcomer can sign it, and release 0.5 takes it.
-        let inherited = self.inherited.documents.get(&cx.identity).copied();
-        let choice = match locked.or(inherited.filter(|_| self.inherited.is_binding)) {
+        let choice = match locked.or(self.inherited.proposed_by(&cx.identity)) {
             Some(digest) => Some((digest, Vec::new())),
             None => self.choose_document(cx, effects),
         };
@@ -147,7 +145,7 @@ impl Round {
         if proposal.votes.is_empty() {
             let is_locked = self.progress.view > View::FIRST
                 && (proposal.justification.as_ref()).is_some_and(|it| it.locked().is_some());
-            if !is_locked && self.inherited.documents.get(&leader) != Some(&digest) {
+            if !is_locked && self.inherited.proposed_by(&leader) != Some(digest) {
                 return;
             }
         } else if self.inherited.is_binding {

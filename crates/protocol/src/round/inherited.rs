@@ -19,6 +19,14 @@ pub(crate) struct Inherited {
     pub is_binding: bool,
 }
 
+impl Inherited {
+    /// What this leader must propose. Where a new document is allowed, nothing else is: the newcomer can sign
+    /// that, so the round doesn't need the leaver.
+    pub(super) fn proposed_by(&self, leader: &PublicKey) -> Option<Digest> {
+        (self.documents.get(leader).copied()).filter(|_| self.is_binding)
+    }
+}
+
 impl Round {
     /// The same period's round in a later committee. It takes over the documents that we prepared.
     pub fn start_again(&mut self, epoch: Epoch) -> Self {

@@ -29,8 +29,16 @@ fn partings(
 
 /// Seats 1 and 2 have released the open round, and all have released the next.
 fn divided() -> (Rig, Handover) {
+    divided_among(1..=8, 1..=8)
+}
+
+/// The same, where only some have voted in the round, and only some run a release that knows partings.
+fn divided_among(voters: RangeInclusive<u8>, upgraded: RangeInclusive<u8>) -> (Rig, Handover) {
     let (mut rig, handover) = pledged(Duration::ZERO);
-    rig.hear_votes(1..=8);
+    for seat in upgraded {
+        rig.hear(seat, Message::Partings(Vec::new())).unwrap();
+    }
+    rig.hear_votes(voters);
     rig.hear_claims(1..=6, PREPARE, digest(1));
     hear_releases(&mut rig, &handover, 1..=8, ROUND + 1);
     hear_releases(&mut rig, &handover, 1..=2, ROUND);
@@ -61,6 +69,20 @@ fn one_that_has_committed_parts_when_another_would_release() {
     assert!(!has_parted(&rig));
     rig.wait(RESEND);
     assert!(has_parted(&rig));
+}
+
+#[test]
+fn it_parts_only_if_six_in_the_round_know_partings() {
+    for (voters, upgraded, parts) in [
+        (1..=8, 1..=4, false),
+        (1..=8, 1..=5, true),
+        (1..=7, 4..=8, false),
+        (3..=8, 1..=5, true),
+    ] {
+        let (mut rig, _) = divided_among(voters.clone(), upgraded.clone());
+        rig.wait(8 * VIEW + SKEW);
+        assert_eq!(has_parted(&rig), parts, "{voters:?}, {upgraded:?}");
+    }
 }
 
 #[test]
@@ -160,5 +182,19 @@ fn it_prepares_a_new_document_only_on_six_releases_even_after_a_restart() {
         let proposal = rig.proposal(0, rig.merge(&votes).digest(), &votes);
         rig.hear_proposal(&proposal).unwrap();
         assert_eq!(rig.said(PREPARE).is_some(), releases == 6);
+    }
+}
+
+/// The newcomer can't sign it, so a lying leader could make the round need the leaver.
+#[test]
+fn it_prepares_no_inherited_document_once_six_have_released() {
+    for releases in [5, 6] {
+        let (mut rig, handover) = divided();
+        let list = partings((&rig, &handover), 3..=6, 0, digest(1));
+        let released = claims(&rig, Release, &handover, 1..=releases, ROUND);
+        start(&mut rig, &handover, list);
+        hear(&mut rig, &handover, vec![], released).unwrap();
+        (rig.hear_proposal(&rig.proposal(0, digest(1), &[]))).unwrap();
+        assert_eq!(rig.said(PREPARE).is_some(), releases == 5);
     }
 }
