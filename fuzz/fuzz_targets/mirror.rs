@@ -3,8 +3,10 @@
 #![no_main]
 
 use futures_util::FutureExt as _;
-use lanternway_codec::mirror::{Base, Folder, Head, Index, Publisher, Update, Want, update};
-use lanternway_format::{Form, Period, binary};
+use lanternway_codec::mirror::{
+    Base, Folder, Head, Index, MAX_REQUESTS, Publisher, Update, Want, update,
+};
+use lanternway_format::{Form, Period, Timestamp, binary};
 use lanternway_fuzz::{DOCUMENTS, OPEN};
 
 /// The replies in order. `None` is a missing file.
@@ -12,6 +14,8 @@ struct Replies {
     coming: std::vec::IntoIter<Option<Vec<u8>>>,
     body: Option<Vec<u8>>,
     requests: usize,
+    time: Option<Timestamp>,
+    is_copy: bool,
 }
 
 impl Folder for Replies {
@@ -23,8 +27,8 @@ impl Folder for Replies {
         let status = if self.body.is_some() { 200 } else { 404 };
         Ok(Head {
             status,
-            time: None,
-            is_copy: false,
+            time: self.time,
+            is_copy: self.is_copy,
             is_page: false,
         })
     }
@@ -35,7 +39,9 @@ impl Folder for Replies {
 }
 
 fn run(input: &[u8]) {
-    let Ok(replies) = binary::decode::<Vec<Option<Vec<u8>>>>(input) else {
+    let Ok((period, is_copy, replies)) =
+        binary::decode::<(Option<u8>, bool, Vec<Option<Vec<u8>>>)>(input)
+    else {
         return;
     };
     for base in [None, Some(&DOCUMENTS[0].lean())] {
@@ -43,6 +49,8 @@ fn run(input: &[u8]) {
             coming: replies.clone().into_iter(),
             body: None,
             requests: 0,
+            time: period.map(|it| OPEN.network.schedule().valid_after(Period(it.into()))),
+            is_copy,
         };
         let want = Want {
             trust: &OPEN.trust(),
@@ -59,8 +67,7 @@ fn run(input: &[u8]) {
         let result = update(&mut folder, want)
             .now_or_never()
             .expect("nothing waits");
-        // The index, one recipe after a misfit, and five recipes with six tries each for their snapshots.
-        assert!(folder.requests <= 2 + 5 * 7);
+        assert!(folder.requests <= MAX_REQUESTS);
         if let Ok(Update::List { document, .. }) = result
             && document.map().is_none()
         {
@@ -77,8 +84,13 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         periods: vec![Period(3)],
     };
     let (index, snapshot) = (index.to_text().into_bytes(), files[0].bytes.clone());
-    let seed =
-        move |recipe| binary::encode(&vec![None, Some(&index), Some(&recipe), Some(&snapshot)]);
+    let seed = move |recipe| {
+        binary::encode(&(
+            Some(3_u8),
+            false,
+            vec![None, Some(&index), Some(&recipe), Some(&snapshot)],
+        ))
+    };
     files.into_iter().map(move |file| seed(file.bytes))
 }
 

@@ -71,8 +71,8 @@ impl Clock {
     /// Judges the machine's clock by the proven time, and by the `settled` one or else by what most servers say.
     ///
     /// They spoke at some time after they were `asked`, and perhaps long before a paused client heard.
-    /// One server's word counts only if the `newest` list is current by its clock and not by ours, or is
-    /// the next by its clock and over by ours.
+    /// One server's word counts only if the `newest` list is current by its clock and not by ours, is
+    /// the next by its clock and over by ours, or has expired by its clock and not by ours.
     pub fn diagnose(
         &self,
         settled: Option<Timestamp>,
@@ -89,10 +89,12 @@ impl Clock {
             .collect();
         times.sort_unstable();
         let is_current = |time| newest == Some(schedule.period_at(time));
+        let has_expired = |time| newest.is_some_and(|it| time > schedule.usable_until(it));
         let is_over = newest < Some(schedule.period_at(machine));
         let is_borne_out = |time| {
             is_current(time) && !is_current(machine)
                 || is_over && newest == Some(schedule.period_at(time).next())
+                || has_expired(time) && !has_expired(machine)
                 || newest.is_none() && machine < schedule.genesis
         };
         times.retain(|time| said.len() > 1 || is_borne_out(*time));

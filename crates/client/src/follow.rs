@@ -206,12 +206,9 @@ impl Client {
             self.sleep_until(schedule.valid_after(newest)).await;
         }
         self.tidy_or_log().await;
-        self.sleep_until(pace::fetch_ahead_at(
-            schedule,
-            newest.next(),
-            crate::random::random::<f64>() * self.haste(),
-        ))
-        .await;
+        let share = crate::random::random::<f64>() * self.haste();
+        let time = pace::fetch_ahead_at(schedule, newest.next(), share) - self.held().mirrors.lag;
+        self.sleep_until(time).await;
     }
 
     /// The next refresh warns, if the fault lasts.

@@ -281,7 +281,7 @@ impl Client {
                 _ => None,
             });
         let newest_named = named.max().filter(|named| Some(*named) > report.held);
-        let newest = report.held.or(newest_named);
+        let newest = newest_named.or(report.held);
         let settled = settled.map(|time| time + heard.elapsed());
         let clock =
             (settings.clock).diagnose(settled, &report.times, began, self.schedule(), newest);

@@ -2,11 +2,13 @@
 
 mod bucket;
 mod race;
+mod slow_clock;
 mod visit;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use lanternway_format::{DocumentId, FieldError, Network, Period};
 use lanternway_net::{Endpoint, EndpointError};
@@ -49,6 +51,8 @@ pub(crate) struct Mirrors {
     first_list: Option<DocumentId>,
     /// The last list that each has given from a snapshot.
     given: BTreeMap<Mirror, Period>,
+    /// How far a [slow clock](slow_clock) is still behind their `Date`. The next list is fetched so much sooner.
+    pub lag: Duration,
 }
 
 impl Mirrors {

@@ -14,7 +14,6 @@ use lanternway_net::time::{Instant, sleep_until};
 
 use super::distinct;
 use crate::annex::{SILENT_PATIENCES, next_to_end};
-use crate::clock::{DATE_TOLERANCE, brought_forward};
 use crate::refresh::joined;
 use crate::{Client, Mirror, Via};
 
@@ -34,10 +33,6 @@ impl Lease {
     }
 }
 
-/// No mirror's word sets the time, but signed lists prove it. So a client whose clock seems slow goes on to ask for
-/// the list in use, and for the next, which proves that one's period to have begun.
-const MAX_FURTHER_LISTS: usize = 2;
-
 #[derive(Clone, PartialEq)]
 enum Party {
     Named(Mirror),
@@ -50,7 +45,8 @@ enum Party {
 /// What one party, or all of them, brought.
 #[derive(Default)]
 pub(super) struct Haul {
-    pub is_from_mirror: bool,
+    /// The mirror of each visit that has ended.
+    pub visited: Vec<Mirror>,
     pub via: Via,
     pub report: Report,
     /// Lists that must wait until the others have had their turn.
@@ -60,78 +56,41 @@ pub(super) struct Haul {
 }
 
 impl Client {
-    pub(crate) async fn download_from_any(
+    /// Asks no mirror that is `spent`.
+    pub(super) async fn download_once(
         &self,
         attempt: Try,
         watches: Option<&Watches>,
-    ) -> (Via, Report) {
-        let (mut via, mut report, mut named) = self.download_once(attempt, watches).await;
-        let mut wanted = attempt.wanted;
-        for _ in 0..MAX_FURTHER_LISTS {
-            let newest = self.held().lists.newest_period();
-            let Some(newest) = newest.filter(|it| *it >= wanted && named > Some(*it)) else {
-                break;
-            };
-            wanted = newest.next();
-            let further = Try {
-                wanted,
-                time_to_top: None,
-                ..attempt
-            };
-            let (later_via, mut later, later_named) = self.download_once(further, None).await;
-            if later_via == Via::Unchanged {
-                break;
-            }
-            // The list that was asked for is held, whatever came of this one.
-            later.outcome = Outcome::Current;
-            (via, report, named) = (via.max(later_via), joined(report, later), later_named);
-        }
-        (via, report)
-    }
-
-    /// Also returns the latest period that mirrors speak of, if by their word this machine's clock is slow.
-    async fn download_once(
-        &self,
-        attempt: Try,
-        watches: Option<&Watches>,
-    ) -> (Via, Report, Option<Period>) {
+        spent: &[Mirror],
+    ) -> Haul {
         let (had_base, began) = (self.held().base().is_some(), Instant::now());
-        let Haul {
-            via,
-            mut report,
-            premature,
-            is_from_mirror,
-            newest_named,
-        } = self.race(attempt, watches).await;
-        if !is_from_mirror {
-            return (via, report, None);
+        let mut haul = self.race(attempt, watches, spent).await;
+        if haul.visited.is_empty() {
+            return haul;
         }
+        let (premature, report) = (std::mem::take(&mut haul.premature), &mut haul.report);
         (report.held, report.outcome) = (self.period_reached(), Outcome::Exhausted);
         if report.held >= Some(attempt.wanted) {
             report.outcome = Outcome::Current;
         }
         // A mirror that could move a base by a stale list would see which of its deltas the client had needed.
-        report.corroborated |= !had_base && self.is_agreed(&report);
+        report.corroborated |= !had_base && self.is_agreed(report);
         let settled = self
-            .settle_premature(premature, attempt.wanted, &mut report)
+            .settle_premature(premature, attempt.wanted, report)
             .await;
-        let via = settled.unwrap_or(via);
-        report.source.take_if(|_| via == Via::Unchanged);
+        haul.via = settled.unwrap_or(haul.via);
+        report.source.take_if(|_| haul.via == Via::Unchanged);
         let is_overtaken = |held| self.is_overtaken(held, attempt.wanted, began.elapsed());
         if report.corroborated && !report.held.is_some_and(is_overtaken) {
             self.held().name_newest();
         }
-        let own_time = self.0.settings.clock.machine_time();
-        let said = report.times.iter().map(brought_forward).max();
-        let said = said.filter(|it| *it > own_time + DATE_TOLERANCE);
-        let own = self.schedule().period_at(own_time);
-        let theirs = said.map(|it| self.schedule().period_at(it));
-        let is_slow = theirs > Some(own) || newest_named > Some(own.next());
-        (via, report, theirs.max(newest_named).filter(|_| is_slow))
+        haul
     }
 
-    async fn race(&self, attempt: Try, watches: Option<&Watches>) -> Haul {
+    async fn race(&self, attempt: Try, watches: Option<&Watches>, spent: &[Mirror]) -> Haul {
         let (mut waiting, mut haul) = (self.parties(), Haul::default());
+        waiting
+            .retain(|it| !matches!(it, Party::Named(it) | Party::Spare(it) if spent.contains(it)));
         let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
         let mut has_news = false;
         loop {
@@ -310,7 +269,7 @@ impl Haul {
             .take_if(|_| earlier.source.is_some() && later.report.source.is_none());
         self.report = joined(earlier, later.report);
         self.newest_named = self.newest_named.max(later.newest_named);
-        self.is_from_mirror |= later.is_from_mirror;
+        self.visited.append(&mut later.visited);
         self.premature.append(&mut later.premature);
         if later.via != Via::Unchanged {
             self.via = later.via;

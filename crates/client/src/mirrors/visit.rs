@@ -35,7 +35,7 @@ impl Client {
         let mut report = reader.visit.report;
         report.source = (via != Via::Unchanged || !premature.is_empty()).then(|| mirror.into());
         Haul {
-            is_from_mirror: true,
+            visited: vec![mirror.clone()],
             via,
             report,
             premature,

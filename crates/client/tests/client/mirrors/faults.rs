@@ -148,3 +148,19 @@ async fn another_networks_mirror_is_named_as_such() {
         .unwrap_err();
     assert!(error.to_string().contains("belongs to network"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_worst_mirror_draws_just_the_stated_number_of_requests() {
+    let scene = Scene::new(&[]);
+    (97..=106).for_each(|period| scene.net.a.publish(&[scene.list(period)], period, period));
+    // Only the last that is tried has deltas, and they don't fit.
+    scene.publish(106);
+    (scene.net.a.state().files).retain(|path, _| !path.starts_with("v1/base"));
+    scene.net.a.state().headers = Some(Box::new(|_| "age: 1\r\n".into()));
+    let client = scene.from(&[A]).holding(scene.world.document(96));
+    client.build().unwrap().refresh().await.unwrap_err();
+    assert_eq!(
+        scene.net.a.take_paths().len(),
+        lanternway_codec::mirror::MAX_REQUESTS
+    );
+}

@@ -1,5 +1,6 @@
 //! A client behind a censor, in virtual time.
 
+mod clock_table;
 mod clocks;
 mod faults;
 mod hosts;

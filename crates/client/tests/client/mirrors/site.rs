@@ -70,10 +70,26 @@ impl Site {
 
     pub fn tell_time(&self, clock: impl Fn() -> Timestamp + Send + 'static, age_s: u64) {
         self.state().headers = Some(Box::new(move |url| {
-            let now = std::time::UNIX_EPOCH + Duration::from_secs(clock().as_secs());
             let age_s = if url.contains('?') { 0 } else { age_s };
-            format!("date: {}\r\nage: {age_s}\r\n", httpdate::fmt_http_date(now))
+            time_headers(clock(), age_s)
         }));
+    }
+
+    /// As a proxy does that has kept each reply for so long, unless its URL has a query.
+    pub fn tell_time_of_copy(&self, clock: impl Fn() -> Timestamp + Send + 'static, age: Duration) {
+        self.state().headers = Some(Box::new(move |url| {
+            let age = age * u32::from(!url.contains('?'));
+            time_headers(clock() - age, age.as_secs())
+        }));
+    }
+
+    /// Replaces the index of the network that `list` is of.
+    pub fn name_only(&self, list: &Document, periods: &[u64]) {
+        let index = Index {
+            network: list.body().network,
+            periods: periods.iter().copied().map(Period).collect(),
+        };
+        (self.state().files).insert(INDEX_PATH.into(), index.to_text().into());
     }
 
     /// The paths asked for since the last call.
@@ -99,6 +115,14 @@ impl Site {
             }
         }
     }
+}
+
+fn time_headers(date: Timestamp, age_s: u64) -> String {
+    let date = std::time::UNIX_EPOCH + Duration::from_secs(date.as_secs());
+    format!(
+        "date: {}\r\nage: {age_s}\r\n",
+        httpdate::fmt_http_date(date)
+    )
 }
 
 impl State {
