@@ -917,6 +917,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One reply of votes exhausted memory](one-reply-of-votes-exhausted-memory.md).
 - [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
+- [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).
 - [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
 - [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
 - [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
