@@ -21,6 +21,7 @@ use serde::Serialize;
 
 /// What no client needs. All of it is public, so it does no harm to serve it.
 const OWN_FOLDER: &str = ".lanternway";
+const LOCK_FILE: &str = "lock";
 /// The next list, the one in use, and those that may still be used.
 const KEPT_LISTS: usize = 2 + STALE_PERIODS as usize;
 
@@ -28,7 +29,7 @@ pub struct Folder {
     root: PathBuf,
     network: Network,
     publisher: Publisher,
-    _lock: File,
+    lock: File,
 }
 
 #[derive(Serialize)]
@@ -42,34 +43,13 @@ pub struct Published {
 
 impl Folder {
     pub fn open(root: &Path, network: &Network) -> anyhow::Result<Self> {
-        let index = read_index(root);
-        anyhow::ensure!(
-            index.is_none_or(|it| it.network == network.id()),
-            "{} is another network's mirror; give each network its own folder",
-            root.display()
-        );
-        let own = root.join(OWN_FOLDER);
-        let lock = create_folder(&own).and_then(|()| File::create(own.join("lock")));
-        give_to_parents_owner(&own.join("lock"));
-        let lock =
-            lock.with_context(|| format!("{} can't be used as a mirror's folder", root.display()))?;
-        take_over(
-            || lock.try_lock(),
-            |error| matches!(error, TryLockError::WouldBlock),
-        )
-        .with_context(|| {
-            format!(
-                "another `lanternway mirror` may be keeping {}",
-                root.display()
-            )
-        })?;
         let folder = Self {
             root: root.into(),
             network: network.clone(),
             publisher: Publisher::default(),
-            _lock: lock,
+            lock: claim(root, network)?,
         };
-        create_folder(&folder.history()).with_context(|| folder.history().display().to_string())?;
+        folder.create_history()?;
         folder.withdraw_void()?;
         Ok(folder)
     }
@@ -90,8 +70,29 @@ impl Folder {
         self.root.join(OWN_FOLDER).join("history")
     }
 
+    fn create_history(&self) -> anyhow::Result<()> {
+        create_folder(&self.history()).with_context(|| self.history().display().to_string())
+    }
+
+    /// Whether the folder, or one of its two parts, was deleted since it was published.
+    pub fn was_deleted(&self) -> bool {
+        !(self.is_locked() && self.root.join(INDEX_PATH).exists())
+    }
+
+    /// The lock of a deleted file keeps nobody out.
+    fn is_locked(&self) -> bool {
+        let named = fs::metadata(self.root.join(OWN_FOLDER).join(LOCK_FILE));
+        let [named, held] =
+            [named, self.lock.metadata()].map(|it| it.ok().map(|it| (it.dev(), it.ino())));
+        named.is_some() && named == held
+    }
+
     /// Writes the files of the list in use and the next. `None` if there is no list.
     pub fn publish(&mut self, archive: &Archive) -> anyhow::Result<Option<Published>> {
+        if !self.is_locked() {
+            self.lock = claim(&self.root, &self.network)?;
+        }
+        self.create_history()?;
         let (held, present) = (
             archive.periods(),
             archive.schedule().period_at(archive.now()),
@@ -189,6 +190,32 @@ impl Folder {
         entries
             .filter_map(move |entry| Some((period_of(entry.file_name().to_str()?)?, entry.path())))
     }
+}
+
+/// Takes the lock of the folder, which is made if it is missing.
+fn claim(root: &Path, network: &Network) -> anyhow::Result<File> {
+    let index = read_index(root);
+    anyhow::ensure!(
+        index.is_none_or(|it| it.network == network.id()),
+        "{} is another network's mirror; give each network its own folder",
+        root.display()
+    );
+    let own = root.join(OWN_FOLDER);
+    let lock = create_folder(&own).and_then(|()| File::create(own.join(LOCK_FILE)));
+    give_to_parents_owner(&own.join(LOCK_FILE));
+    let lock =
+        lock.with_context(|| format!("{} can't be used as a mirror's folder", root.display()))?;
+    take_over(
+        || lock.try_lock(),
+        |error| matches!(error, TryLockError::WouldBlock),
+    )
+    .with_context(|| {
+        format!(
+            "another `lanternway mirror` may be keeping {}",
+            root.display()
+        )
+    })?;
+    Ok(lock)
 }
 
 fn list_period(name: &str) -> Option<Period> {

@@ -22,6 +22,8 @@ pub const EXAMPLE: &str =
 /// `--once` gives up when no document has come for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 const GATE_POLL: Duration = Duration::from_millis(10);
+/// How soon a folder that was deleted is made anew.
+const FOLDER_POLL: Duration = Duration::from_secs(2);
 /// The pauses after the folder couldn't be written.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(60);
@@ -110,7 +112,9 @@ async fn keep(mut folder: Folder, archive: &Archive, output: &Output) -> anyhow:
                 published.iter().try_for_each(|it| output.report(it, it))?;
                 retry.reset();
                 if !archive.lacks_document_in_use() {
-                    newest.changed().await?;
+                    while timeout(FOLDER_POLL, newest.changed()).await.is_err()
+                        && !(published.is_some() && folder.was_deleted())
+                    {}
                     continue;
                 }
             }

@@ -105,6 +105,34 @@ fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
 }
 
 #[test]
+fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
+    for deleted in ["", ".lanternway", "v1"] {
+        let site = Site::new(HOUR);
+        let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists"));
+        publish(&site, 5..=8);
+        let mut mirror = command(folder, &format!("{MIRROR} --log-level error"));
+        mirror.stdout(Stdio::null());
+        let _mirror = Process::spawn(mirror).unwrap();
+        let has = |path: &str| root.join(path).exists();
+        let has_history =
+            |last| (5..=last).all(|it| has(&format!(".lanternway/history/{it}.snapshot")));
+        eventually("the files", || has("v1/newest.txt") && has_history(8));
+        fs::rename(root.join(deleted), folder.join("gone")).unwrap();
+        eventually("the repair", || {
+            has("v1/list/8/list-new.bin") && has(".lanternway/history")
+        });
+        fail(
+            folder,
+            &format!("{MIRROR} --once"),
+            1,
+            "another `lanternway mirror`",
+        );
+        publish(&site, 9..=10);
+        eventually("the history", || has_history(10));
+    }
+}
+
+#[test]
 fn the_files_of_a_void_list_go_as_the_mirror_starts() {
     let site = Site::new(HOUR);
     let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists/v1"));

@@ -5,8 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::{BoxFuture, Either, Ready, ok};
 
 use super::{Padded, Text};
+
+/// Bytes that may have to come from the disk.
+pub(crate) type Taking = Either<Ready<io::Result<Bytes>>, BoxFuture<'static, io::Result<Bytes>>>;
 
 /// A body, or what is left of one. Cloning is cheap.
 #[derive(Clone)]
@@ -33,17 +37,17 @@ impl Content {
     }
 
     /// Removes the first `length` bytes, and gives them.
-    pub(crate) fn take(&mut self, length: usize) -> io::Result<Bytes> {
+    pub(crate) fn take(&mut self, length: usize) -> Taking {
         match self {
             Self::Memory(bytes) => {
                 let first = bytes.read(0..length);
                 *bytes = bytes.slice(length..bytes.len());
-                Ok(first)
+                Either::Left(ok(first))
             }
             Self::Text(text, range) => {
-                let bytes = text.read(range.start..range.start + length)?;
+                let bytes = text.clone().read(range.start..range.start + length);
                 range.start += length;
-                Ok(bytes)
+                Either::Right(Box::pin(bytes))
             }
         }
     }

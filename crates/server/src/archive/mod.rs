@@ -30,7 +30,7 @@ use lanternway_format::{AnyDocument, Document, Network, Period, Schedule, Timest
 use lanternway_net::Clock;
 use tokio::sync::{oneshot, watch};
 
-pub(crate) use content::Content;
+pub(crate) use content::{Content, Taking};
 use disk::Disk;
 pub(crate) use hints::Hints;
 pub(crate) use padded::Padded;
@@ -72,7 +72,11 @@ impl Archive {
     /// Opens or creates the archive in `folder`. A damaged or unreadable document is logged and left out.
     pub fn open(folder: &Path, network: &Network, clock: Clock) -> Result<Self, ArchiveError> {
         let spawn = |name| Waiter::spawn(name).map_err(|error| FileError::new(folder, error));
-        let waiters = [spawn("archive-reader")?, spawn("archive-writer")?];
+        let waiters = [
+            spawn("archive-reader")?,
+            spawn("archive-writer")?,
+            spawn("archive-texts")?,
+        ];
         let (archive, worker) = Self::open_with(folder, network, clock, waiters)?;
         std::thread::Builder::new()
             .name("archive".into())
@@ -94,14 +98,14 @@ impl Archive {
         folder: &Path,
         network: &Network,
         clock: Clock,
-        [reader, writer]: [Waiter; 2],
+        [reader, writer, of_texts]: [Waiter; 3],
     ) -> Result<(Self, Worker), ArchiveError> {
         let (disk, index) = Disk::open(folder, network)?;
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             reader,
             writer,
-            spent_files: Arc::default(),
+            texts: text::TextFiles::new(of_texts).into(),
             clock,
             trust: Trust::new(network.clone()),
             index: Mutex::new(index),

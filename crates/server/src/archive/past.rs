@@ -18,6 +18,8 @@ pub(super) struct Past {
     steps: BTreeMap<Period, Step>,
     /// The old body that was last added or made. Both mostly go latest first, so the next is one step from it.
     at_hand: Option<Arc<LeanBody>>,
+    /// The period whose file is being read, unless it was forgotten meanwhile.
+    reading: Option<Period>,
 }
 
 /// How to make a body from that of a later period.
@@ -71,6 +73,17 @@ impl Past {
         Some((body, last.digest))
     }
 
+    pub(super) fn begin_read(&mut self, period: Period) {
+        self.reading = Some(period);
+    }
+
+    /// Adds what was read, unless its period may have another document by now.
+    pub(super) fn end_read(&mut self, body: Arc<LeanBody>, digest: Digest) {
+        if self.reading.take().is_some() {
+            self.add(body, digest);
+        }
+    }
+
     pub(super) fn add(&mut self, body: Arc<LeanBody>, digest: Digest) {
         let Some((newest, _)) = self.newest.clone() else {
             self.newest = Some((body, digest));
@@ -99,6 +112,7 @@ impl Past {
 
     /// Forgets this period, if it is known, and with it the earlier ones, which may be made from it.
     pub(super) fn forget(&mut self, period: Period) {
+        self.reading.take_if(|it| *it == period);
         if (self.newest.as_ref()).is_some_and(|(newest, _)| newest.period == period) {
             *self = Self::default();
         } else if self.steps.contains_key(&period) {
@@ -171,5 +185,19 @@ impl Step {
             let entry = &mut to[tweak.index as usize];
             (entry.flags, entry.weight) = (tweak.flags, tweak.weight);
         }
+    }
+}
+
+#[test]
+fn a_list_that_was_replaced_while_it_was_read_is_not_kept() {
+    use lanternway_format::{Timestamp, testing::TestNetwork};
+    let test = TestNetwork::new(Timestamp::from_secs(60), std::time::Duration::from_secs(60));
+    let list = test.sign(test.body(Period(1), None, Vec::new()));
+    for (forgotten, is_kept) in [(1, false), (2, true)] {
+        let mut past = Past::default();
+        past.begin_read(Period(1));
+        past.forget(Period(forgotten));
+        past.end_read(list.lean_body(), list.digest());
+        assert_eq!(past.get(Period(1)).is_some(), is_kept);
     }
 }

@@ -17,16 +17,18 @@ impl Shared {
             return Some(known);
         }
         let in_memory = self.index().in_memory(period);
-        let (body, digest) = match in_memory {
-            Some(whole) => (whole.lean_body(), whole.digest()),
-            None => {
-                let lean =
-                    self.unless_stalled(period, move |it| it.read_stored(period, Disk::read_lean))?;
-                (lean.unverified_body().clone(), lean.digest())
-            }
-        };
-        self.past().add(body.clone(), digest);
-        Some((body, digest))
+        if let Some(whole) = in_memory {
+            let (body, digest) = (whole.lean_body(), whole.digest());
+            self.past().add(body.clone(), digest);
+            return Some((body, digest));
+        }
+        // The reader keeps it, since the caller may have given up by then.
+        self.unless_stalled(period, move |shared| {
+            shared.past().begin_read(period);
+            let lean = shared.read_stored(period, Disk::read_lean)?;
+            let lean = lean.map(|it| (it.unverified_body().clone(), it.digest()));
+            Ok(lean.inspect(|(body, digest)| shared.past().end_read(body.clone(), *digest)))
+        })
     }
 
     pub(super) fn read(self: &Arc<Self>, period: Period) -> Option<UnverifiedDocument> {

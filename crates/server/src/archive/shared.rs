@@ -15,7 +15,7 @@ use super::disk::Disk;
 use super::maps::Maps;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
-use super::text::SpentFiles;
+use super::text::TextFiles;
 use super::waiter::{STALL, Waiter};
 use super::{Hints, Text};
 
@@ -29,7 +29,7 @@ pub(super) struct Shared {
     /// Apart from the writer, since a disk whose writes hang mostly still reads.
     pub(super) reader: Waiter,
     pub(super) writer: Waiter,
-    pub(super) spent_files: Arc<SpentFiles>,
+    pub(super) texts: Arc<TextFiles>,
     pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
@@ -96,9 +96,9 @@ impl Shared {
         let mut jobs = Vec::from_iter(first);
         loop {
             jobs.into_iter().for_each(|job| job());
-            if !self.spent_files.is_empty() && self.writer.behind().is_none() {
-                let files = self.spent_files.clone();
-                self.writer.run(STALL, move || files.close());
+            if self.texts.has_spent() && self.writer.behind().is_none() {
+                let files = self.texts.clone();
+                self.writer.run(STALL, move || files.close_spent());
             }
             let item = self.index().replies.next_to_build();
             if let Some(item) = item {
@@ -184,11 +184,11 @@ impl Shared {
         };
         let bytes = Bytes::from(text);
         let (disk, text) = (self.disk.clone(), bytes.clone());
-        let copy = match self.writer.behind() {
-            None => (self.writer.run(STALL, move || disk.unnamed_copy(&text))).flatten(),
-            Some(_) => None,
+        let copy = match self.writer.behind().is_none() && !self.texts.reader.has_stalled() {
+            true => (self.writer.run(STALL, move || disk.unnamed_copy(&text))).flatten(),
+            false => None,
         };
-        let text = Text::new(bytes.clone(), copy, self.spent_files.clone());
+        let text = Text::new(bytes.clone(), copy, self.texts.clone());
         Finished::text(item.target, bytes, text)
     }
 

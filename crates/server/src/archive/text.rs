@@ -10,60 +10,76 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use lanternway_format::Digest;
 
+use super::waiter::Waiter;
+
 /// Each block has a digest in memory, since a disk may give back other bytes than it was given.
 const BLOCK_BYTES: usize = 4096;
 
 /// A text that gives its true bytes, or none.
 pub(crate) struct Text {
-    length: usize,
     /// `None` once it is discarded.
     store: Mutex<Option<Store>>,
-    spent: Arc<SpentFiles>,
+    files: Arc<TextFiles>,
 }
 
 enum Store {
-    File(File, Vec<Digest>),
+    File(Arc<CheckedFile>),
     /// The disk wouldn't take it.
     Memory(Bytes),
 }
 
-/// Closing a file with no name may wait for the disk, so only the archive's writer does it.
+struct CheckedFile {
+    file: File,
+    length: usize,
+    digests: Vec<Digest>,
+}
+
+/// What the files of an archive's texts share.
 #[derive(Default)]
-pub(crate) struct SpentFiles(Mutex<Vec<File>>);
+pub(crate) struct TextFiles {
+    /// The kernel may have to fetch any block from the disk, so no thread that serves reads one.
+    pub(super) reader: Waiter,
+    /// Closing a file with no name may wait for the disk, so only the archive's writer does it.
+    spent: Mutex<Vec<Arc<CheckedFile>>>,
+}
 
 impl Text {
     /// With a `copy`, it is read from that and takes next to no memory.
-    pub(crate) fn new(bytes: Bytes, copy: Option<File>, spent: Arc<SpentFiles>) -> Self {
-        let length = bytes.len();
+    pub(crate) fn new(bytes: Bytes, copy: Option<File>, files: Arc<TextFiles>) -> Self {
         let store = match copy {
-            Some(file) => Store::File(file, bytes.chunks(BLOCK_BYTES).map(Digest::of).collect()),
+            Some(file) => Store::File(Arc::new(CheckedFile {
+                file,
+                length: bytes.len(),
+                digests: bytes.chunks(BLOCK_BYTES).map(Digest::of).collect(),
+            })),
             None => Store::Memory(bytes),
         };
         Self {
-            length,
             store: Some(store).into(),
-            spent,
+            files,
         }
     }
 
-    /// Damage discards the text, so that it is made again for the next request.
-    pub(super) fn read(&self, part: Range<usize>) -> io::Result<Bytes> {
-        let read = match &*self.store() {
-            Some(Store::File(file, digests)) => self.read_checked(file, digests, part),
+    /// Damage or a stall discards the text, so that it is made again for the next request.
+    pub(super) async fn read(self: Arc<Self>, part: Range<usize>) -> io::Result<Bytes> {
+        let file = match &*self.store() {
+            Some(Store::File(file)) => file.clone(),
             // A slice would keep all of it in memory after it is discarded.
-            Some(Store::Memory(bytes)) => Ok(Bytes::copy_from_slice(&bytes[part])),
+            Some(Store::Memory(bytes)) => return Ok(Bytes::copy_from_slice(&bytes[part])),
             None => return Err(io::Error::other("the text was discarded")),
         };
+        let read = self.files.reader.run_apart(move || file.read(part)).await;
+        let read = read.unwrap_or_else(|| Err(io::Error::other("the disk has stalled")));
         read.inspect_err(|error| {
-            tracing::warn!("a temporary copy of a text in the data folder is damaged: {error}");
+            tracing::warn!("a temporary copy of a text in the data folder can't be read: {error}");
             self.discard();
         })
     }
 
     /// Gives up its room. Each reply that is sent from it fails when it next reads.
     pub(crate) fn discard(&self) {
-        if let Some(Store::File(file, _)) = self.store().take() {
-            self.spent.files().push(file);
+        if let Some(Store::File(file)) = self.store().take() {
+            self.files.spent().push(file);
         }
     }
 
@@ -73,26 +89,9 @@ impl Text {
 
     pub(super) fn memory_bytes(&self) -> usize {
         match *self.store() {
-            Some(Store::Memory(_)) => self.length,
+            Some(Store::Memory(ref bytes)) => bytes.len(),
             _ => 0,
         }
-    }
-
-    fn read_checked(
-        &self,
-        file: &File,
-        digests: &[Digest],
-        part: Range<usize>,
-    ) -> io::Result<Bytes> {
-        let first = part.start / BLOCK_BYTES;
-        let (start, end) = (first * BLOCK_BYTES, part.end.next_multiple_of(BLOCK_BYTES));
-        let mut blocks = vec![0; end.min(self.length) - start];
-        file.read_exact_at(&mut blocks, start as u64)?;
-        let mut pairs = blocks.chunks(BLOCK_BYTES).zip(&digests[first..]);
-        if pairs.any(|(block, digest)| Digest::of(block) != *digest) {
-            return Err(io::Error::other("its checksum is wrong"));
-        }
-        Ok(Bytes::from(blocks).slice(part.start - start..part.end - start))
     }
 
     fn store(&self) -> MutexGuard<'_, Option<Store>> {
@@ -106,18 +105,39 @@ impl Drop for Text {
     }
 }
 
-impl SpentFiles {
-    pub(super) fn is_empty(&self) -> bool {
-        self.files().is_empty()
+impl CheckedFile {
+    fn read(&self, part: Range<usize>) -> io::Result<Bytes> {
+        let first = part.start / BLOCK_BYTES;
+        let (start, end) = (first * BLOCK_BYTES, part.end.next_multiple_of(BLOCK_BYTES));
+        let mut blocks = vec![0; end.min(self.length) - start];
+        self.file.read_exact_at(&mut blocks, start as u64)?;
+        let mut pairs = blocks.chunks(BLOCK_BYTES).zip(&self.digests[first..]);
+        if pairs.any(|(block, digest)| Digest::of(block) != *digest) {
+            return Err(io::Error::other("its checksum is wrong"));
+        }
+        Ok(Bytes::from(blocks).slice(part.start - start..part.end - start))
+    }
+}
+
+impl TextFiles {
+    pub(super) fn new(reader: Waiter) -> Self {
+        Self {
+            reader,
+            spent: Mutex::default(),
+        }
     }
 
-    pub(super) fn close(&self) {
-        let files = std::mem::take(&mut *self.files());
+    pub(super) fn has_spent(&self) -> bool {
+        !self.spent().is_empty()
+    }
+
+    pub(super) fn close_spent(&self) {
+        let files = std::mem::take(&mut *self.spent());
         drop(files);
     }
 
-    fn files(&self) -> MutexGuard<'_, Vec<File>> {
-        self.0.lock().expect("no panic under the lock")
+    fn spent(&self) -> MutexGuard<'_, Vec<Arc<CheckedFile>>> {
+        self.spent.lock().expect("no panic under the lock")
     }
 }
 
@@ -132,7 +152,21 @@ mod tests {
         file.lock().unwrap();
         drop(Text::new(Bytes::new(), Some(file), Arc::clone(&spent)));
         assert!(path.as_file().try_lock().is_err());
-        spent.close();
+        spent.close_spent();
         path.as_file().try_lock().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_text_whose_disk_hangs_blocks_no_thread_and_is_made_again() {
+        let files = Arc::new(TextFiles::new(Waiter::spawn("texts").unwrap()));
+        let (_disk, hang) = std::sync::mpsc::channel::<()>();
+        files
+            .reader
+            .run(std::time::Duration::ZERO, move || hang.recv());
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(b"text", 0).unwrap();
+        let text = Arc::new(Text::new("text".into(), Some(file), files));
+        let error = text.clone().read(0..4).await.unwrap_err();
+        assert!(error.to_string().contains("stalled") && text.is_discarded());
     }
 }

@@ -40,17 +40,8 @@ impl Waiter {
         patience: Duration,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let Some(jobs) = &self.jobs else {
-            return Some(work());
-        };
-        let (unfinished, (sender, result)) = (self.unfinished.clone(), mpsc::channel());
-        unfinished.times().push_back(Instant::now());
-        let job = move || {
-            let outcome = work();
-            unfinished.times().pop_front();
-            let _given_up_meanwhile = sender.send(outcome);
-        };
-        jobs.send(Box::new(job)).expect("its thread doesn't panic");
+        let (sender, result) = mpsc::channel();
+        self.start(work, move |outcome| drop(sender.send(outcome)));
         let left = patience.saturating_sub(self.behind().unwrap_or_default());
         match result.recv_timeout(left) {
             Err(RecvTimeoutError::Disconnected) => {
@@ -58,6 +49,34 @@ impl Waiter {
             }
             outcome => outcome.ok(),
         }
+    }
+
+    /// The same for a thread that must not block. It gives up after a [`STALL`].
+    pub(super) async fn run_apart<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, result) = tokio::sync::oneshot::channel();
+        self.start(work, move |outcome| drop(sender.send(outcome)));
+        tokio::time::timeout(STALL, result).await.ok()?.ok()
+    }
+
+    fn start<T>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+        deliver: impl FnOnce(T) + Send + 'static,
+    ) {
+        let Some(jobs) = &self.jobs else {
+            return deliver(work());
+        };
+        let unfinished = self.unfinished.clone();
+        unfinished.times().push_back(Instant::now());
+        let job = move || {
+            let outcome = work();
+            unfinished.times().pop_front();
+            deliver(outcome);
+        };
+        jobs.send(Box::new(job)).expect("its thread doesn't panic");
     }
 
     pub(super) fn has_stalled(&self) -> bool {

@@ -15,7 +15,7 @@ use tokio::time::{Sleep, sleep};
 use super::old_texts::Slot;
 use super::progress::Progress;
 use super::uplink::Transfer;
-use crate::archive::Content;
+use crate::archive::{Content, Taking};
 
 /// Longer than most round trips.
 const RESET_WAIT: Duration = Duration::from_millis(400);
@@ -25,6 +25,8 @@ pub(super) struct Paced {
     ready: Bytes,
     /// What waits for turns, and is then sealed if there is a `writer`.
     left: Content,
+    /// What has been taken from that, and the most of it that may go at once.
+    taking: Option<(Taking, usize)>,
     writer: Option<ReplyWriter>,
     transfer: Option<Transfer>,
     sent_bytes: Option<IntCounter>,
@@ -40,6 +42,7 @@ impl Paced {
         Self {
             ready: bytes,
             left: Bytes::new().into(),
+            taking: None,
             slot: None,
             writer: None,
             transfer: None,
@@ -78,37 +81,49 @@ impl Paced {
 
     /// A client that finds a shorter queue hangs up, which looks the same as closing one side and
     /// reading on. So the reply leaves the queue, and one byte goes to see if it draws a reset.
-    fn test_for_hang_up(&mut self) -> Option<io::Result<Bytes>> {
-        let has_ended = self.progress.as_ref()?.has_input_ended();
-        if !has_ended || self.reset_wait.is_some() || !self.transfer.as_mut()?.step_aside() {
-            return None;
+    fn test_for_hang_up(&mut self) {
+        if (self.progress.as_ref()).is_some_and(|it| it.has_input_ended())
+            && self.reset_wait.is_none()
+            && self.transfer.as_mut().is_some_and(Transfer::step_aside)
+        {
+            self.reset_wait = Some(Box::pin(sleep(RESET_WAIT)));
+            self.taking = Some((self.take(1), 1));
         }
-        self.reset_wait = Some(Box::pin(sleep(RESET_WAIT)));
-        Some(self.take(1).map(|bytes| {
-            self.ready = bytes;
-            self.ready.split_to(1)
-        }))
     }
 
-    /// The next `length` bytes or, if they are sealed, the whole records that hold them.
-    fn take(&mut self, length: usize) -> io::Result<Bytes> {
+    /// The next `length` bytes or, if they are to be sealed, the whole records that hold them.
+    fn take(&mut self, length: usize) -> Taking {
         let length = match self.writer {
             Some(_) => length.next_multiple_of(lanternway_net::seal::RECORD_BYTES),
             None => length,
         };
-        let bytes = self.left.take(length.min(self.left.len()))?;
+        self.left.take(length.min(self.left.len()))
+    }
+
+    /// Gives what was taken, once that has come.
+    fn poll_taken(&mut self, context: &mut Context<'_>) -> Poll<Option<io::Result<Bytes>>> {
+        let Some((taking, most)) = &mut self.taking else {
+            return Poll::Pending;
+        };
+        let (bytes, most) = (ready!(Pin::new(taking).poll(context)), *most);
+        self.taking = None;
+        let mut bytes = bytes?;
         if let Some(sent_bytes) = &self.sent_bytes {
             sent_bytes.inc_by(bytes.len() as u64);
         }
-        let Some(writer) = &mut self.writer else {
-            return Ok(bytes);
-        };
-        let mut sealed = Vec::new();
-        writer.append(&bytes, &mut sealed);
-        Ok(sealed.into())
+        if let Some(writer) = &mut self.writer {
+            let mut sealed = Vec::new();
+            writer.append(&bytes, &mut sealed);
+            bytes = sealed.into();
+        }
+        self.ready = bytes.split_off(most.min(bytes.len()));
+        Poll::Ready(Some(Ok(bytes)))
     }
 
     fn poll_bytes(&mut self, context: &mut Context<'_>) -> Poll<Option<io::Result<Bytes>>> {
+        if self.taking.is_some() {
+            return self.poll_taken(context);
+        }
         if let Some(reset_wait) = &mut self.reset_wait {
             ready!(reset_wait.as_mut().poll(context));
             // The byte that went may have been the first of a sealed record, whose rest has had no turn.
@@ -127,11 +142,10 @@ impl Paced {
             None => Poll::Ready(self.left.len()),
         };
         match turn {
-            Poll::Ready(length) => Poll::Ready(Some(self.take(length))),
-            Poll::Pending => self
-                .test_for_hang_up()
-                .map_or(Poll::Pending, |byte| Poll::Ready(Some(byte))),
+            Poll::Ready(length) => self.taking = Some((self.take(length), usize::MAX)),
+            Poll::Pending => self.test_for_hang_up(),
         }
+        self.poll_taken(context)
     }
 }
 
@@ -148,7 +162,7 @@ impl Body for Paced {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.ready.is_empty() && self.left.len() == 0
+        self.ready.is_empty() && self.taking.is_none() && self.left.len() == 0
     }
 
     fn size_hint(&self) -> SizeHint {

@@ -72,10 +72,8 @@ impl Bound {
 impl Listener {
     /// Says whose connections wait apart from clients'.
     pub(super) fn reserve_for(&self, servers: &[IpAddr]) {
-        if let Self::Kernel(listener) = self
-            && let Err(error) = super::doors::reserve(&SockRef::from(listener), servers)
-        {
-            tracing::debug!("the kernel won't keep servers' connections apart: {error}");
+        if let Self::Kernel(listener) = self {
+            super::doors::reserve(&SockRef::from(listener), servers);
         }
     }
 

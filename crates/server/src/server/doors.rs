@@ -30,7 +30,7 @@ pub(super) fn pair(first: Socket, address: SocketAddr) -> io::Result<[Socket; 2]
 }
 
 /// Sends connections from these hosts, and no others, to the second socket of the pair.
-pub(super) fn reserve(socket: &Socket, servers: &[IpAddr]) -> io::Result<()> {
+pub(super) fn reserve(socket: &Socket, servers: &[IpAddr]) {
     let mut steps = vec![
         // A is the sender's mark.
         load_from_ip(BPF_B, 0),
@@ -49,7 +49,9 @@ pub(super) fn reserve(socket: &Socket, servers: &[IpAddr]) -> io::Result<()> {
         steps.extend([step(BPF_JMP | BPF_JA, 1), step(BPF_RET, 1)]);
     }
     steps.push(step(BPF_RET, 0));
-    steer(socket, &mut steps)
+    if let Err(error) = steer(socket, &mut steps) {
+        tracing::debug!("the kernel won't keep servers' connections apart: {error}");
+    }
 }
 
 /// A host in 32 bits. One that shares a server's gains only a place in its queue.
@@ -84,7 +86,7 @@ mod tests {
                     (0..2000).map(|it| Ipv4Addr::from_bits(0xf000_0000 + it).into()),
                 );
                 servers.insert(before, host);
-                reserve(&doors[0], &servers).unwrap();
+                reserve(&doors[0], &servers);
                 let _stream = TcpStream::connect(address).unwrap();
                 doors[usize::from(before < MAX_SERVERS)].accept().unwrap();
             }

@@ -34,7 +34,7 @@ use super::{Gate, NO_STORE, PLAIN_TEXT, text_reply};
 use crate::archive::{Finished, Form, Item};
 use crate::{Archive, Metrics};
 
-const LOST: &str = "a stored document was lost; ask again";
+const UNREADABLE: &str = "a stored document can't be read now; ask again";
 const OTHER_TAG: &str = "the entity tag differs";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
 /// Varnish would otherwise go on serving a reply for 10 s after it expires.
@@ -230,7 +230,7 @@ impl Downloads {
             return self.unchanged();
         };
         let Some(snapshot) = self.archive.finished(item).await else {
-            return self.shed(LOST, false);
+            return self.shed(UNREADABLE, false);
         };
         // Its hints are drawn afresh, so it has no tag, and only `*` matches.
         match conditions::select(head, &HeaderValue::from_static("\"\""), 0) {
@@ -300,7 +300,7 @@ impl Downloads {
         };
         let load = move |archive: &Archive| archive.old_text(item);
         let Some(finished) = self.archive.work(load).await else {
-            return self.shed(LOST, false);
+            return self.shed(UNREADABLE, false);
         };
         let mut reply = self.send_finished(item, &finished, lifetime, request).await;
         self.old_texts.begin(&slot, &finished.content);
@@ -311,7 +311,7 @@ impl Downloads {
     async fn send(&self, item: Item, lifetime: Lifetime, request: Asking<'_>) -> Response<Paced> {
         match self.archive.finished(item).await {
             Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
-            None => self.shed(LOST, false),
+            None => self.shed(UNREADABLE, false),
         }
     }
 

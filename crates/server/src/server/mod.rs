@@ -179,6 +179,8 @@ impl Server {
             listener.set_tcp_user_timeout(Some(limits.patience))?;
             listener.listen(BACKLOG)?;
         }
+        // Until then the kernel would give a share of the connections to any program that joined the port.
+        doors::reserve(&listeners[0], &[]);
         Ok(Self {
             address: listeners[0].local_addr()?.as_socket().unwrap_or(address),
             bound: Bound::Kernel(listeners, datagrams),
@@ -275,7 +277,6 @@ impl Server {
             http,
         });
         let (clients, servers, port) = self.bound.start();
-        clients.reserve_for(&[]);
         let Downloads { roll, archive, .. } = &service.downloads;
         let port = Arc::new(port);
         tokio::select! {

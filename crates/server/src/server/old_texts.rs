@@ -109,7 +109,7 @@ mod tests {
             old_texts.begin(&slot, &content);
             readers.push((slot, content));
         }
-        assert!(readers[0].1.take(4).is_err());
-        assert_eq!(readers[1].1.take(4).unwrap(), "text");
+        assert!(readers[0].1.take(4).await.is_err());
+        assert_eq!(readers[1].1.take(4).await.unwrap(), "text");
     }
 }

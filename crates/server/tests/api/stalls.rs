@@ -132,3 +132,22 @@ async fn a_server_ends_when_its_archives_thread_has_panicked() {
     let ended = timeout(PATIENCE, serving).await.expect("nothing noticed");
     assert!(ended.unwrap_err().is_panic());
 }
+
+#[tokio::test]
+async fn a_list_whose_read_took_too_long_is_kept_for_the_next_client() {
+    let test = network_at(5, |_| {});
+    let documents = chain(&test, 1..=5, relays(3));
+    let host = Host::open(&test, &documents, Limits::default());
+    let bytes = fs::read(file_of(&host, 1)).unwrap();
+    fs::remove_file(file_of(&host, 1)).unwrap();
+    let _stall = Stall::at(&host, 1);
+    let refusal = fetch(host.address, "/v1/update/1").await;
+    assert_eq!(refusal.status(), StatusCode::SERVICE_UNAVAILABLE);
+
+    // The read ends, and another would stall again.
+    fs::write(file_of(&host, 1), bytes).unwrap();
+    eventually("the read ends", async || !host.archive.has_stalled()).await;
+    let delta = fetch(host.address, "/v1/update/1").await;
+    assert_rebuilds(&delta, Some(&documents[0]), &documents[4]);
+    assert!(!String::from_utf8_lossy(refusal.body()).contains("lost"));
+}
