@@ -918,6 +918,10 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).
+- [A running mirror didn't recover from a deleted folder](a-mirrors-folder-was-deleted.md).
+- [A slow read was thrown away](a-slow-read-was-thrown-away.md).
+- [A text on a hung disk stopped the server](a-text-hung-the-server.md).
+- [Another program can share a server's port](a-shared-port.md).
 - [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
 - [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
 - [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).

@@ -1,0 +1,14 @@
+# Another program can share a server's port
+
+A tester, a model, suspected it, since [the two queues of connections](servers-waited-to-be-accepted.md) need `SO_REUSEPORT`.
+
+| Who | Result |
+|---|---|
+| A second server, or a server that starts after any other listener | Refused |
+| A later program that doesn't ask to share | Refused |
+| A later program of the same user that asks to share | It binds. At the same address it gets no connection. At a narrower one it would get that address's |
+
+**Fixed.** Such a program did get connections between the server's `listen` and the start of its serving, since the rule that steers them was attached only then. It is now attached at once. `a_later_program_at_its_address_gets_none_of_its_connections` failed in one of two runs before.
+
+**Tried.** On Linux 7.3 I cleared the option on both sockets after `listen`, and also held a third socket on the port with no option set. The later program bound in both trials, at the wildcard address and at a narrower one. Only giving up the second queue would refuse it, and a crowd would then keep caches from an authority again.
+`a_later_program_that_asks_to_share_the_port_is_refused` is expected to fail.
