@@ -24,17 +24,24 @@ pub async fn refetch_damaged(network: Arc<Network>, archive: Archive) {
         return;
     };
     let follower = Follower::new(network, archive, Gate::default(), None);
-    match timeout(PATIENCE, follower.fetch_again(period)).await {
+    match timeout(PATIENCE, follower.fetch_again(period, |_| {})).await {
         Ok(Some(document)) => follower.put_back(document).await,
         _ => tracing::warn!("no server has sent the document of period {period} again"),
     }
 }
 
 /// Puts back the document of this period, and asks for as long as that takes.
-pub async fn refetch(network: Arc<Network>, archive: Archive, period: Period) {
+///
+/// It walks back from a server's newest document, and tells `reach` the period of each that it gets on the way.
+pub async fn refetch(
+    network: Arc<Network>,
+    archive: Archive,
+    period: Period,
+    reach: impl Fn(Period),
+) {
     let follower = Follower::new(network, archive, Gate::default(), None);
     loop {
-        match follower.fetch_again(period).await {
+        match follower.fetch_again(period, &reach).await {
             Some(document) => return follower.put_back(document).await,
             None => sleep(follower.step()).await,
         }
@@ -53,7 +60,7 @@ impl Follower {
         let _served_from_memory = self.archive.work(insert).await;
     }
 
-    async fn fetch_again(&self, period: Period) -> Option<Document> {
+    async fn fetch_again(&self, period: Period, reach: impl Fn(Period)) -> Option<Document> {
         let (held, transfers) = (self.learn_newest(), &self.transfers());
         let (held, order) = (held.as_ref(), self.sources().search(&mut rand::rng()));
         // Keys that have expired could make another document for the period.
@@ -76,6 +83,7 @@ impl Follower {
         };
         // They may have completed the round in which it stopped.
         while document.period() > period {
+            reach(document.period());
             (_, document) = self.fetch_parent(&document, &order).await.ok()?;
         }
         (document.period() == period).then_some(document)
