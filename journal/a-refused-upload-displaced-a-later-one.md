@@ -38,12 +38,11 @@ One record of about 60 bytes for each listed relay. An agent whose clock is slow
 
 A model tested the fix on real processes.
 
-- A relay whose clock went back was shut out until the clock had caught up. I had taken that for an acceptable cost. I had an agent that three authorities refused for a *lower* revision date its descriptor 119 minutes ahead. The next tester showed that such an upload, once it had failed, displaced a later receipt. A wait is better than that, so the fix was taken back, and the relay is still shut out: `it_dates_no_descriptor_ahead_though_three_refuse_a_fresh_one_for_a_lower_revision`. Dating by the clock's measured error is untried.
+- A relay whose clock went back was shut out until the clock had caught up. I had taken that for an acceptable cost. I had an agent that three authorities refused for a *lower* revision date its descriptor 119 minutes ahead. The next tester showed that such an upload, once it had failed, displaced a later receipt. A wait is better than that, so the fix was taken back, and [a later one](a-slow-clock-shut-its-relay-out.md) ended the wait.
 - An authority that booted on a slow clock took its dates for a fast clock's, and erased them. It now changes only those in void periods.
 - A date from a fast clock hid a later restatement of the same profile. That now counts.
 
 ## What remains
 
-- Once an upload is final, nobody hands its date on. If so many lose their disks or seats that six lack it, at any time and counting those that were down, the refused one is renewed. `a_refused_upload_displaces_no_later_one_after_five_lost_disks` is expected to fail. Uploads that were accepted under release 0.5 have no date either.
-  A bare date from a peer would let a liar bar every late upload. With signatures, each peer would hand on the whole list's descriptors.
+- Uploads that were accepted under release 0.5 have no date. Lost disks forgot the dates too, [until peers handed them on](lost-disks-forgot-dates.md).
 - If the first machine's clock is ahead of the second's by more than the time between the two, the bytes are those of a later choice. No authority can tell.

@@ -73,6 +73,8 @@ pub struct Agent {
     /// A revision that the authorities have, and the period by which a document shows it if it has a receipt.
     unseen: Option<(u32, Period)>,
     started: Timestamp,
+    /// The date of its key's last upload, if authorities have shown that our clock was behind that.
+    least_date: Timestamp,
     /// While the network takes no capabilities or second key, the relay is listed without them.
     omits_extras: bool,
 }
@@ -112,6 +114,7 @@ impl Agent {
             key_alone_failed: None,
             unseen: None,
             started: system_time(),
+            least_date: Timestamp::default(),
             omits_extras: false,
         }
     }
@@ -339,13 +342,19 @@ impl Agent {
         newest: &impl Fn() -> Option<Document>,
     ) -> Result<Acknowledgement, NoReceipt> {
         // Sign again if the date is off in either direction, since the clock may have been ahead before.
-        let (now, published) = (system_time(), self.signed.descriptor().published);
+        let (now, published) = (self.date(), self.signed.descriptor().published);
         if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());
         }
         let error = match self.try_for_vouched(newest).await {
             Ok(acknowledgement) => return Ok(acknowledgement),
             Err(error) => error,
+        };
+        // A liar may hold an upload from a clock that was once far ahead, and authorities would refuse that date.
+        let least_date = error.least_date(system_time() + MAX_DATE_ERROR);
+        self.least_date = match error.is_refusal(&self.trust) {
+            true => Timestamp::default(),
+            false => self.least_date.max(least_date.unwrap_or_default()),
         };
         let conflicts = error.conflicts();
         if conflicts.is_empty() {
@@ -359,7 +368,7 @@ impl Agent {
         if let Some(revision) = vouched {
             let round = self.trust.network().schedule().round_at(system_time());
             self.unseen = Some((revision, round.next()));
-        } else {
+        } else if self.least_date <= self.signed.descriptor().published {
             self.doubtful_conflicts = self.doubtful_conflicts.saturating_add(1);
             if !self.doubtful_conflicts.is_power_of_two() {
                 return Err(error);
@@ -519,6 +528,10 @@ impl Agent {
         .await
     }
 
+    fn date(&self) -> Timestamp {
+        system_time().max(self.least_date)
+    }
+
     fn revision(&self) -> u32 {
         self.signed.profile().revision
     }
@@ -530,7 +543,7 @@ impl Agent {
 
     fn sign_above(&mut self, mut descriptor: Descriptor, revision: u32) {
         descriptor.profile.revision = revision.saturating_add(1);
-        descriptor.published = system_time();
+        descriptor.published = self.date();
         if self.omits_extras {
             descriptor.profile.extras = Default::default();
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hyper::HeaderMap;
 use lanternway_format::admission::{Prefix, Width};
 use lanternway_format::{
     Digest, Epoch, Member, Period, Profile, Receipt, ReceiptError, Revoked, SignedDescriptor,
@@ -161,9 +162,17 @@ pub async fn upload(
                 receipt,
             })
         }
-        (StatusCode::CONFLICT, Some(revision)) => Err(UploadError::Conflict {
-            revision: revision.try_into().unwrap_or(u32::MAX),
-        }),
+        (StatusCode::CONFLICT, Some(revision)) => {
+            let revision = revision.try_into().unwrap_or(u32::MAX);
+            Err(match revision < descriptor.profile().revision {
+                true => UploadError::Predates {
+                    revision,
+                    cause: cause(),
+                    least_date: proven_date(trust, descriptor, reply.headers()),
+                },
+                false => UploadError::Conflict { revision },
+            })
+        }
         (StatusCode::TOO_MANY_REQUESTS, _) => {
             let seconds = wire::number(reply.headers(), &hyper::header::RETRY_AFTER);
             Err(UploadError::Postponed {
@@ -176,6 +185,21 @@ pub async fn upload(
         (status, _) if status.is_client_error() => Err(UploadError::Refused(cause())),
         _ => Err(UploadError::Unavailable(cause())),
     }
+}
+
+/// The date that a refusal asks for, if the descriptor's own key has signed one as late.
+///
+/// On its bare word, a liar could have an upload dated ahead, keep it, and displace a later one with it.
+fn proven_date(trust: &Trust, own: &SignedDescriptor, headers: &HeaderMap) -> Option<Timestamp> {
+    let (millis, proof) = wire::least_date(headers)?;
+    let (date, proof) = (
+        Timestamp(millis),
+        SignedDescriptor::parse(proof.into()).ok()?,
+    );
+    let is_proven = proof.profile().identity == own.profile().identity
+        && date <= proof.descriptor().published
+        && proof.verify(trust.network()).is_ok();
+    is_proven.then_some(date)
 }
 
 /// Checks a receipt that has just been made, so its keys and its committee must be today's.
@@ -233,6 +257,16 @@ pub enum UploadError {
         /// The revision to exceed.
         revision: u32,
     },
+    /// It says that a lower revision was signed later, or may have been.
+    #[error("refused for its date: {cause}")]
+    Predates {
+        /// That revision.
+        revision: u32,
+        /// Its words.
+        cause: String,
+        /// The date that it asks for, if it has shown that the key has signed one as late.
+        least_date: Option<Timestamp>,
+    },
     /// It finds fault with the descriptor.
     #[error("refused: {0}")]
     Refused(String),
@@ -278,7 +312,7 @@ pub enum UploadError {
 impl UploadError {
     fn conflict(&self) -> Option<u32> {
         match self {
-            Self::Conflict { revision } => Some(*revision),
+            Self::Conflict { revision } | Self::Predates { revision, .. } => Some(*revision),
             _ => None,
         }
     }
@@ -301,6 +335,15 @@ impl NoReceipt {
             .collect();
         revisions.sort_by(|a, b| b.cmp(a));
         revisions
+    }
+
+    /// The latest proven date that any authority asks for, up to a limit.
+    pub(crate) fn least_date(&self, limit: Timestamp) -> Option<Timestamp> {
+        let date = |(_, error): &(Word, UploadError)| match error {
+            UploadError::Predates { least_date, .. } => least_date.filter(|it| *it <= limit),
+            _ => None,
+        };
+        self.failures.iter().filter_map(date).max()
     }
 
     /// How long to wait before uploading again, if more authorities ask for a wait than can be lying. The

@@ -5,7 +5,7 @@
 //! state machine needn't know any peer's version, and a message that it never gets is just a lost one.
 
 use bytes::Bytes;
-use lanternway_format::binary;
+use lanternway_format::{Fingerprint, binary};
 
 use crate::{
     Message,
@@ -80,6 +80,10 @@ fn stand_in(message: Message) -> Option<Message> {
         } => {
             keys.push((keys.first()?.0, 0, question.echo()));
             Some(Message::AskUnaccepted(keys))
+        }
+        Message::AskChoices(wanted) => {
+            let echo = (Fingerprint::default(), 0, wanted.question.echo());
+            Some(Message::AskUnaccepted(vec![echo]))
         }
         _ => None,
     }

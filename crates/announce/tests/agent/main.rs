@@ -1,6 +1,7 @@
 //! The agent against scripted authorities, in virtual time.
 
 mod confirmed;
+mod dating;
 mod lapsed;
 mod leaving;
 mod lied_to;

@@ -11,7 +11,7 @@ use lanternway_format::{
 
 use super::{
     Dropped, Holdings, Ledger, Target,
-    ledger::{Admitted, Source, listed},
+    ledger::{Admitted, Source},
     quota::PeerQuotas,
     renewals::{Proven, Renewals},
     revisions::{self, Key},
@@ -54,7 +54,7 @@ struct Open {
     origin: Seat,
     source: Source,
     acceptance: Unsigned,
-    /// Those of its accepted descriptors that take a revision, each with its bit.
+    /// Those of its accepted descriptors that are no retirements, each with its bit.
     keys: Vec<(usize, Key)>,
     /// The certificate that it renews.
     renews: Option<Certificate>,
@@ -292,12 +292,12 @@ impl Open {
         descriptor: &SignedDescriptor,
     ) {
         self.acceptance.mask |= 1 << bit;
-        let profile = descriptor.profile();
-        if profile.standing != Standing::Retired
-            && listed(cx, profile).is_none_or(|it| it.profile.revision != profile.revision)
-        {
-            self.keys.push((bit, revisions::key(descriptor)));
-            if let Some(old) = &self.renews {
+        if descriptor.profile().standing != Standing::Retired {
+            let key = revisions::key(descriptor);
+            self.keys.push((bit, key));
+            if let Some(old) = &self.renews
+                && !revisions::is_listed(cx, &key)
+            {
                 ledger.keep_renewed(effects, descriptor, old, self.acceptance.height);
             }
         }

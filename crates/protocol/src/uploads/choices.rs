@@ -3,25 +3,34 @@
 //! The merge lists the highest revision. But two machines with one key number theirs apart, and a descriptor that got
 //! no receipt can be posted again or [renewed](super::reposter). So it is refused once we know of a lower revision that
 //! was signed after it. Four honest authorities accepted whatever has a receipt, and they leave no quorum.
+//! A seat that has lost its disk or changed hands [gets its choices back](recollection) from its peers.
+
+mod pages;
+mod recollection;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use lanternway_format::{Digest, Height, SignedDescriptor, Timestamp, admission::MAX_DATE_ERROR};
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
 use super::revisions::{self, Key};
 use crate::{
-    Stored,
+    Stored, UploadError,
     context::Context,
     effects::Effects,
-    records::{self, CHOICE, Record, StartError},
+    records::{self, CHOICE, RECOLLECTION, Record, StartError},
 };
+use recollection::Recollection;
 
-/// The digest in each key is that of the profile, which a relay may sign under any number of dates.
-pub(super) struct Choices(BTreeMap<Key, Choice>);
+pub(crate) struct Choices {
+    /// The digest in each key is that of the profile, which a relay may sign under any number of dates.
+    all: BTreeMap<Key, Choice>,
+    recollection: Option<Recollection>,
+}
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Choice {
     /// The latest of those dates.
     published: Timestamp,
@@ -29,15 +38,26 @@ struct Choice {
     signed_by: Timestamp,
     /// No batch of it that we know of has a greater height.
     height: Height,
+    /// The latest of those dates that we have the relay's signature for, and that upload. A certificate has none.
+    signed: Option<(Timestamp, Bytes)>,
     /// Whether the entry of its revision was found to have this very profile.
     #[serde(skip)]
     is_listed: bool,
 }
 
+impl Choice {
+    fn proof(&self) -> Option<Bytes> {
+        Some(self.signed.as_ref()?.1.clone())
+    }
+}
+
 impl Choices {
     pub fn restore(stored: &Stored) -> Result<Self, StartError> {
         let all = records::read_all::<(Key, Choice)>(stored, CHOICE)?;
-        Ok(Self(all.into_iter().map(|(_, it)| it).collect()))
+        Ok(Self {
+            all: all.into_iter().map(|(_, it)| it).collect(),
+            recollection: records::read(stored, RECOLLECTION)?.map(Recollection::new),
+        })
     }
 
     /// Takes a descriptor that its relay is known to have signed, from a batch of this height.
@@ -48,38 +68,56 @@ impl Choices {
         descriptor: &SignedDescriptor,
         height: Height,
     ) {
-        let (profile, published) = (descriptor.profile(), descriptor.descriptor().published);
+        let published = descriptor.descriptor().published;
         // Liars could renew one for ever and never have it listed, to bar a late upload.
         if cx.now.wall.since(published) > MAX_DATE_ERROR {
             return;
         }
-        let key = (
-            profile.identity.id(),
-            profile.revision,
-            Digest::of_value(profile),
-        );
-        let choice = self.0.entry(key).or_default();
-        let before = *choice;
+        self.update(effects, descriptor, height, |choice| {
+            if published > choice.published {
+                (choice.published, choice.signed_by) = (published, published.min(cx.now.wall));
+            } else if published < choice.published && published <= cx.now.wall {
+                // The later date was from a fast clock.
+                choice.signed_by = choice.signed_by.max(published);
+            }
+        });
+    }
+
+    fn update(
+        &mut self,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        height: Height,
+        date: impl FnOnce(&mut Choice),
+    ) {
+        let (key, published) = (key(descriptor), descriptor.descriptor().published);
+        let choice = self.all.entry(key).or_default();
+        let before = choice.clone();
         choice.height = choice.height.max(height);
-        if published > choice.published {
-            (choice.published, choice.signed_by) = (published, published.min(cx.now.wall));
-        } else if published < choice.published && published <= cx.now.wall {
-            // The later date was from a fast clock.
-            choice.signed_by = choice.signed_by.max(published);
+        date(choice);
+        if has_signature(descriptor) && choice.signed.as_ref().is_none_or(|it| it.0 < published) {
+            choice.signed = Some((published, Bytes::copy_from_slice(descriptor.bytes())));
         }
         if *choice != before {
-            effects.store(record(&key), &(key, *choice));
+            effects.store(record(&key), &(key, &*choice));
         }
     }
 
-    /// The highest revision below this descriptor's that was signed after it.
-    pub fn made_after(&self, cx: &Context, descriptor: &SignedDescriptor) -> Option<u32> {
+    /// Refuses a descriptor if a lower revision was signed after it.
+    pub fn check(&self, cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
         let (relay, revision, _) = revisions::key(descriptor);
-        let mut lower = (self.0).range(revisions::span(relay, 0, revision.checked_sub(1)?));
         let published = descriptor.descriptor().published;
-        let (key, _) =
-            lower.rfind(|(_, it)| published < it.signed_by && it.signed_by <= cx.now.wall)?;
-        Some(key.1)
+        let later = (self.all.range(revisions::span(relay, 0, revision)))
+            .filter(|(key, _)| key.1 < revision)
+            .filter(|(_, it)| published < it.signed_by && it.signed_by <= cx.now.wall);
+        match later.max_by_key(|(_, it)| it.signed_by) {
+            Some((key, choice)) => Err(UploadError::Predates {
+                known: key.1,
+                signed_by: choice.signed_by,
+                proof: choice.proof(),
+            }),
+            None => Ok(()),
+        }
     }
 
     /// Forgets what can't be listed any more, and dates anew what our own clock dated while it was fast.
@@ -92,8 +130,9 @@ impl Choices {
                     .iter()
                     .any(|it| cx.network().is_void(*it))
         };
-        for (key, choice) in (self.0.iter_mut()).filter(|(_, it)| was_fast(it.signed_by)) {
+        for (key, choice) in (self.all.iter_mut()).filter(|(_, it)| was_fast(it.signed_by)) {
             (choice.published, choice.signed_by) = (cx.now.wall, cx.now.wall);
+            choice.signed = None;
             effects.store(record(key), &(key, choice));
         }
         let Some(body) = cx.newest_body() else { return };
@@ -105,10 +144,20 @@ impl Choices {
                 .is_some_and(|it| choice.is_listed || Digest::of_value(&it.profile) == profile);
             !choice.is_listed && is_expired(choice.height, body.height)
         };
-        for (key, _) in self.0.extract_if(.., is_over) {
+        for (key, _) in self.all.extract_if(.., is_over) {
             effects.forget(record(&key));
         }
     }
+}
+
+fn key(descriptor: &SignedDescriptor) -> Key {
+    let (relay, revision, _) = revisions::key(descriptor);
+    (relay, revision, Digest::of_value(descriptor.profile()))
+}
+
+/// One [from a certificate](SignedDescriptor::from_certificate) has a blank.
+fn has_signature(descriptor: &SignedDescriptor) -> bool {
+    !descriptor.bytes().ends_with(&[0; 64])
 }
 
 fn record(key: &Key) -> Record {

@@ -70,10 +70,15 @@ impl Heir {
     }
 
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
-        let time_needed = (2 * cx.timing.upload).min(cx.network().schedule().length / 3);
+        let time_needed = time_for_an_answer(cx);
         if until_cut(cx) > time_needed && effects.every(&mut self.ask_again, time_needed / 2) {
             let Self { asked, is_lost, .. } = *self;
             effects.send_to(&self.awaited(cx), Message::AskAccepted { asked, is_lost });
         }
     }
+}
+
+/// How long before a cut the last long answer is asked for, so that none is still on its way in the round.
+pub(super) fn time_for_an_answer(cx: &Context) -> Duration {
+    (2 * cx.timing.upload).min(cx.network().schedule().length / 3)
 }

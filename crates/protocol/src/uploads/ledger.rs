@@ -55,7 +55,7 @@ const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
 pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
-    choices: Choices,
+    pub choices: Choices,
     inheritance: Inheritance,
     heir: Option<Heir>,
     /// Those whose acceptances we last said that we wait for.
@@ -65,6 +65,8 @@ pub(crate) struct Ledger {
     retirements: Retirements,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
+    /// Those whose dates we have noted since then, from any origin. Origins' quotas bound it.
+    redated: BTreeSet<Digest>,
     /// Running entries and accepted newcomers.
     crowding: Crowding,
     budgets: Budgets,
@@ -157,6 +159,7 @@ impl Ledger {
             new_revisions: BTreeMap::new(),
             retirements: Retirements::restore(stored)?,
             restatements: BTreeSet::new(),
+            redated: BTreeSet::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
@@ -218,18 +221,24 @@ impl Ledger {
         }
         let height = source.height(cx).max(cx.height());
         if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
-            let restated = self.restate(descriptor, part);
-            return restated.inspect(|_| self.choices.note(cx, effects, descriptor, height));
+            let restated = self.restate(descriptor, part)?;
+            self.choices.note(cx, effects, descriptor, height);
+            self.redated.insert(descriptor.digest());
+            return Ok(restated);
         }
         // One that has a certificate can be listed whatever we say.
         if !self.revisions.is_certified(&key) {
             if self.heir.is_some() {
                 return Err(UploadError::NotReady);
             }
-            if let Some(known) =
-                (self.inherited_rival(&key)).or(self.choices.made_after(cx, descriptor))
-            {
+            if let Some(known) = self.inherited_rival(&key) {
                 return Err(UploadError::Revision { known });
+            }
+            self.choices.check(cx, descriptor)?;
+            // Those of unlisted keys come with the catch-up.
+            if let Some(entry) = listed.filter(|_| self.choices.may_lack_one_after(descriptor)) {
+                let known = entry.profile.revision;
+                return Err(UploadError::MayPredate { known });
             }
         }
         let admitted = match self.waiting.get(profile) {
@@ -469,6 +478,7 @@ impl Ledger {
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         self.restatements.clear();
+        self.redated.clear();
         self.new_revisions.clear();
         self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, effects, held);

@@ -11,6 +11,7 @@ use lanternway_merge::is_expired;
 
 use crate::{
     Stored,
+    context::Context,
     effects::Effects,
     records::{self, ACCEPTED, StartError},
 };
@@ -33,6 +34,11 @@ struct Taken {
 pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     let profile = descriptor.profile();
     (profile.identity.id(), profile.revision, descriptor.digest())
+}
+
+/// Whether the newest document shows its relay with this very revision.
+pub(super) fn is_listed(cx: &Context, &(id, revision, _): &Key) -> bool {
+    (cx.newest_body().and_then(|it| it.find(id))).is_some_and(|it| it.profile.revision == revision)
 }
 
 /// The keys of a relay's descriptors from one revision to another.

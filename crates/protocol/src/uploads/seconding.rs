@@ -4,6 +4,7 @@
 //! accepted a twin, and only then gather the others. One of those others has helped it to catch up, and so
 //! [knows of the loss](crate::memory::Memory::may_predate_a_loss). That one signs only if five peers *second* it within
 //! one batch's time. Four honest authorities then refuse every twin, and [hand that on](super::inheritance).
+//! The same goes for the [date](super::choices) of a descriptor that restates what is listed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +14,7 @@ use super::{
     Backlog, Rate,
     acceptor::STRAGGLER_WAIT,
     backing::{Asking, MAX_REMEMBERED},
-    revisions::Key,
+    revisions::{Key, is_listed},
 };
 use crate::{
     Message,
@@ -39,7 +40,7 @@ pub(crate) struct Seconding(BTreeMap<PublicKey, (Vec<HeldBack>, Backlog)>);
 
 struct HeldBack {
     whole: Unsigned,
-    /// The descriptors that take a revision, each with its bit in the batch. The others need no second.
+    /// The descriptors, each with its bit in the batch. A retirement needs no second, and is left out.
     keys: Vec<(usize, Key)>,
     asking: Asking,
     /// The bits of the batch that each peer has seconded.
@@ -86,9 +87,12 @@ impl Seconding {
     }
 
     /// Takes the answer of a peer that was asked [in an earlier release's words](crate::PeerVersion::translate).
+    /// It keeps no dates, so it has nothing to say of a descriptor that restates what is listed.
     pub fn handle_unaccepted(&mut self, cx: &Context, peer: PublicKey, uploads: &[Digest]) {
         for each in (self.all()).filter(|it| uploads.last() == Some(&it.asking.question.echo())) {
-            each.count(cx, peer, |_, key| !uploads.contains(&key.2));
+            each.count(cx, peer, |_, key| {
+                !uploads.contains(&key.2) || is_listed(cx, key)
+            });
         }
     }
 

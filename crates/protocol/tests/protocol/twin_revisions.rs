@@ -13,6 +13,7 @@ use crate::{
 };
 
 mod earlier_choices;
+mod recollection;
 
 /// Seats 7 and 8 lie. With seat 0, they make a quorum beside seats 1 to 3, and another beside seats 4 to 6.
 const NEAR: &[usize] = &[0, 1, 2, 3, 7, 8];
@@ -280,9 +281,8 @@ fn a_forgotten_acceptance_that_a_liar_keeps_makes_no_certificate_after_the_recov
     assert!(nine.hosts[5].accepted.contains(&batch.header.digest()));
 }
 
-#[test]
-fn a_newcomer_refuses_the_twin_of_what_its_leaver_accepted() {
-    let mut nine = Nine::with(in_production);
+/// Returns the host that takes seat 0 in the third period after the start.
+fn announce_a_newcomer(nine: &mut Nine) -> usize {
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
     let handover = Handover {
         seat: Seat(0),
@@ -295,6 +295,13 @@ fn a_newcomer_refuses_the_twin_of_what_its_leaver_accepted() {
     for host in [1, newcomer] {
         nine.give(host, Input::Handover(rig.approved(handover.clone(), 0)));
     }
+    newcomer
+}
+
+#[test]
+fn a_newcomer_refuses_the_twin_of_what_its_leaver_accepted() {
+    let mut nine = Nine::with(in_production);
+    let newcomer = announce_a_newcomer(&mut nine);
     let [change, farewell] = twins(&nine);
     let batch = batch_of_a_liar(&nine, &change);
     offer(&mut nine, &[0, 4, 5, 6], &batch);

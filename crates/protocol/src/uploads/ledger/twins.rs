@@ -9,7 +9,7 @@ use crate::{
     CertificateError, Event,
     context::Context,
     effects::Effects,
-    message::{Accepted, Authorship, Certificate, Date},
+    message::{Accepted, Authorship, Certificate, ChoicePage, Date},
     phase::Permit,
     records::HEIR,
     uploads::{
@@ -37,8 +37,9 @@ impl Ledger {
         self.tell_awaited(cx, effects);
     }
 
-    /// Its operator has told it to go on without the acceptances that it lacks.
-    pub fn give_up_peers(&mut self) {
+    /// Its operator has told it to go on without the acceptances and choices that it lacks.
+    pub fn give_up_peers(&mut self, effects: &mut Effects) {
+        self.choices.end_recollection(effects);
         self.heir.iter_mut().for_each(|it| it.debtors.clear());
     }
 
@@ -56,7 +57,21 @@ impl Ledger {
         } else if let Some(heir) = &mut self.heir {
             heir.tick(cx, effects);
         }
+        // The acceptances tell which choices matter.
+        if self.is_whole() {
+            self.choices.tick(cx, effects);
+        }
         self.tell_awaited(cx, effects);
+    }
+
+    pub fn handle_choices(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        from: PublicKey,
+        page: &ChoicePage,
+    ) -> Result<(), CertificateError> {
+        (self.choices).handle_page(cx, effects, &self.revisions, from, page)
     }
 
     pub fn handle_all_accepted(
@@ -132,12 +147,14 @@ impl Ledger {
     }
 
     /// A bit for each of these whose twins we refuse for as long as a batch of this height lasts, and have never accepted.
+    /// Of one that restates what is listed, it is enough that we have noted its date.
     pub fn taken_among(&self, _: &Permit, height: Height, keys: &[Key]) -> u64 {
         let is_taken = |key: &Key| {
-            self.heir.is_none()
-                && self.revisions.lasts_as(key, height)
-                && self.revisions.holder(key.0, key.1) == Some(key.2)
-                && self.inherited_rival(key).is_none()
+            self.redated.contains(&key.2)
+                || self.heir.is_none()
+                    && self.revisions.lasts_as(key, height)
+                    && self.revisions.holder(key.0, key.1) == Some(key.2)
+                    && self.inherited_rival(key).is_none()
         };
         let keys = keys.iter().take(MAX_BATCH_DESCRIPTORS).enumerate();
         keys.fold(0, |mask, (bit, key)| mask | u64::from(is_taken(key)) << bit)

@@ -11,6 +11,15 @@ fn listed_revision(nine: &Nine) -> u32 {
     newest.body().find(relay).unwrap().profile.revision
 }
 
+#[track_caller]
+fn assert_predates_revision_2(nine: &mut Nine, upload: &SignedDescriptor) {
+    let replies = nine.upload_to(&[1], upload);
+    assert!(
+        matches!(replies[..], [Err(UploadError::Predates { known: 2, .. })]),
+        "{replies:?}"
+    );
+}
+
 /// Revision 5 gets a certificate as its origin is cut off. Another machine then gets a receipt for this revision.
 fn outlasts_a_renewal(chosen: u32, meanwhile: fn(&mut Nine)) {
     let mut nine = after_a_document();
@@ -46,11 +55,30 @@ fn nor_once_the_later_ones_certificate_has_expired_and_all_have_restarted() {
     });
 }
 
-/// A known issue: no document says when an entry was signed, and no peer hands that on.
 #[test]
-#[should_panic(expected = "it is displaced")]
 fn a_refused_upload_displaces_no_later_one_after_five_lost_disks() {
     outlasts_a_renewal(2, |nine| {
+        (1..=5).for_each(|host| lose_disk(nine, host, &ALL[1..]))
+    });
+}
+
+#[test]
+fn nor_once_its_certificate_has_expired_and_every_acceptor_has_lost_its_disk_twice() {
+    for chosen in [1, 2] {
+        outlasts_a_renewal(chosen, |nine| {
+            nine.pass(14);
+            for host in (1..9).chain(1..9) {
+                lose_disk(nine, host, &ALL[1..]);
+                nine.pass(1);
+            }
+        });
+    }
+}
+
+#[test]
+fn nor_while_those_that_lost_their_disks_still_wait_for_the_dates() {
+    outlasts_a_renewal(2, |nine| {
+        nine.is_lost = |_, _, it| matches!(it, Message::Choices(_));
         (1..=5).for_each(|host| lose_disk(nine, host, &ALL[1..]))
     });
 }
@@ -64,8 +92,7 @@ fn a_refused_upload_that_anyone_posts_again_displaces_no_later_one() {
         let chosen = revision(&nine, 2);
         assert!(gets_receipt(&mut nine, ALL, &chosen));
         nine.pass(documents);
-        let refusal = Err(UploadError::Revision { known: 2 });
-        assert_eq!(nine.upload_to(&[1], &refused), [refusal]);
+        assert_predates_revision_2(&mut nine, &refused);
     }
 }
 
@@ -77,8 +104,7 @@ fn nor_does_it_if_all_lose_their_disks_in_turn_before_the_later_one_is_final() {
     nine.receipt(1, &revision(&nine, 2)).unwrap();
     nine.is_lost = |_, _, it| it.round_claim().is_some();
     (0..9).for_each(|host| lose_disk(&mut nine, host, ALL));
-    let refusal = Err(UploadError::Revision { known: 2 });
-    assert_eq!(nine.upload_to(&[1], &refused), [refusal]);
+    assert_predates_revision_2(&mut nine, &refused);
 }
 
 #[test]
@@ -150,6 +176,19 @@ fn a_start_on_a_slow_clock_erases_no_date() {
     nine.wait(secs(1));
     nine.restart_ahead(60);
     nine.pass(2);
-    let refusal = Err(UploadError::Revision { known: 2 });
-    assert_eq!(nine.upload_to(&[1], &refused), [refusal]);
+    assert_predates_revision_2(&mut nine, &refused);
+}
+
+/// A proven limit: a right clock would have signed the same bytes two seconds later, and those must be taken.
+#[test]
+#[should_panic(expected = "it is displaced")]
+fn a_refused_upload_from_a_fast_clock_displaces_no_later_one() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let refused = rig.descriptor(1, |it| {
+        (it.profile.revision, it.published) = (5, it.published + secs(2))
+    });
+    rig.wait(secs(1));
+    rig.upload(&rig.revision(1, 2)).unwrap();
+    rig.wait(secs(1));
+    assert!(!rig.accepts(&refused), "it is displaced");
 }

@@ -1,0 +1,18 @@
+# A slow clock shut its relay out
+
+A tester, a model, found this on real processes. It came with [the dates](a-refused-upload-displaced-a-later-one.md), and release 0.5 doesn't have it.
+
+A relay whose clock was behind its key's last upload got 409 for every change, for up to two hours, and was told that a lower revision was taken.
+
+The 409 now names the cause, and gives the least date together with the upload that bears it. The agent checks its own key's signature on that, and signs with that date. One authority's answer is enough, and a liar can have nothing dated later than the relay itself has.
+
+| Not built | Why |
+|---|---|
+| The third highest of bare dates | An agent that reaches two authorities would stay shut out |
+| The measured error of the clock | It takes several servers, and an agent that is embedded has no measurement |
+| The newest list's height | It can't order two uploads between the same lists, and descriptors have no field for it |
+| Ask for an unlikely revision, which shows that the upload came after the refusal | It would serve agents of 0.5, but authorities that know different uploads would ask for different revisions |
+
+The tests are in `crates/announce/tests/agent/dating.rs`, and the first failed before the fix. The cost is one more request.
+
+An agent of release 0.5 still waits for its clock. It sends the very bytes that it would have signed earlier on a right clock, which must be refused.
