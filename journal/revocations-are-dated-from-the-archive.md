@@ -9,4 +9,6 @@ The log would give each height's period, but not a revocation that a later one h
 
 The tests have `when_keys_were_revoked` in their names. The cost is that renewals by words alone wait for the archive, for at most 168 documents.
 
-An archive reaches back 168 documents. If four honest authorities neither saw the revocations nor can read them back, the forgery still passes. `one_whose_archive_lacks_when_keys_were_revoked_takes_no_forgery` is expected to fail.
+An archive reaches back 168 documents. At first an authority that couldn't read back far enough went by the oldest document that it had, and the forgery passed.
+It now takes such a revocation to be older than any upload. `one_whose_archive_lacks_when_keys_were_revoked_takes_no_forgery` failed before that.
+The cost falls on a true upload that has been late for over 168 documents under those keys. Such an authority takes it only with [its relay's signature](a-signature-outlives-the-accepting-keys.md).

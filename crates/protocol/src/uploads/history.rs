@@ -4,10 +4,7 @@
 //! badly. It gives a hand-over's planned start, which may be long before the true one. Of revocations it gives
 //! only each seat's last, and by height, which says little after an outage.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{Body, Digest, Epoch, Height, MAX_BATCH_LEAD, Period, PublicKey, Revoked};
 use serde::{Deserialize, Serialize};
@@ -29,8 +26,8 @@ pub(super) struct History {
     epochs: BTreeMap<Epoch, Period>,
     /// By authority, the serials below which it has revoked, and the period of our first document that said so.
     revocations: BTreeMap<PublicKey, BTreeMap<u32, Period>>,
-    /// The documents to read back, since a child of each showed a revocation earlier than we knew.
-    unread: BTreeSet<(Height, Period)>,
+    /// The documents to read back, since a child of each showed a revocation earlier than we knew, and that child's period.
+    unread: BTreeMap<(Height, Period), Period>,
     #[serde(skip)]
     next_load: Duration,
 }
@@ -43,7 +40,7 @@ impl History {
         for known in history.revocations.values_mut() {
             known.retain(|_, it| !cx.network().is_void(*it));
         }
-        history.unread.retain(|it| !cx.network().is_void(it.1));
+        history.unread.retain(|it, _| !cx.network().is_void(it.1));
         Ok(history)
     }
 
@@ -62,8 +59,12 @@ impl History {
             (self.revocations.entry(identity).or_default()).retain(|known, _| *known <= below);
         }
         self.revocations.retain(|_, known| !known.is_empty());
-        self.unread
-            .retain(|it| cx.height().since(it.0) < DOCUMENTS_KEPT);
+        // No archive has these any more, so what their children showed may have been revoked at any time before.
+        let is_gone = |it: &(Height, _), _: &mut _| cx.height().since(it.0) >= DOCUMENTS_KEPT;
+        for (_, child) in self.unread.extract_if(.., is_gone) {
+            let dates = self.revocations.values_mut().flat_map(BTreeMap::values_mut);
+            (dates.filter(|it| **it == child)).for_each(|it| *it = Period(0));
+        }
         self.date_revocations(cx, newest);
         if *self != before {
             effects.store(HISTORY, self);
@@ -84,13 +85,17 @@ impl History {
         if let Some(parent) = body.parent.filter(|_| self.revocations != before) {
             match cx.document(parent.digest) {
                 Some(parent) => self.date_revocations(cx, parent.body()),
-                None => _ = self.unread.insert((body.height.before(1), parent.period)),
+                None => {
+                    _ = self
+                        .unread
+                        .insert((body.height.before(1), parent.period), body.period)
+                }
             }
         }
     }
 
     pub fn read_back(&mut self, cx: &Context, effects: &mut Effects) {
-        if let Some(&(_, period)) = self.unread.last()
+        if let Some(&(_, period)) = self.unread.keys().next_back()
             && effects.every(&mut self.next_load, cx.timing.ping)
         {
             effects.act(Action::Load(period));
@@ -98,7 +103,7 @@ impl History {
     }
 
     pub fn handle_archived(&mut self, cx: &Context, effects: &mut Effects, body: &Body) {
-        if self.unread.remove(&(body.height, body.period)) {
+        if self.unread.remove(&(body.height, body.period)).is_some() {
             self.next_load = Duration::ZERO;
             self.date_revocations(cx, body);
             effects.store(HISTORY, self);

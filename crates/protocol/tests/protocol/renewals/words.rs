@@ -389,9 +389,7 @@ fn one_that_missed_when_keys_were_revoked_reads_that_from_its_archive() {
     dates_revocations_from_an_archive_of(168);
 }
 
-/// A known issue: it stops waiting once no archive has the document any more.
 #[test]
-#[should_panic(expected = "it takes a forgery after 168")]
 fn one_whose_archive_lacks_when_keys_were_revoked_takes_no_forgery() {
     dates_revocations_from_an_archive_of(20);
 }
