@@ -42,6 +42,9 @@ parser.add_argument("--older", type=os.path.abspath, help="the program that two 
 parser.add_argument(
     "--upgrade", type=os.path.abspath, help="the program that four run until the holders are due"
 )
+parser.add_argument(
+    "--upgrade-all", type=os.path.abspath, help="the program that all run, until they upgrade one at a time"
+)
 parser.add_argument("--wipe", action="store_true", help="four lose their disks just before the holders return")
 options = begin(parser)
 processes, network = Processes(options.program), Network(period_s=6)
@@ -49,6 +52,8 @@ operators = Operators(processes, network, spare_periods=8)
 forgetters, holders, others = FOUNDERS[:3], FOUNDERS[3:6], FOUNDERS[6:]
 four = [forgetters[-1], *others]
 programs = dict.fromkeys(four, options.upgrade) if options.upgrade else dict.fromkeys(others[:2], options.older)
+if options.upgrade_all:
+    programs = dict.fromkeys(FOUNDERS, options.upgrade_all)
 
 
 def start(*names: str) -> None:
@@ -105,6 +110,14 @@ if options.upgrade or options.wipe:
     for name in four if options.wipe else []:
         shutil.rmtree(f"{name}/data")
     start(*four)
+if options.upgrade_all:
+    programs.clear()
+    for name in forgetters + others:
+        processes.stop(name)
+        start(name)
+        operators.documents()
+    if len(unlisted()) < 3:
+        broken("an upload was listed without its holders")
 start(*holders)
 operators.documents(2)
 verdict([f"the {upload} has a receipt, and is not listed" for upload in unlisted()])

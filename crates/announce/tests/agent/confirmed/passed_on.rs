@@ -208,3 +208,13 @@ async fn an_agent_that_reaches_four_gives_up_a_void_list() {
     let outcome = world.through(&[2, 6, 7, 8], faithfully, void).await;
     assert_eq!(outcome, Ok(Origin::Honest));
 }
+
+/// A proven limit: the agent gets the same bytes as from an honest origin in a network that has revoked no key.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it takes a false receipt")]
+async fn two_liars_with_four_revoked_keys_deceive_no_agent_that_reaches_only_them() {
+    let mut world = World::upgraded(2..6);
+    world.liars_list = Some(world.unaware(NOW));
+    let outcome = world.through(&[0, 1], forging, world.liars_list.clone());
+    assert_ne!(outcome.await, Ok(Origin::Liar), "it takes a false receipt");
+}
