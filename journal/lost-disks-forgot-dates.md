@@ -25,6 +25,8 @@ An authority keeps the signed upload beside each date. After a loss or a hand-ov
 
 While writing the argument I found a second hole, and a test showed it. A lying origin could gather a restatement's acceptances around a loss, so that only three honest seats had its date. Those acceptances are now held back like any others.
 
+My first version didn't let a newcomer count its leaver. With one authority down and two silent, it then refused an upload that was under way at the hand-over, which a test in the simulator caught.
+
 The tests are in `twin_revisions/earlier_choices.rs` and `twin_revisions/recollection.rs`. Three of the first, and the one on the restatement, were seen to fail before their fixes.
 
 ## The cost

@@ -56,7 +56,7 @@ impl Choices {
         let all = records::read_all::<(Key, Choice)>(stored, CHOICE)?;
         Ok(Self {
             all: all.into_iter().map(|(_, it)| it).collect(),
-            recollection: records::read(stored, RECOLLECTION)?.map(Recollection::new),
+            recollection: records::read(stored, RECOLLECTION)?,
         })
     }
 

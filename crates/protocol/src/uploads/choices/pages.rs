@@ -20,9 +20,14 @@ use crate::{
 
 impl Choices {
     /// Follows a catch-up after which our seat may lack some.
-    pub fn recollect(&mut self, cx: &Context, effects: &mut Effects) {
-        self.recollection = Some(Recollection::new(cx.now.wall));
-        effects.store(RECOLLECTION, &cx.now.wall);
+    pub fn recollect(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        other_holder: Option<PublicKey>,
+    ) {
+        let recollection = Recollection::new(cx.now.wall, other_holder);
+        effects.store(RECOLLECTION, self.recollection.insert(recollection));
     }
 
     /// Goes on with those that it has.

@@ -4,9 +4,13 @@
 //! has choices for the whole list, so they come a page at a time, between rounds. Our seat can have known of none from
 //! after its recovery, so only what was signed before that has to wait for them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lanternway_format::{Digest, PublicKey, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Message,
@@ -19,9 +23,13 @@ use crate::{
 /// The pause after a page, as a multiple of the time that it took. Pages then use a fifth of a thin link at most.
 const PAUSE: u32 = 4;
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Recollection {
     /// When we had caught up.
     pub since: Timestamp,
+    /// Who had our seat before. It counts as one of the six, as it did for the catch-up.
+    other_holder: Option<PublicKey>,
+    #[serde(skip)]
     peers: BTreeMap<PublicKey, Reading>,
 }
 
@@ -41,17 +49,26 @@ struct Reading {
 }
 
 impl Recollection {
-    pub fn new(since: Timestamp) -> Self {
+    pub fn new(since: Timestamp, other_holder: Option<PublicKey>) -> Self {
         let peers = BTreeMap::new();
-        Self { since, peers }
+        Self {
+            since,
+            other_holder,
+            peers,
+        }
     }
 
     /// Once all have answered, nobody is left to ask.
     pub fn is_over(&self, cx: &Context) -> bool {
+        let has_answered = |peer| self.peers.get(peer).is_some_and(|it| it.has_answered);
+        let readings = self.sources(cx).filter_map(|it| self.peers.get(&it));
         let peers = cx.peers();
-        let readings = || peers.iter().filter_map(|it| self.peers.get(it));
-        readings().filter(|it| it.is_done).count() > cx.enough_peers()
-            || readings().filter(|it| it.has_answered).count() == peers.len()
+        readings.filter(|it| it.is_done).count() > cx.enough_peers()
+            || peers.iter().all(has_answered)
+    }
+
+    fn sources(&self, cx: &Context) -> impl Iterator<Item = PublicKey> + use<> {
+        BTreeSet::from_iter(cx.peers().into_iter().chain(self.other_holder)).into_iter()
     }
 
     fn question(&self) -> Question {
@@ -66,7 +83,7 @@ impl Recollection {
             return;
         }
         let question = self.question();
-        for peer in cx.peers() {
+        for peer in self.sources(cx) {
             let reading = self.peers.entry(peer).or_default();
             if !reading.is_done && effects.every(&mut reading.ask_again, cx.timing.upload) {
                 reading.asked = Some(cx.now.monotonic);

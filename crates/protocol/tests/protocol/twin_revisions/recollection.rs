@@ -5,8 +5,6 @@ use lanternway_protocol::message::{ChoicePage, ChoicesWanted};
 
 use super::*;
 
-const ASKS_AGAIN: std::time::Duration = std::time::Duration::from_secs(10);
-
 /// It has recovered from a lost disk, and no peer has given its dates. Returns an upload from before that too.
 fn awaiting_dates() -> (Rig, SignedDescriptor) {
     let mut rig = Rig::with(|body| list(body, [1]));
@@ -51,9 +49,9 @@ fn only_what_was_signed_before_the_recovery_waits_for_six_peers_dates_also_after
     rig.restart_without(&[]);
     rig.wait(RESEND);
     answer(&mut rig, 1..=5, true);
+    let sixth = last_page(wanted(&rig, 6), true, &[]);
     assert!(!rig.accepts(&old));
-    rig.wait(ASKS_AGAIN);
-    answer(&mut rig, [6], true);
+    rig.hear(6, sixth).unwrap();
     assert!(rig.accepts(&old));
 
     let (mut rig, _) = awaiting_dates();
@@ -62,14 +60,15 @@ fn only_what_was_signed_before_the_recovery_waits_for_six_peers_dates_also_after
 
 #[test]
 fn a_peer_that_lacks_dates_itself_counts_once_it_has_them_or_all_have_answered() {
-    for (seats, is_whole) in [(6..=6, true), (8..=8, false)] {
+    for (seat, is_whole) in [(6, true), (8, false)] {
         let (mut rig, old) = awaiting_dates();
         answer(&mut rig, 1..=5, true);
         answer(&mut rig, 6..=7, false);
-        assert!(!rig.accepts(&old));
-        rig.wait(ASKS_AGAIN);
+        rig.wait(4 * RESEND);
         assert!(wanted(&rig, 6).needs_all);
-        answer(&mut rig, seats, is_whole);
+        let last = last_page(wanted(&rig, seat), is_whole, &[]);
+        assert!(!rig.accepts(&old));
+        rig.hear(seat, last).unwrap();
         assert!(rig.accepts(&old));
     }
 }
