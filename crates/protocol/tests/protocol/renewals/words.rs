@@ -432,3 +432,18 @@ fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() 
         );
     }
 }
+
+/// Liars can sign any number for addresses that never answer. Were those owed, they would fill the room of whichever
+/// origin the false certificate names.
+#[test]
+fn a_false_certificate_that_it_recovers_is_not_owed_though_its_descriptor_is_well_signed() {
+    let mut rig = Rig::new();
+    let descriptor = rig.relay(1);
+    let old = expiring(&mut rig, 4, descriptor);
+    let old = signed_by(&rig, old, "relay");
+    rig.pass(13);
+    rig.reachable = Some(false);
+    feed(&mut rig, &old);
+    catch_up(&mut rig);
+    assert!(!posts(&mut rig, &old));
+}
