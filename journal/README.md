@@ -827,6 +827,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A refused upload displaced a later one](a-refused-upload-displaced-a-later-one.md).
 - [Lost disks forgot when uploads were signed](lost-disks-forgot-dates.md).
 - [A slow clock shut its relay out](a-slow-clock-shut-its-relay-out.md).
+- [`--leave` signed a former address](leave-signed-a-former-address.md).
 - [Two without their documents waited for each other](two-without-documents-waited-for-each-other.md).
 - [A repeat waited for an origin that had finished](a-repeat-waited-for-a-finished-origin.md).
 - [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use lanternway_announce::{describe, set_addresses};
 use lanternway_format::{
-    Descriptor, Entry, ExitPolicy, Extras, Profile, PublicKey, Role, Standing,
+    Descriptor, Entry, ExitPolicy, Extras, Profile, PublicKey, Role, Standing, Timestamp,
 };
 use lanternway_net::system_time;
 
@@ -18,6 +18,8 @@ pub(crate) struct Known<'a> {
     /// The highest revision that was sent from its folder.
     pub sent: Option<u32>,
     pub listed: Option<&'a Entry>,
+    /// An upload from before this may have been listed and dropped by that list's time, and revisions then begin again.
+    pub recent: Timestamp,
     /// Where its operator says that it is.
     pub addresses: &'a [SocketAddr],
 }
@@ -27,7 +29,9 @@ impl Known<'_> {
     /// is free, and only one at the relay's present address needs no probe.
     pub fn farewell(self, standing: Standing) -> Option<Descriptor> {
         let is_newer = |entry: &&Entry| {
-            (self.last.as_ref()).is_none_or(|last| last.profile.revision <= entry.profile.revision)
+            (self.last.as_ref()).is_none_or(|last| {
+                last.profile.revision <= entry.profile.revision || last.published < self.recent
+            })
         };
         let listed = self
             .listed
@@ -107,12 +111,15 @@ mod tests {
 
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     fn farewell(last: Option<Descriptor>, entry: &Entry, addresses: &[SocketAddr]) -> Descriptor {
         let known = Known {
             identity: entry.profile.identity,
             last,
             sent: None,
             listed: Some(entry),
+            recent: system_time() - HOUR,
             addresses,
         };
         known.farewell(Standing::Leaving).unwrap()
@@ -161,6 +168,17 @@ mod tests {
     }
 
     #[test]
+    fn a_higher_revision_from_before_a_drop_does_not_replace_the_listed_address() {
+        let mut last = testing::descriptor(1, system_time() - 2 * HOUR);
+        (last.profile.revision, last.profile.ipv4) = (3, testing::entry(9).profile.ipv4);
+        let entry = testing::entry(1);
+        assert_eq!(
+            farewell(Some(last), &entry, &[]).profile,
+            leaving(&entry.profile)
+        );
+    }
+
+    #[test]
     fn the_family_is_named_only_with_the_folders_proof() {
         let network = testing::TestNetwork::new(system_time(), Duration::from_secs(60)).network;
         let mut last = testing::descriptor(1, system_time());
@@ -187,6 +205,7 @@ mod tests {
             last: None,
             sent: None,
             listed: Some(&entry),
+            recent: system_time() - HOUR,
             addresses: &[],
         };
         let said = known.farewell(Standing::Retired).unwrap();
@@ -210,6 +229,7 @@ mod tests {
                 last: None,
                 sent: Some(3),
                 listed: Some(&entry),
+                recent: system_time() - HOUR,
                 addresses: &[],
             };
             known.farewell(Standing::Leaving).unwrap().profile.revision

@@ -14,8 +14,8 @@ use lanternway_announce::{
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey, Role,
-    Standing, Timestamp, Trust, Word,
+    Capabilities, Descriptor, Document, Entry, Extras, Fingerprint, Network, Period, PublicKey,
+    Role, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use tokio::net::TcpListener;
@@ -221,11 +221,16 @@ impl Relay {
             // They are enough to retire it, though the annex hasn't come.
             addresses = in_use;
         }
+        let until_dropped = self.network.schedule().length * Entry::IDLE_DOCUMENTS as u32;
         let known = Known {
             identity,
             last,
             sent: self.folder.highest_sent(identity),
             listed,
+            // Half of that leaves room for a wrong clock.
+            recent: (document.as_ref()).map_or_else(Timestamp::default, |it| {
+                it.body().valid_after - until_dropped / 2
+            }),
             addresses: &addresses,
         };
         let farewell = known

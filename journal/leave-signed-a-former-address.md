@@ -1,0 +1,9 @@
+# `--leave` signed a former address
+
+A tester, a model, found this on real processes.
+
+A relay reached revision 3, was dropped, and returned at another address as revision 1. `--leave` from its former folder signed the old address, and all nine refused that for an unanswered probe.
+
+The command took the folder's descriptor for the newer one because its revision was higher, though revisions begin again after a drop. It now prefers the listed entry if the folder's descriptor is more than 12 periods older than the list. A drop takes 24 documents.
+
+The test is `a_higher_revision_from_before_a_drop_does_not_replace_the_listed_address`, which failed before the fix. There is no cost that I know of.
