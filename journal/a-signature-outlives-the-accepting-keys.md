@@ -13,4 +13,4 @@ The tests are `one_holder_with_the_relays_signature_needs_no_accepting_key`, and
 ## What remains
 
 A holder that only stamped or recovered the upload, or accepted it under release 0.5, has no signature. `a_late_upload_outlasts_its_accepting_keys_and_the_disks_of_all_its_holders` is expected to fail.
-A full cure would stamp no certificate without signatures, and hand those on. Origins of release 0.5 send none, so it needs a point from which all have upgraded. That wasn't built.
+A full cure would stamp no certificate without signatures, and hand those on. Origins of release 0.5 send none, so it needs a point from which all have upgraded. That wasn't built. Handing on only the signatures that holders have [was, and failed](losses-beyond-the-promised-faults.md).

@@ -20,7 +20,7 @@ When that is not enough, the origin refuses at once and names the cause, and no 
 
 Let F be the last final height. A rival can revoke a key at F + 1, so only a batch up to F + 4 is sure to keep its certificate. That certificate expires at F + 16, and the chain grows by one with each gap. Dating it higher would let a revocation void a receipt. Letting it live longer would let a revoked key certify uploads for as long, and an old upload bring back a dropped relay. So some number of gaps must stop receipts, while certificates expire by height.
 
-The number is seven because nobody accepts a batch more than three below its own height. Stampers would allow three more. But an authority frees the budget of an upload that found no quorum by that same rule (`ledger/dead_ends.rs`), so a wider one would block a range for longer in every network. That was not tried.
+The number is seven because nobody accepts a batch more than three below its own height. Stampers would allow three more. But an authority frees the budget of an upload that found no quorum by that same rule (`ledger/dead_ends.rs`), so a wider one would block a range for longer in every network. [A narrower form was tried](losses-beyond-the-promised-faults.md).
 
 The simulator excuses a refusal only while the newest document is more than seven past the last final one.
 
