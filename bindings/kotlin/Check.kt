@@ -11,6 +11,8 @@ inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
 suspend fun awaitForEver() =
     Client(Options(java.io.File("network.toml").readText(), dormant = true)).listAfter(0u)
 
+fun blockedSignals() = java.io.File("/proc/thread-self/status").readLines().single { it.startsWith("SigBlk") }
+
 fun main() = runBlocking {
     fails<Failure.Input>("line 1") { Client(Options("format = ")) }
     Client(Options(java.io.File("network.toml").readText())).let { client ->
@@ -52,8 +54,10 @@ fun main() = runBlocking {
         client.setDormant(false)
         // Without a dispatcher this blocks the thread that woke it, and the client must follow all the same.
         withContext(Dispatchers.Unconfined) {
+            val blocked = blockedSignals()
             val later = client.listAfter(period).period!!
             check(later > period)
+            check(blockedSignals() == blocked) { "it went on with ${blockedSignals()}" }
             while (client.status().period!! == later) Thread.sleep(10)
         }
     }

@@ -350,3 +350,38 @@ async fn the_start_of_a_list_outlasts_the_map_that_comes_first() {
     };
     assert!(bytes_read(half).await + half / 2 < bytes_read(0).await);
 }
+
+/// A known issue: see journal/what-servers-learn-of-a-clients-kind.md. The next test is what a fix must keep.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the kinds differ")]
+async fn an_expired_map_draws_the_same_requests_from_both_kinds_of_client() {
+    let stage = Stage::new(|_| false);
+    let map = list(&stage.world, 50, |_| true).to_map().unwrap();
+    let mut seen = Vec::new();
+    for builder in [stage.client(), stage.client().whole_lists()] {
+        let liar = stage.links.put(0, Cache::new(&always(&map), Honest));
+        let client = builder.build().unwrap();
+        for _ in 0..2 {
+            client.refresh().await.unwrap_err();
+        }
+        let requests = liar.requests.lock().unwrap();
+        seen.push(Vec::from_iter(requests.iter().map(|it| crate::mock::form(&it.0))));
+    }
+    assert_eq!(seen[0], seen[1], "the kinds differ");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_is_named_where_there_are_maps_and_the_list_is_there_once_it_is_set_right() {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    let stage = Stage::new(|_| true);
+    for builder in [stage.client(), stage.client().whole_lists()] {
+        let (world, ahead) = (stage.world.clone(), Arc::new(AtomicU32::new(10)));
+        let periods = ahead.clone();
+        let clock = move || world.now() + periods.load(Relaxed) * crate::world::PERIOD;
+        let client = builder.clock(clock).build().unwrap();
+        let refusal = client.refresh().await.unwrap_err().to_string();
+        assert!(refusal.contains("ahead"), "{refusal}");
+        ahead.store(0, Relaxed);
+        assert_eq!(client.directory().unwrap().period(), Period(100));
+    }
+}

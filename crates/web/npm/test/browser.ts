@@ -86,6 +86,13 @@ export function inChromium({ text: network, cache }: Network): void {
     }
   });
 
+  // A known issue: see journal/what-servers-learn-of-a-clients-kind.md.
+  it("is expected to fail to hide the page's site from a cache", async () => {
+    const [page, server] = [await startSite("."), await startSite(".", { cache })];
+    await refreshIn(await openTab(await startBrowser(), page.url), { network, only: server.url });
+    assert.deepEqual(new Set(server.passed.map((it) => it.headers.origin)), new Set([page.url]));
+  });
+
   it("is seen by no more than its guards on a long path", async () => {
     const tab = await openTab(await startBrowser(), (await startSite(".")).url);
     await refreshIn(tab, { network });
