@@ -1,5 +1,8 @@
 //! What `docs/promises.md` shows that no client can do. Each test is expected to fail at its last line.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use lanternway_format::Period;
 
 use crate::scripted::*;
@@ -42,4 +45,26 @@ async fn the_path_can_not_make_a_client_drop_its_list_where_nobody_has_a_key() {
     let client = client.holding(stage.list(100, &[], 0..9)).build().unwrap();
     refresh(&client).await;
     assert!(client.newest_period().is_some(), "the path was believed");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the pace differs")]
+async fn the_pace_of_tries_does_not_show_whether_a_list_is_held() {
+    let mut tries = Vec::new();
+    for held in [99, 90] {
+        let (stage, count) = (Stage::new(HOUR, 10..11), Arc::new(AtomicU32::new(0)));
+        let seen = count.clone();
+        stage.put(10, move |_| {
+            seen.fetch_add(1, Relaxed);
+            async { Ok(()) }
+        });
+        let client = stage
+            .client()
+            .holding(stage.list(held, &[], 0..9))
+            .build()
+            .unwrap();
+        let _ = tokio::time::timeout(HOUR, client.follow()).await;
+        tries.push(count.load(Relaxed));
+    }
+    assert!(tries[1] < 2 * tries[0], "the pace differs: {tries:?}");
 }

@@ -365,7 +365,9 @@ async fn an_expired_map_draws_the_same_requests_from_both_kinds_of_client() {
             client.refresh().await.unwrap_err();
         }
         let requests = liar.requests.lock().unwrap();
-        seen.push(Vec::from_iter(requests.iter().map(|it| crate::mock::form(&it.0))));
+        seen.push(Vec::from_iter(
+            requests.iter().map(|it| crate::mock::form(&it.0)),
+        ));
     }
     assert_eq!(seen[0], seen[1], "the kinds differ");
 }

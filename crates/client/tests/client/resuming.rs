@@ -156,3 +156,22 @@ async fn a_new_process_resumes_from_the_state_folder() {
     );
     assert!(!state.path().join("partial").exists());
 }
+
+fn finishes_a_long_delta_in_short_tries(periods_between: u64) -> bool {
+    let mut net = stopped_after(7 * SECOND, &[Honest]);
+    (0..5).any(|seed| {
+        net.wanted += periods_between;
+        net.download(Some(LARGE_BASE), seed).report.outcome == Outcome::Current
+    })
+}
+
+/// A known issue: see journal/a-long-delta-begins-again.md.
+#[test]
+#[should_panic(expected = "each try began again")]
+fn a_long_delta_goes_on_in_the_next_period() {
+    assert!(finishes_a_long_delta_in_short_tries(0));
+    assert!(
+        finishes_a_long_delta_in_short_tries(1),
+        "each try began again"
+    );
+}
