@@ -213,7 +213,7 @@ fn a_client_of_whole_lists_takes_the_guard_that_it_drew() {
     greet(&holding(&whole).whole_lists().build().unwrap(), &whole).unwrap();
 }
 
-/// A known issue: a map has no ids.
+/// See "A guard that a map never named" in docs/promises.md.
 #[test]
 #[should_panic(expected = "OtherGuard")]
 fn a_client_of_maps_refuses_a_stranger_at_a_guard_that_it_never_contacted() {
@@ -242,5 +242,26 @@ fn only_those_who_may_write_the_folder_can_read_the_guards() {
         files.iter().for_each(|it| chmod(it, 0o644));
         assert_eq!(guards(&start(&map, folder.path()).1), guards(&directory));
         assert_eq!(modes(), [expected; 3]);
+    }
+}
+
+/// As on Android, where the standard library has no lock.
+#[test]
+fn clients_that_start_together_without_a_lock_share_their_guards() {
+    let map = list(1, relays(), true);
+    for _ in 0..20 {
+        let (folder, together) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(2));
+        fs::create_dir(folder.path().join("lock")).unwrap();
+        let draw = || {
+            let builder = holding(&map).state_dir(folder.path());
+            together.wait();
+            let client = builder.build().unwrap();
+            while smol::block_on(client.flush()).is_err() {}
+            guards(&client.directory().unwrap())
+        };
+        let drawn =
+            std::thread::scope(|it| [it.spawn(draw), it.spawn(draw)].map(|it| it.join().unwrap()));
+        let stored = guards(&start(&map, folder.path()).1);
+        assert_eq!(drawn, [stored.clone(), stored]);
     }
 }

@@ -15,7 +15,7 @@ export function refreshIn(page: Page, options: Options & { network: string }): P
   }, options);
 }
 
-export function inChromium({ text: network, cache }: Network): void {
+export function inChromium({ text: network, cache, servers }: Network): void {
   for (const [how, folder] of Object.entries({ "without a bundler": ".", "from Vite's bundle": "dist" })) {
     it(`follows the list through the caches, and gives paths, ${how}`, async () => {
       const page = await openTab(await startBrowser(), (await startSite(folder)).url);
@@ -26,7 +26,7 @@ export function inChromium({ text: network, cache }: Network): void {
         await client.setDormant(true);
         return { first, text: await client.document(), ...(await client.path({ port: 443 })) };
       }, network);
-      assert.ok(exit.period > first && (await checkText(text, cache)) > first);
+      assert.ok(exit.period > first && (await checkText(text, servers)) > first);
     });
   }
 

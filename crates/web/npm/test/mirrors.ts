@@ -29,7 +29,7 @@ function newCertificate(): Buffer {
   return execFileSync("openssl", words.split(" "), { stdio: "pipe" });
 }
 
-export function withoutCaches({ text: network, file, cache }: Network): void {
+export function withoutCaches({ text: network, file, cache, servers }: Network): void {
   const [folder, pem] = [newFolder(), newCertificate()];
   start(LANTERNWAY, "mirror", "--network", file, "--out", `${folder}/lists`);
 
@@ -45,7 +45,7 @@ export function withoutCaches({ text: network, file, cache }: Network): void {
       await client.listAfter((await client.listAfter(0)).period ?? 0);
       return client.document();
     }, mirror);
-    await checkText(text, cache);
+    await checkText(text, servers);
   });
 
   it("names a mirror's false certificate", async () => {

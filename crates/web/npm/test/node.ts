@@ -20,13 +20,13 @@ import {
 
 const run = promisify(execFile);
 
-export function inNode({ text: network, file, cache }: Network): void {
+export function inNode({ text: network, file, servers }: Network): void {
   it("follows the list by deltas, and holds the signed bytes", async () => {
     const client = await open({ network, stateDir: newFolder() });
     const first = await client.listAfter(0);
     const { period } = await client.listAfter(first.period ?? 0);
     await client.setDormant(true);
-    assert.ok(period && (await checkText(await client.document(), cache)) >= period);
+    assert.ok(period && (await checkText(await client.document(), servers)) >= period);
     const changed = await until(() => client.refresh().then((done) => done.via !== "unchanged" && done.via));
     assert.equal(changed, "delta");
     await client.close();

@@ -78,6 +78,8 @@ export interface Network {
   text: string;
   /** The URL of one. */
   cache: string;
+  /** Those of all caches and authorities. */
+  servers: string[];
 }
 
 export async function startNetwork(...words: string[]): Promise<Network> {
@@ -85,15 +87,24 @@ export async function startNetwork(...words: string[]): Promise<Network> {
   start(LANTERNWAY, "up", "--dir", folder, "--period", "4s", "--clients", "0", ...words);
   const [file, nodesFile] = [join(folder, "network.toml"), join(folder, "nodes.json")];
   await until(() => existsSync(nodesFile));
-  const nodes: { role: string; url: string }[] = JSON.parse(readFileSync(nodesFile, "utf8"));
-  return { file, text: readFileSync(file, "utf8"), cache: nodes.find((it) => it.role === "cache")?.url ?? "" };
+  const nodes: { role: string; url?: string }[] = JSON.parse(readFileSync(nodesFile, "utf8"));
+  return {
+    file,
+    text: readFileSync(file, "utf8"),
+    cache: nodes.find((it) => it.role === "cache")?.url ?? "",
+    servers: nodes.flatMap((it) => it.url ?? []),
+  };
 }
 
-/** Checks that this is, byte for byte, the cache's list of its period, and returns that period. */
-export async function checkText(text: string, cache: string): Promise<number> {
+/**
+ * Checks that this is, byte for byte, a server's list of its period, and returns that period. If an authority was
+ * late, servers have the list with different signatures.
+ */
+export async function checkText(text: string, servers: string[]): Promise<number> {
   const period = Number(/^period (\d+)$/m.exec(text)?.[1]);
-  assert.equal(text, await (await fetch(new URL(`/v1/document/${period}`, cache))).text());
-  return period;
+  for (const server of servers)
+    if (text === (await (await fetch(new URL(`/v1/document/${period}`, server))).text())) return period;
+  assert.fail(`no server has this text of list ${period}, with ${text.match(/^signature \d/gm)}`);
 }
 
 export interface Site {
