@@ -901,6 +901,10 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [No poll kept its place in a long line](no-poll-kept-its-place.md).
 - [Node bypassed the program's proxy](node-bypassed-the-programs-proxy.md).
 - [Node resumed TLS sessions](node-resumed-tls-sessions.md).
+- [The package's tests were loose on guards, and never met a disk](the-packages-tests-of-guards-and-disks.md).
+- [A hung disk keeps a program in Node alive](a-hung-disk-keeps-node-alive.md).
+- [What servers still learn of a client's kind](what-servers-learn-of-a-clients-kind.md).
+- [A long delta begins again in the next period](a-long-delta-begins-again.md).
 - [A kill left part of a list in a mounted file](a-kill-left-part-of-a-mounted-list.md).
 - [Any user of the machine could read the guards](any-user-could-read-the-guards.md).
 - [A first choice stayed after the app had dropped it](a-first-choice-stayed.md).
