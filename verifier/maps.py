@@ -98,4 +98,7 @@ def read_map(body: str) -> Map:
         raise ValueError("a map with relays' keys")
     if entries != in_map_order(entries):
         raise ValueError("entries out of order")
-    return Map(b64decode(root + "="), b64decode(midstate + "=="), header + "\n", entries)
+    values = b64decode(root + "="), b64decode(midstate + "==")
+    if list(map(spell, values)) != [root, midstate]:
+        raise ValueError("misspelt first line")
+    return Map(*values, header + "\n", entries)

@@ -28,6 +28,7 @@ def test_a_map_has_the_digest_of_its_list() -> None:
         ("accept:80,443", "accept:80", "bad document signature"),
         ("height 7", "height 8", "bad document signature"),
         (MAP.split(" ")[1], "A" * 43, "bad document signature"),
+        (MAP.split(" ")[1], "." + MAP.split(" ")[1], "misspelt first line"),
         (NO_KEY, "A" * 43, "a map with relays' keys"),
         ("192.0.2.10:443", "192.0.2.2:443", "out of order"),
     ],

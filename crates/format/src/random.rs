@@ -42,7 +42,7 @@ impl Random {
     ) -> impl Iterator<Item = &'a LeanEntry> {
         let label = b"lanternway responsible v1\n";
         let seed = Hash256::of_pieces([label, &self.value.0[..], key]);
-        // A map has no ids, so a relay's place is its address. It isn't `Stable` in the first list that has it there,
+        // A map has no ids, so a relay's place is its address. It isn't `Stable` in the first list that uses it there,
         // and so it had to choose before anyone knew the value.
         let is_stable = |it: &LeanEntry| {
             it.role == Role::Relay && it.is_usable() && it.flags.contains(Flags::STABLE)

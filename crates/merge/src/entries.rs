@@ -48,6 +48,7 @@ pub(crate) fn merge<'a>(
     let vocabulary = LazyCell::new(|| Vocabulary::of(&old.entries));
     // A network's first relays would otherwise leave clients with no stable path.
     let withholds_stable = version >= Version::V5 && old.relays().next().is_some();
+    let needs_usable = version >= Version::V6 && old.relays().any(|it| it.is_usable());
     let mut size = Size::of(&old.entries);
     let most = old.entries.len()
         + uploads
@@ -103,11 +104,11 @@ pub(crate) fn merge<'a>(
             entry.add_hits(&parent.map_or(last_hits, of_listed));
         }
         // Only `Stable` relays are responsible for keys, by their addresses. Liars learn the random value at the cut,
-        // and could still list a relay at an address that suits it.
-        if withholds_stable
-            && upload.is_some()
-            && before.is_none_or(|it| !continues(&it.profile, &entry.profile))
-        {
+        // and could still list a relay at an address that suits it, or bring one into use that waited there.
+        let is_new_here =
+            upload.is_some() && before.is_none_or(|it| !continues(&it.profile, &entry.profile));
+        let comes_into_use = entry.is_usable() && before.is_some_and(|it| !it.is_usable());
+        if withholds_stable && is_new_here || needs_usable && comes_into_use {
             entry.flags -= Flags::STABLE;
         }
         if version >= Version::V4 && upload.is_some() {

@@ -76,7 +76,7 @@ fn params(
         let value = match version {
             Version::V3 => tally::number_by(parent, votes, needed, &mut Vec::new()),
             // Zero stands for a default, which is on no particular side of the other values.
-            Version::V4 | Version::V5 => tally::alike(votes.flatten(), needed).unwrap_or(parent),
+            _ => tally::alike(votes.flatten(), needed).unwrap_or(parent),
         };
         (value != 0).then_some(value)
     })

@@ -34,7 +34,7 @@ pub(crate) fn merge(
         Version::V3 => (false, *age, Digest::default(), *id),
         // A receipt promises that this document shows the retirement. Among equals a lot decides, since
         // a party that chose its ids could otherwise make another's the next to go.
-        Version::V4 | Version::V5 => (
+        _ => (
             added.contains(id),
             *age,
             Digest::of_value(&(body.parent, id)),

@@ -25,6 +25,8 @@ pub enum Version {
     /// Those of release 0.5. All that they add to a document or an annex is in its room to grow, so
     /// clients and caches of 0.4 carry it.
     V5 = 5,
+    /// The same, but a relay that has just become usable lacks `Stable`.
+    V6 = 6,
 }
 
 impl Version {
@@ -33,10 +35,10 @@ impl Version {
     pub const OLDEST: Self = Self::V3;
 
     /// The rules that a new network starts with.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// All that this release has, ascending.
-    pub const ALL: [Self; 3] = [Self::V3, Self::V4, Self::V5];
+    pub const ALL: [Self; 4] = [Self::V3, Self::V4, Self::V5, Self::V6];
 
     /// The rules that made a document, or the nearest that this release has.
     pub fn of<E>(body: &Body<E>) -> Self {

@@ -291,7 +291,7 @@ impl Vote {
                 Version::V3 => Opinion::default(),
                 // A lying origin chooses which voters hear of a move. If the others abstained, an entry
                 // that kept moving would keep its flags and weight, whatever they think of it.
-                Version::V4 | Version::V5 => on_parent.after_move(&before.profile, profile),
+                _ => on_parent.after_move(&before.profile, profile),
             })
         };
         // A voter that doesn't know it to be an exit hasn't held it to its range's share of the exits.

@@ -280,6 +280,35 @@ fn a_relay_is_not_stable_in_the_first_list_that_has_it_at_its_address() {
     );
 }
 
+/// Whoever knows the value early could otherwise choose which of many waiting relays become responsible.
+#[test]
+fn a_relay_is_not_stable_in_the_list_in_which_it_becomes_usable() {
+    let stable = Opinion {
+        set: UP.set | Flags::STABLE,
+        ..UP
+    };
+    for (version, lacked, are_stable) in [
+        (Version::V6, [Flags::VALID, Flags::EXIT], [false, true]),
+        (Version::V6, [Flags::RUNNING, Flags::EXIT], [false, true]),
+        (Version::V6, [Flags::RUNNING, Flags::VALID], [true, true]),
+        (Version::V5, [Flags::VALID, Flags::EXIT], [true, true]),
+    ] {
+        let entries = [0, 1].map(|relay| Entry {
+            flags: stable.set - lacked[relay as usize],
+            ..Entry::new(testing::descriptor(relay, Timestamp(0)).profile)
+        });
+        let mut world = World::new(entries.clone());
+        world.only = Some(version);
+        for expected in [are_stable, [true, true]] {
+            let body = world.merge(&vec![world.vote(vec![stable; 2]); 9], &[]);
+            let is_stable =
+                |it: &Entry| body.entry(&it.profile.identity).unwrap().flags == stable.set;
+            assert_eq!(entries.each_ref().map(is_stable), expected, "{lacked:?}");
+            world.parent = UnverifiedDocument::new(body, Vec::new());
+        }
+    }
+}
+
 /// The Python verifier checks these. `LANTERNWAY_WRITE_VECTORS=1` writes them anew.
 #[test]
 fn the_committed_vectors_are_what_the_merge_makes() {

@@ -300,7 +300,7 @@ impl<'a> Trace<'a> {
                 Flags::RUNNING if opinions.iter().any(|it| it.is_unheard) => {
                     "taken away: a quorum has had no answer from any relay".into()
                 }
-                Flags::STABLE => "withheld: this is the first list that has it at its address".into(),
+                Flags::STABLE => "withheld: the list before didn't have it in use at its address".into(),
                 Flags::RUNNING => {
                     "withheld: votes that missed its upload could have made a majority for a sanction".into()
                 }

@@ -87,11 +87,22 @@ impl World {
         if let Some(version) = self.only {
             return by(version);
         }
-        let [oldest, fourth, newest] = Version::ALL.map(by);
+        let [oldest, fourth, fifth, newest] = Version::ALL.map(by);
+        let but_for_stable = |body: &Body| {
+            let mut body = body.clone();
+            (body.entries.iter_mut()).for_each(|it| it.flags -= Flags::STABLE);
+            body.merge_version = 5;
+            body.commit_to_parts();
+            body
+        };
+        assert!(
+            but_for_stable(&fifth) == but_for_stable(&newest),
+            "versions 5 and 6 disagree"
+        );
         let mut committed = fourth.clone();
         committed.commit_to_parts();
         assert!(
-            committed == as_version_4(newest.clone(), &fourth),
+            committed == as_version_4(fifth, &fourth),
             "versions 4 and 5 disagree"
         );
         assert!(oldest == as_version_3(fourth), "versions 3 and 4 disagree");
