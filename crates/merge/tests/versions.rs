@@ -183,9 +183,9 @@ fn an_order_cannot_be_replayed_and_the_later_of_two_counts() {
 #[test]
 fn a_program_without_the_version_merges_nothing_until_it_is_ordered_back() {
     let mut chain = Chain::new(4);
-    assert_eq!(chain.next(&[6; 9], &[]), Ok(3));
-    assert_eq!(chain.next(&[6; 9], &[]), Err(UnknownVersion(6)));
-    assert_eq!(chain.next(&[6; 9], &[&order(3, 2, 6)]), Ok(3));
+    assert_eq!(chain.next(&[7; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[7; 9], &[]), Err(UnknownVersion(7)));
+    assert_eq!(chain.next(&[7; 9], &[&order(3, 2, 6)]), Ok(3));
 }
 
 #[test]
@@ -236,4 +236,15 @@ fn version_5_has_true_parts_and_a_log_which_begins_anew_after_an_order_back() {
         [log_after(5, &[&up]), log_after(5, &[])],
         [Some(1), Some(2)]
     );
+}
+
+#[test]
+fn the_log_goes_on_through_a_move_to_version_6_and_back() {
+    let mut chain = Chain::unfounded(6);
+    assert_eq!(chain.next(&[5; 9], &[]), Ok(5));
+    assert_eq!(chain.next(&[6; 9], &[]), Ok(5));
+    assert_eq!(chain.next(&[6; 9], &[]), Ok(6));
+    assert_eq!(chain.next(&[6; 9], &[&order(5, 4, 6)]), Ok(5));
+    let newest = chain.newest.unwrap();
+    assert_eq!(newest.unverified_body().log.unwrap().size, 3);
 }
