@@ -98,7 +98,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
         rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
         let offer = rig.opened_vote().settings.merge;
-        assert_eq!(offer.versions, [3, 4, MERGE_VERSION]);
+        assert_eq!(offer.versions, [3, 4, 5, MERGE_VERSION]);
         offer.order.is_some()
     };
     assert!(carries(MERGE_VERSION, (6, ROUND), 6));
@@ -310,9 +310,13 @@ fn founding(offered: &[u32]) -> (Rig, Vec<SignedVote>) {
 
 #[test]
 fn no_first_document_of_an_old_merge_version_is_prepared() {
-    for (offered, has_seventh, version) in
-        [(3, false, 3), (4, false, 4), (5, false, 5), (3, true, 5)]
-    {
+    for (offered, has_seventh, version) in [
+        (3, false, 3),
+        (4, false, 4),
+        (5, false, 5),
+        (6, false, 6),
+        (3, true, 6),
+    ] {
         let (mut rig, mut votes) = founding(&[offered]);
         if has_seventh {
             votes.extend(rig.hear_votes(6..=6));
