@@ -9,3 +9,4 @@ The first load is back as `third-fails-far-behind`. Simulated at a tenth of its 
 The new test asserts that the second question tells nothing but that a snapshot is wanted.
 
 **CI** left out seven files of `checker/outside`. It now runs four of them, each test in a network namespace of its own. Those on faults, disks and bad caches take twenty minutes, and CI has no room for that. One test still needs a build of the command for ARM64, and is skipped.
+With five of their networks on three cores, six of those tests missed a deadline. Each passed twice with three cores to itself, so I put that down to starvation, and didn't trace it further.

@@ -179,13 +179,17 @@ fn no_turn_is_kept_for_a_stranger_or_for_a_price_that_never_fits() {
     assert_eq!(room_beside_turns(1, false, &long), 2);
 }
 
-/// A range spends its whole budget on a relay that is then listed, and the authority restarts.
-fn spent_budget_outlasts(lost: &[StoragePlace]) {
-    let mut rig = Rig::with(|body| {
+fn with_room_for_one() -> Rig {
+    Rig::with(|body| {
         list(body, [0]);
         set(body, "narrow-burst-bytes", NEWCOMER_BYTES);
         set(body, "narrow-rate-bytes", 1);
-    });
+    })
+}
+
+/// A range spends its whole budget on a relay that is then listed, and the authority restarts.
+fn spent_budget_outlasts(lost: &[StoragePlace]) {
+    let mut rig = with_room_for_one();
     assert!(rig.accepts(&rig.relay(1)));
     rig.publish(|body| {
         list(body, [1]);
@@ -201,6 +205,27 @@ fn spent_budget_outlasts(lost: &[StoragePlace]) {
 #[test]
 fn a_lost_disk_refills_no_budget() {
     spent_budget_outlasts(&[Disk, Journal]);
+}
+
+/// The same, but the relay isn't listed yet.
+fn budget_for_a_waiting_upload_outlasts(lost: &[StoragePlace]) {
+    let mut rig = with_room_for_one();
+    assert!(rig.accepts(&rig.relay(1)));
+    rig.restart_without(lost);
+    rig.pass(1);
+    assert!(rig.accepts(&rig.relay(256)));
+    assert!(!rig.accepts(&rig.relay(2)), "the budget is whole again");
+}
+
+#[test]
+#[should_panic(expected = "the budget is whole again")]
+fn a_lost_disk_refills_no_budget_that_an_unlisted_upload_has_spent() {
+    budget_for_a_waiting_upload_outlasts(&[Disk, Journal]);
+}
+
+#[test]
+fn control_nor_does_a_reboot() {
+    budget_for_a_waiting_upload_outlasts(&[Journal]);
 }
 
 #[test]

@@ -78,3 +78,45 @@ impl Turns {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv6Addr, SocketAddrV6};
+
+    use lanternway_format::testing;
+
+    use super::*;
+
+    fn assert_turn_after(neighbours: u16) {
+        let host = |number| Profile {
+            ipv4: None,
+            ipv6: Some(SocketAddrV6::new(
+                Ipv6Addr::new(0x2001, 0xdb8, 0, number, 0, 0, 0, 1),
+                9001,
+                0,
+                0,
+            )),
+            ..testing::entry(0).profile
+        };
+        let range = Prefix::of(host(0).address().unwrap().ip(), Width::Narrow);
+        let mut turns = Turns::default();
+        (0..=neighbours).for_each(|number| turns.wait(range, &host(number), 1, Height(1)));
+        (0..neighbours).for_each(|number| turns.end(&host(number)));
+        assert_eq!(
+            turns.bytes_ahead(range, &host(0)),
+            1,
+            "the newcomer has no turn"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the newcomer has no turn")]
+    fn a_neighbour_with_a_whole_ipv6_range_leaves_a_newcomer_its_turn() {
+        assert_turn_after(1000);
+    }
+
+    #[test]
+    fn control_one_with_255_hosts_does() {
+        assert_turn_after(255);
+    }
+}
