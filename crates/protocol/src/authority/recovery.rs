@@ -312,9 +312,11 @@ impl Authority {
         // A newcomer's question doesn't say whether it has caught up before.
         let is_newcomer = (cx.trust.handovers().iter()).any(|it| it.member.identity == from);
         let accepted = match is_lost || is_newcomer {
-            true => (self.ledger.is_whole())
-                .then(|| self.ledger.to_hand_on(cx, &self.held))
-                .filter(|it| binary::encode(it).len() <= MAX_ACCEPTED_BYTES),
+            true => {
+                let (accepted, is_whole) = self.ledger.to_hand_on(cx, &self.held);
+                Some(accepted)
+                    .filter(|it| is_whole && binary::encode(it).len() <= MAX_ACCEPTED_BYTES)
+            }
             false => Some(Vec::new()),
         };
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
@@ -359,7 +361,7 @@ impl Authority {
         let next = &mut self.peers.entry(to).or_default().next_accepted;
         if self.phase.ready().is_ok() && cx.committee.seat_of(&to).is_some() && may_answer(cx, next)
         {
-            let accepted = self.ledger.to_hand_on(cx, &self.held);
+            let (accepted, is_whole) = self.ledger.to_hand_on(cx, &self.held);
             if is_lost {
                 self.memory.note_loss(cx, effects);
             }
@@ -371,7 +373,7 @@ impl Authority {
                     asked,
                     newest,
                     accepted,
-                    is_whole: self.ledger.is_whole(),
+                    is_whole,
                 },
             );
         }

@@ -88,10 +88,10 @@ impl Inheritance {
         Some(rival.1)
     }
 
-    /// What a peer needs beside the uploads that we have stamped.
+    /// What a peer needs beside the uploads that we have stamped, and whether none of it had to be left out.
     ///
     /// Liars can have us accept many revisions of one key. The highest bars the others, and two of those bar each other.
-    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Vec<Accepted> {
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> (Vec<Accepted>, bool) {
         let is_renewal = |kept: &Kept| matches!(kept.accepted.authorship, Authorship::Certified(_));
         let mut open = Vec::from_iter(self.0.iter().rev());
         open.retain(|(key, kept)| !held.hands_on(cx, &key.2, kept.accepted.height));
@@ -119,7 +119,8 @@ impl Inheritance {
             unpaid_bytes += unpaid_place.map_or(0, |_| binary::encode(accepted).len());
             unpaid_bytes <= MAX_UNPAID_BYTES
         });
-        chosen.into_iter().map(|(_, accepted)| accepted).collect()
+        let chosen = chosen.into_iter().map(|(_, accepted)| accepted);
+        (chosen.collect(), unpaid_bytes <= MAX_UNPAID_BYTES)
     }
 
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects) {

@@ -314,8 +314,8 @@ fn a_newcomer_refuses_the_twin_of_what_its_leaver_accepted() {
     assert!(gets_receipt(&mut nine, &side, &next));
 }
 
-/// It loses its disk, and seat 8 says that it has accepted this.
-fn recover_beside(rig: &mut Rig, height: u64, authorship: Authorship) {
+/// It loses its disk, and seat 8 says that it has accepted these.
+fn recover_beside(rig: &mut Rig, height: u64, all: impl IntoIterator<Item = Authorship>) {
     rig.script([8], |peer| peer.helps_catch_up = false);
     rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
     let nonce = find!(rig.sent(8).iter().rev(), Message::CatchUp { nonce, .. } => *nonce);
@@ -325,7 +325,11 @@ fn recover_beside(rig: &mut Rig, height: u64, authorship: Authorship) {
         newest: None,
         uploads: Vec::new(),
         past: Default::default(),
-        accepted: Some(vec![Accepted { height, authorship }]),
+        accepted: Some(
+            all.into_iter()
+                .map(|authorship| Accepted { height, authorship })
+                .collect(),
+        ),
     };
     _ = rig.hear(8, answer);
     rig.wait(3 * PING);
@@ -347,7 +351,7 @@ fn a_revision_that_a_peer_hands_on_counts_only_if_its_relay_is_known_to_have_sig
         (Authorship::Certified(false_certificate.into()), false),
     ] {
         let mut rig = Rig::new();
-        recover_beside(&mut rig, START, authorship);
+        recover_beside(&mut rig, START, [authorship]);
         assert_eq!(rig.accepts(&rig.revision(1, 2)), !counts);
         assert!(rig.accepts(&rig.revision(1, 901)));
     }
@@ -358,11 +362,55 @@ fn what_is_handed_on_expires_whatever_height_it_claims() {
     for (documents, is_free) in [(15, false), (16, true)] {
         let mut rig = Rig::new();
         let high = Authorship::Signed(rig.revision(1, 900).bytes().clone());
-        recover_beside(&mut rig, u64::MAX, high);
+        recover_beside(&mut rig, u64::MAX, [high]);
         rig.pass(documents);
         assert_eq!(rig.records(StoragePlace::Disk, "authorship-") == 0, is_free);
         assert_eq!(rig.accepts(&rig.revision(1, 2)), is_free);
     }
+}
+
+/// How many of so many inherited keys that aren't listed it hands on, and whether it says that those are all.
+fn handed_on_of(keys: u32) -> (usize, bool) {
+    let mut rig = Rig::new();
+    let all = rig.relays(0..keys).into_iter();
+    recover_beside(
+        &mut rig,
+        START,
+        all.map(|it| Authorship::Signed(it.bytes().clone())),
+    );
+    let (asked, is_lost) = (rig.time(), true);
+    rig.hear(2, Message::AskAccepted { asked, is_lost })
+        .unwrap();
+    find!(rig.sent(2), Message::AllAccepted { accepted, is_whole, .. } => (accepted.len(), is_whole)).unwrap()
+}
+
+#[test]
+fn one_that_leaves_inherited_acceptances_out_does_not_count_among_the_six() {
+    assert_eq!(handed_on_of(100), (100, true));
+    assert!(!handed_on_of(7000).1);
+}
+
+/// A known issue: liars can sign any number of keys, so an heir must leave some out, and can't tell which are theirs.
+#[test]
+#[should_panic(expected = "some are forgotten")]
+fn an_heir_hands_on_every_new_key_though_liars_hand_it_thousands() {
+    assert_eq!(handed_on_of(7000).0, 7000, "some are forgotten");
+}
+
+/// A known issue: this is what a peer hands on of a renewal that rested on holders' words, and liars could make it too.
+#[test]
+#[should_panic(expected = "it accepts a twin")]
+fn an_heir_refuses_the_twin_of_a_renewal_whose_accepting_keys_have_expired() {
+    let mut rig = Rig::new();
+    let (signers, until) = (rig.net.signers.clone(), rig.time() + 3 * PERIOD);
+    for seat in 1..=6 {
+        rig.net.signers[seat] = testing::expiring_signer(&rig.net.identities[seat], until);
+    }
+    let old = rig.certificate(rig.revision(1, 2));
+    rig.net.signers = signers;
+    rig.pass(13);
+    recover_beside(&mut rig, u64::MAX, [Authorship::Certified(old.into())]);
+    assert!(!rig.accepts(&rig.revision(1, 2)), "it accepts a twin");
 }
 
 #[test]

@@ -19,8 +19,10 @@ use crate::{
 };
 
 impl Ledger {
-    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Vec<Accepted> {
-        self.inheritance.to_hand_on(cx, held)
+    /// Our acceptances, and whether those are all of our seat's.
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> (Vec<Accepted>, bool) {
+        let (accepted, are_all) = self.inheritance.to_hand_on(cx, held);
+        (accepted, are_all && self.is_whole())
     }
 
     /// Whether we have all the acceptances of our seat.
