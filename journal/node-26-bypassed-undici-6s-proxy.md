@@ -13,3 +13,7 @@
 **Cost.** It rests on two of undici's class names. The package's tests now need Node 26 too.
 
 **Test.** "uses and keeps a proxy that undici 6 sets on Node 26", before and after the first `fetch`. Both failed first.
+
+**What a tester, a model, then found.** If the program itself had Node load its undici before the client's first request, the dispatcher was gone by then. The package now has that done as it is imported. The case "just before" failed first.
+
+**What remains.** A dispatcher that Node has removed before that import leaves no trace, and the program's own requests go direct too. Its test is expected to fail.

@@ -136,12 +136,16 @@ export function inPrograms({ text: network, file, cache }: Network): void {
   });
 
   // Its own `fetch` ignores such a dispatcher, and its first call even removes it.
-  for (const [when, first] of Object.entries({ before: "", after: 'await fetch("data:,");' })) {
+  for (const [when, first, next] of [
+    ["before", "", ""],
+    ["after", 'await fetch("data:,");', ""],
+    ["just before", "", 'await fetch("data:,");'],
+  ]) {
     it(`uses and keeps a proxy that undici 6 sets on Node 26 ${when} the first \`fetch\``, async () => {
       const [site, proxy] = [await startSite(".", { cache }), await startProxy()];
       const script = `${first} const { default: undici } = await import("undici");
         ${setAgent(`ProxyAgent("${proxy.url}")`)}
-        ${opening(site.url, true, network.replaceAll(new URL(cache).origin, site.url))} ${refresh}
+        ${next} ${opening(site.url, true, network.replaceAll(new URL(cache).origin, site.url))} ${refresh}
         await client.setDormant(false); await client.listAfter((await client.listAfter(0)).period);
         console.log(undici.getGlobalDispatcher() instanceof undici.ProxyAgent);`;
       const said = await runScript(script, { node: NEW_NODE });
@@ -149,6 +153,21 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       assert.equal(said, "snapshot\ntrue\n");
     });
   }
+
+  it("uses a proxy that undici 6 sets on Node 26 before the package is imported", async () => {
+    const [site, proxy] = [await startSite(".", { cache }), await startProxy()];
+    const flags = [preload(setAgent(`ProxyAgent("${proxy.url}")`))];
+    await runScript(opening(site.url) + refresh, { flags, node: NEW_NODE });
+    assert.ok(site.ports.length > 0 && site.ports.every((it) => proxy.ports.includes(it)), "one went direct");
+  });
+
+  // A known issue: no trace of the dispatcher is left, and the program's own requests go direct too.
+  it("is expected to fail to use one that Node 26 has removed by then", async () => {
+    const [site, proxy] = [await startSite(".", { cache }), await startProxy()];
+    const flags = [preload(`${setAgent(`ProxyAgent("${proxy.url}")`)} new Headers();`)];
+    assert.equal(await runScript(opening(site.url) + refresh, { flags, node: NEW_NODE }), "snapshot\n");
+    assert.deepEqual(proxy.ports, []);
+  });
 
   // A known issue: at its end, Node waits for each of its threads.
   it("is expected to fail to let the program end while its disk hangs", async () => {

@@ -15,13 +15,17 @@ type Handler = Record<string, ((controller: object, ...rest: unknown[]) => void)
 
 const places = globalThis as { [OLDER]?: Dispatcher; [NEWER]?: Dispatcher };
 
+// Node loads its undici now, or the program could have it do so at any time, and lose its dispatcher.
+if (Number.parseInt(`${process.versions.undici}`, 10) > 6) {
+  const older = places[OLDER];
+  new Headers();
+  if (older) places[OLDER] = older;
+}
+
 /** Calls `start`, in which Node's `fetch` uses the older dispatcher if only that can be the program's choice. */
 export function withProgramsAgent<T>(start: () => T): T {
   const older = places[OLDER];
   if (!older || older === places[NEWER] || older.constructor.name === "Dispatcher1Wrapper") return start();
-  // This has Node load its undici.
-  new Headers();
-  places[OLDER] = older;
   const newer = places[NEWER];
   if (newer?.constructor.name !== "Agent") return start();
   places[NEWER] = { dispatch: (options, handler) => older.dispatch(options, asOlder(handler as Handler)) };
