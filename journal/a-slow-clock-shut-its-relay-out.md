@@ -16,3 +16,14 @@ The 409 now names the cause, and gives the least date together with the upload t
 The tests are in `crates/announce/tests/agent/dating.rs`, and the first failed before the fix. The cost is one more request.
 
 An agent of release 0.5 still waits for its clock. It sends the very bytes that it would have signed earlier on a right clock, which must be refused.
+
+## What a tester then found
+
+A model tested the fix on real processes, with two machines whose clocks agreed and were both wrong.
+
+- Two slow ones signed the same least date. Two fast ones signed dates in the right order, but the later counted only from its arrival. Either way a refused upload was renewed over a later receipt.
+  A renewal's certificate shows when it was made, so it is now refused if a lower revision came well after that and is dated no earlier. `nor_if_both_clocks_are_fast_or_so_slow_that_both_sign_the_same_least_date` failed before.
+  The cost falls on a late upload that is dated no later than its predecessor. Authorities that have since lost their disks, or been shown the predecessor again, refuse to renew it.
+- Posting a kept copy again still works on such clocks. I reasoned through two cures, and built neither. Signing a millisecond past the least date lets liars raise it with each try. Comparing only the relay's own dates would shut out an agent of 0.5 whose fast clock was corrected.
+- A slow machine that only restates what is listed isn't refused, so it keeps its slow date, and bars nothing that has the least date.
+- An authority that still waits for dates shuts a slow relay out while it is one of the last six. [Time must give way there](../docs/promises.md#a-slow-relay-beside-a-lost-disk).

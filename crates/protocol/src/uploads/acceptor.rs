@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     CertificateError, Certified, Message,
-    certified::check_shape,
+    certified::{Date, check_shape},
     context::Context,
     effects::Effects,
     memory::Memory,
@@ -172,7 +172,11 @@ impl Acceptor {
                     held,
                 } => {
                     let mut proven = self.renewals.handle(cx, effects, dropped, renewal)?;
-                    proven.retain(|it| !ledger.is_replaced(held, &it.descriptor));
+                    let old = cx.counted_height(Date::of(&renewal.old.batch.header));
+                    proven.retain(|it| {
+                        !ledger.is_replaced(held, &it.descriptor)
+                            && !ledger.choices.came_after(&it.descriptor, old)
+                    });
                     proven
                 }
             };

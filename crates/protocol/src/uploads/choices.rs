@@ -11,7 +11,9 @@ mod recollection;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Height, SignedDescriptor, Timestamp, admission::MAX_DATE_ERROR};
+use lanternway_format::{
+    Digest, Height, MAX_BATCH_LEAD, SignedDescriptor, Timestamp, admission::MAX_DATE_ERROR,
+};
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
@@ -105,10 +107,8 @@ impl Choices {
 
     /// Refuses a descriptor if a lower revision was signed after it.
     pub fn check(&self, cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
-        let (relay, revision, _) = revisions::key(descriptor);
         let published = descriptor.descriptor().published;
-        let later = (self.all.range(revisions::span(relay, 0, revision)))
-            .filter(|(key, _)| key.1 < revision)
+        let later = (self.below(descriptor))
             .filter(|(_, it)| published < it.signed_by && it.signed_by <= cx.now.wall);
         match later.max_by_key(|(_, it)| it.signed_by) {
             Some((key, choice)) => Err(UploadError::Predates {
@@ -118,6 +118,21 @@ impl Choices {
             }),
             None => Ok(()),
         }
+    }
+
+    /// Whether a lower revision came well after a batch of this descriptor, and is dated no earlier. [`Self::check`] lets
+    /// such a descriptor pass, since a clock that was fast, or is behind the last upload, may have signed it just now.
+    pub fn came_after(&self, descriptor: &SignedDescriptor, batch: Height) -> bool {
+        self.below(descriptor).any(|(_, it)| {
+            descriptor.descriptor().published <= it.published
+                && batch.after(MAX_BATCH_LEAD) < it.height
+        })
+    }
+
+    fn below(&self, descriptor: &SignedDescriptor) -> impl Iterator<Item = (&Key, &Choice)> {
+        let (relay, revision, _) = revisions::key(descriptor);
+        (self.all.range(revisions::span(relay, 0, revision)))
+            .filter(move |(key, _)| key.1 < revision)
     }
 
     /// Forgets what can't be listed any more, and dates anew what our own clock dated while it was fast.

@@ -346,3 +346,12 @@ fn a_retirement_that_a_full_annex_may_have_forgotten_is_posted_only_if_its_key_w
     }
     assert!(posts(&mut rig, &served));
 }
+
+#[test]
+fn a_late_upload_is_renewed_though_the_one_before_it_has_the_same_date() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    assert!(rig.accepts(&rig.relay(1)));
+    let late = certified(&rig, rig.revision(1, 2));
+    rig.pass(13);
+    assert!(renews(&mut rig, &late));
+}

@@ -1,5 +1,7 @@
 //! An upload with a receipt gives way to no higher revision that its relay had signed before it.
 
+use lanternway_format::Timestamp;
+
 use super::*;
 
 fn revision(nine: &Nine, revision: u32) -> SignedDescriptor {
@@ -22,7 +24,20 @@ fn assert_predates_revision_2(nine: &mut Nine, upload: &SignedDescriptor) {
 
 /// Revision 5 gets a certificate as its origin is cut off. Another machine then gets a receipt for this revision.
 fn outlasts_a_renewal(chosen: u32, meanwhile: fn(&mut Nine)) {
+    outlasts_a_renewal_dated(|now| now, chosen, meanwhile);
+}
+
+fn outlasts_a_renewal_dated(
+    clock: fn(Timestamp) -> Timestamp,
+    chosen: u32,
+    meanwhile: fn(&mut Nine),
+) {
     let mut nine = after_a_document();
+    let revision = |nine: &Nine, number| {
+        let mut it = testing::descriptor(0, clock(nine.time()));
+        it.profile.revision = number;
+        it.sign(&nine.net.network, &testing::key("relay", 0))
+    };
     nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
     assert_eq!(nine.receipt(0, &revision(&nine, 5)), None);
     nine.split(&[&ALL[1..]]);
@@ -40,6 +55,16 @@ fn outlasts_a_renewal(chosen: u32, meanwhile: fn(&mut Nine)) {
 #[test]
 fn a_refused_upload_whose_origin_returns_displaces_no_later_one() {
     outlasts_a_renewal(2, |_| {});
+}
+
+#[test]
+fn nor_if_both_clocks_are_fast_or_so_slow_that_both_sign_the_same_least_date() {
+    for clock in [|now| now + secs(3600), |_| GENESIS] {
+        outlasts_a_renewal_dated(clock, 2, |_| {});
+        outlasts_a_renewal_dated(clock, 2, |nine| {
+            (1..=5).for_each(|host| lose_disk(nine, host, &ALL[1..]))
+        });
+    }
 }
 
 #[test]

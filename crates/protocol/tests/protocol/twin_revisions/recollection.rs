@@ -210,3 +210,15 @@ fn peers_of_release_0_5_second_a_restatement_though_they_keep_no_record_of_it() 
     rig.wait(RESEND);
     assert_eq!(rig.accepted(&batch), 0b01);
 }
+
+/// A proven limit: a right clock would have signed the same bytes before a choice that only the silent three remember.
+#[test]
+#[should_panic(expected = "it waits")]
+fn a_slow_relay_gets_a_receipt_from_the_last_six_though_one_awaits_dates() {
+    let (mut rig, _) = awaiting_dates();
+    answer(&mut rig, 1..=5, true);
+    let slow = rig.descriptor(1, |it| {
+        (it.profile.revision, it.published) = (2, it.published - secs(600))
+    });
+    assert!(rig.upload(&slow).is_ok(), "it waits");
+}
