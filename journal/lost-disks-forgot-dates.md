@@ -32,4 +32,5 @@ The tests are in `twin_revisions/earlier_choices.rs` and `twin_revisions/recolle
 ## The cost
 
 By count, each listed relay takes about 200 bytes more on disk, and a recovery at 8,000 relays fetches about 1.7 MB from each peer, at one page a second at most.
+In one run of `lanternway up` with 8,000 relays on loopback, in a debug build, an emptied authority's dates took about four minutes to come, and each list meanwhile had nine signatures.
 Until six have answered, that authority refuses a listed relay's uploads from before its recovery, and so a late upload may wait. The code grew by about 250 lines. I found no rule that needs less.
