@@ -14,7 +14,7 @@ fn six_approvals_order_a_merge_version_once() {
     let draft = |merge| format!("merge-order draft {CURRENT} --merge {merge} --out draft");
     fail(dir, &draft(99), 1, "can't run merge version 99");
     fail(dir, &draft(2), 1, "can't run merge version 2");
-    let from = succeed(dir, &draft(5))["from"].as_u64().unwrap();
+    let from = succeed(dir, &draft(6))["from"].as_u64().unwrap();
 
     let approve = |node: &lanternway_testnet::Node| {
         let (identity, out) = (node.identity_file(), format!("{}.approval", node.name));
@@ -45,7 +45,7 @@ fn six_approvals_order_a_merge_version_once() {
 
     let status = succeed(dir, "status --network network.toml").to_string();
     assert!(
-        status.matches(r#""merge_versions":[3,4,5]"#).count() >= 9,
+        status.matches(r#""merge_versions":[3,4,5,6]"#).count() >= 9,
         "{status}"
     );
 }
