@@ -9,3 +9,5 @@
 **Fix.** Each member sends its list of partings even when it is empty, and parts only if six that have voted in the round, released it or parted from it have sent one. I first thought of holding back while any peer is old, but a liar could pretend that. Six honest upgraded members always meet the rule. It costs two bytes with each ping during a hand-over.
 
 **Test.** `it_parts_only_if_six_in_the_round_know_partings`, which failed before. The other tests' `divided` now hears the empty lists.
+
+**What remains.** With fewer than six upgraded, a round that neither committee can finish still loses its period, as in 0.5. I took that off the known issues by mistake, and a tester showed it again.

@@ -86,6 +86,16 @@ fn it_parts_only_if_six_in_the_round_know_partings() {
 }
 
 #[test]
+#[should_panic(expected = "neither committee has six")]
+fn a_divided_round_goes_on_though_only_five_know_partings() {
+    let (mut rig, handover) = divided_among(1..=8, 3..=6);
+    rig.wait(8 * VIEW + SKEW);
+    let list = partings((&rig, &handover), 3..=5, 0, digest(1));
+    rig.hear(3, Message::Partings(list)).unwrap();
+    assert_eq!(epoch_of_vote(&rig), 1, "neither committee has six");
+}
+
+#[test]
 fn one_that_has_parted_commits_no_more_even_after_a_restart() {
     for (releases, restarts) in [(3, false), (3, true), (4, false), (4, true)] {
         let (mut rig, handover) = divided();
