@@ -24,6 +24,7 @@ Only the last was built.
 An authority keeps the signed upload beside each date. After a loss or a hand-over it reads its peers' in pages of 64, between rounds, and votes and takes fresh uploads meanwhile.
 
 While writing the argument I found a second hole, and a test showed it. A lying origin could gather a restatement's acceptances around a loss, so that only three honest seats had its date. Those acceptances are now held back like any others.
+A tester then found that a restatement got 503 if a list came meanwhile, since peers forgot it at each list. They now remember it for as long as its batch is accepted.
 
 My first version didn't let a newcomer count its leaver. With one authority down and two silent, it then refused an upload that was under way at the hand-over, which a test in the simulator caught.
 

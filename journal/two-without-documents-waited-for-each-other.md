@@ -9,3 +9,4 @@ A link doesn't show whether its peer is lost, or is about to be. The start now g
 I considered counting only peers whose protocol runs, but one of those may be lost too. Letting the catch-up bring the document would remove the fetch, but it would run on five peers' word with no document to tell it which keys are revoked. Neither was built.
 
 The test is `reproductions/scripts/two_without_documents.py`, which failed before the fix. If no server has the document any more, the start takes 30 s longer, and the authority is then lost as before.
+Two such among seven still wait for each other, as a second tester showed after 174 lists away.

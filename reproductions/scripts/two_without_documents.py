@@ -14,7 +14,9 @@ from rig.script import arguments, begin, verdict
 
 EMPTIED, DOWN = ["alpha", "delta"], ["theta", "zeta"]
 
-options = begin(arguments(__doc__, control="only one of the two lacks its documents"))
+parser = arguments(__doc__, control="only one of the two lacks its documents")
+parser.add_argument("--seconds", type=int, default=4, help="for how long no server gives a document")
+options = begin(parser)
 processes, network = Processes(options.program), Network(period_s=4)
 operators = Operators(processes, network, spare_periods=10)
 operators.found()
@@ -29,7 +31,7 @@ rules = [f"pref 1 ipproto tcp dport {network.ports[name]} prohibit" for name in 
 HERE.sh("ip rule add pref 2 lookup local && ip rule del pref 0")
 HERE.sh("\n".join(f"ip rule add {rule}" for rule in rules))
 operators.start(*EMPTIED)
-time.sleep(4)
+time.sleep(options.seconds)
 HERE.sh("\n".join(f"ip rule del {rule}" for rule in rules))
 if operators.documents_if_any(2) is None:
     verdict([f"no list follows, and alpha's /health says {network.health('alpha')}"])

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternway_format::{
-    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, PublicKey, Seat,
-    SignedDescriptor, Standing,
+    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, PublicKey,
+    Seat, SignedDescriptor, Standing,
     admission::{self, AdmissionError, Crowding, params::Rules},
 };
 use lanternway_merge::{
@@ -65,8 +65,8 @@ pub(crate) struct Ledger {
     retirements: Retirements,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
-    /// Those whose dates we have noted since then, from any origin. Origins' quotas bound it.
-    redated: BTreeSet<Digest>,
+    /// Those whose dates we have noted, from any origin, while peers accept a batch of that height. Origins' quotas bound it.
+    redated: BTreeMap<Digest, Height>,
     /// Running entries and accepted newcomers.
     crowding: Crowding,
     budgets: Budgets,
@@ -159,7 +159,7 @@ impl Ledger {
             new_revisions: BTreeMap::new(),
             retirements: Retirements::restore(stored)?,
             restatements: BTreeSet::new(),
-            redated: BTreeSet::new(),
+            redated: BTreeMap::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
@@ -223,7 +223,7 @@ impl Ledger {
         if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
             let restated = self.restate(descriptor, part)?;
             self.choices.note(cx, effects, descriptor, height);
-            self.redated.insert(descriptor.digest());
+            self.redated.insert(descriptor.digest(), height);
             return Ok(restated);
         }
         // One that has a certificate can be listed whatever we say.
@@ -478,7 +478,7 @@ impl Ledger {
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         self.restatements.clear();
-        self.redated.clear();
+        (self.redated).retain(|_, it| cx.height() <= it.after(MAX_BATCH_LEAD));
         self.new_revisions.clear();
         self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, effects, held);

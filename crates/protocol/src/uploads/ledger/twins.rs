@@ -152,7 +152,7 @@ impl Ledger {
     /// Of one that restates what is listed, it is enough that we have noted its date.
     pub fn taken_among(&self, _: &Permit, height: Height, keys: &[Key]) -> u64 {
         let is_taken = |key: &Key| {
-            self.redated.contains(&key.2)
+            self.redated.contains_key(&key.2)
                 || self.heir.is_none()
                     && self.revisions.lasts_as(key, height)
                     && self.revisions.holder(key.0, key.1) == Some(key.2)

@@ -222,3 +222,18 @@ fn a_slow_relay_gets_a_receipt_from_the_last_six_though_one_awaits_dates() {
     });
     assert!(rig.upload(&slow).is_ok(), "it waits");
 }
+
+#[test]
+fn it_seconds_a_restatement_for_as_long_as_peers_accept_its_batch() {
+    for (documents, seconded) in [(3, 1), (4, 0)] {
+        let [mut rig, mut peer] = [(); 2].map(|()| Rig::with(|body| list(body, [1])));
+        let (batch, question) = holding_back(&mut rig);
+        peer.offer(&batch).unwrap();
+        peer.pass(documents);
+        peer.hear(3, question).unwrap();
+        assert_eq!(
+            find!(peer.sent(3), Message::Taken { mask, .. } => mask & 1),
+            Some(seconded)
+        );
+    }
+}
