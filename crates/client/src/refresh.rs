@@ -229,7 +229,7 @@ impl Client {
         if assembler.doubted > assembler.newest {
             (report.held, report.corroborated) = (assembler.newest, false);
         }
-        let was_answered = !assembler.premature.is_empty() || report.stale_answers() > 0;
+        let was_answered = self.is_denied_by_enough(&report);
         let via = self
             .settle_premature(assembler.premature, attempt.wanted, &mut report)
             .await

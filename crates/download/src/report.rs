@@ -41,6 +41,10 @@ pub struct Report {
     pub hinted: Vec<Hint>,
     /// How many witnesses failed or stayed silent.
     pub failed_witnesses: usize,
+    /// How many servers said that they lack the wanted list. Only those of the client's own choice count, each once.
+    pub denials: usize,
+    /// Whether one of them said that its newest is the period held.
+    pub has_voucher: bool,
     /// What each server that was not hinted at said the time was.
     pub times: Vec<ServerTime>,
     /// The period of an authority's introduction that was good, but too far from the wanted one to be used.

@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use lanternway_download::pace::Try;
-use lanternway_download::{Offence, Outcome, Report, Watches};
+use lanternway_download::{Fault, Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{LeanDocument, Period};
+use lanternway_net::Endpoint;
 use lanternway_net::time::{Instant, sleep_until};
 
 use super::distinct;
@@ -53,6 +54,8 @@ pub(super) struct Haul {
     pub premature: Vec<(LeanDocument, Via)>,
     /// The latest period in any index.
     pub newest_named: Option<Period>,
+    /// Who lacks the wanted list, and the newest that each has. The servers count as one, which has no address.
+    pub vouchers: BTreeSet<(Option<Endpoint>, Option<Period>)>,
 }
 
 impl Client {
@@ -74,7 +77,13 @@ impl Client {
             report.outcome = Outcome::Current;
         }
         // A mirror that could move a base by a stale list would see which of its deltas the client had needed.
-        report.corroborated |= !had_base && self.is_agreed(report);
+        report.corroborated |= !had_base
+            && self.is_agreed(
+                haul.vouchers
+                    .iter()
+                    .filter(|it| it.1 == report.held)
+                    .count(),
+            );
         let settled = self
             .settle_premature(premature, attempt.wanted, report)
             .await;
@@ -92,7 +101,7 @@ impl Client {
         waiting
             .retain(|it| !matches!(it, Party::Named(it) | Party::Spare(it) if spent.contains(it)));
         let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
-        let mut has_news = false;
+        let (mut has_news, mut last_start) = (false, Instant::now());
         loop {
             // The program may have removed one meanwhile.
             let named = self.held().mirrors.named.clone();
@@ -106,6 +115,7 @@ impl Client {
             {
                 let lease = Arc::new(Lease::default());
                 lease.renew(self.head_start(&party));
+                last_start = Instant::now();
                 started.push((party.clone(), Arc::downgrade(&lease)));
                 running.push(Box::pin(async move {
                     (
@@ -115,9 +125,13 @@ impl Client {
                 }));
                 continue;
             }
-            // Waiting for those who are blocked would cost the next polls of a mirror that answers.
-            let is_poll =
-                watches.is_some() && haul.report.stale_answers() > 0 && self.lacks_only(attempt);
+            // Waiting for those who are blocked would cost the next polls of a source that answers. But each poll
+            // would cut off a mirror that is merely slow, so one has its time to answer.
+            let is_poll = watches.is_some() && self.seems_late(attempt, &haul.report);
+            let is_visiting = (started.iter())
+                .any(|(party, it)| *party != Party::Servers && it.strong_count() > 0);
+            let grace = Some(last_start + self.0.settings.policy.silence_limit);
+            let lease = lease.or(grace.filter(|it| is_poll && is_visiting && *it > Instant::now()));
             if lease.is_none() && is_poll {
                 let is_running = |(party, lease): &(Party, Weak<Lease>)| {
                     *party == Party::Servers && lease.strong_count() > 0
@@ -144,7 +158,7 @@ impl Client {
                 Party::Servers => self.handle_servers(&brought.report, &mut waiting),
                 mirror => self.handle_mirror(mirror, &brought, &mut haul.report),
             }
-            let is_settled = brought.report.outcome == Outcome::Current;
+            let is_settled = self.is_settled(&brought.report);
             haul.add(brought);
             if is_settled || self.period_reached() >= Some(attempt.wanted) {
                 return haul;
@@ -208,6 +222,9 @@ impl Client {
             Party::Servers => {
                 let (via, report) = self.run_download(attempt, watches, lease).await;
                 Haul {
+                    vouchers: BTreeSet::from_iter(
+                        report.has_voucher.then_some((None, report.held)),
+                    ),
                     via,
                     report,
                     ..Haul::default()
@@ -218,14 +235,10 @@ impl Client {
 
     /// Decides who is still to be asked after the servers.
     fn handle_servers(&self, report: &Report, waiting: &mut VecDeque<Party>) {
-        // A censor may let a few stale caches through, and block the witnesses.
-        let most_stale = report
-            .failed_witnesses
-            .min(self.network().founders().liars());
         // A client that held the list already is current, though nobody may have answered.
-        let got_through = report.outcome == Outcome::Current && report.way.is_some()
-            || report.other_base.is_some()
-            || report.stale_answers() > most_stale;
+        let got_through = self.is_settled(report) && report.way.is_some()
+            || report.other_base == Some(OtherBase::Confirmed)
+            || self.is_denied_by_enough(report);
         if got_through {
             self.held().mirrors.are_servers_blocked = false;
             waiting.retain(|it| !matches!(it, Party::Spare(_)));
@@ -239,20 +252,29 @@ impl Client {
         }
     }
 
-    /// Whether the wanted list is the only one missed.
-    fn lacks_only(&self, attempt: Try) -> bool {
-        self.period_reached()
-            .is_some_and(|it| it.next() == attempt.wanted)
+    /// The next list settles nothing while the one in use is still sought.
+    fn is_settled(&self, report: &Report) -> bool {
+        report.outcome == Outcome::Current && self.wanted_parent(&self.held()).is_none()
+    }
+
+    /// A censor may let a few stale or lying caches through, and block the witnesses.
+    pub(crate) fn is_denied_by_enough(&self, report: &Report) -> bool {
+        report.denials > (report.failed_witnesses).min(self.network().founders().liars())
+    }
+
+    /// Whether the wanted list is the only one missed, and a source that has kept up lacks it too.
+    fn seems_late(&self, attempt: Try, report: &Report) -> bool {
+        let reached = self.period_reached();
+        let has_kept_up = |it: &Fault| matches!(it.offence, Offence::Stale { newest } if newest.is_none() || newest >= reached);
+        reached.is_some_and(|it| it.next() == attempt.wanted)
+            && report.faults.iter().any(has_kept_up)
     }
 
     /// Whether two sources, or the only one that the user allows, have the stale list that is held and no other.
-    fn is_agreed(&self, report: &Report) -> bool {
+    fn is_agreed(&self, vouchers: usize) -> bool {
         let named = self.held().mirrors.named.len();
         let allowed = (self.0.settings.only.as_ref()).map_or(2, |it| it.len() + named);
-        let agreeing = (report.faults.iter())
-            .filter(|it| matches!(it.offence, Offence::Stale { newest } if newest == report.held));
-        let hosts = BTreeSet::from_iter(agreeing.map(|it| &it.cache));
-        hosts.len() >= allowed.clamp(1, 2)
+        vouchers >= allowed.clamp(1, 2)
     }
 }
 
@@ -270,6 +292,7 @@ impl Haul {
         self.report = joined(earlier, later.report);
         self.newest_named = self.newest_named.max(later.newest_named);
         self.visited.append(&mut later.visited);
+        self.vouchers.append(&mut later.vouchers);
         self.premature.append(&mut later.premature);
         if later.via != Via::Unchanged {
             self.via = later.via;

@@ -34,7 +34,12 @@ impl Client {
         let Assembler { via, premature, .. } = assembler;
         let mut report = reader.visit.report;
         report.source = (via != Via::Unchanged || !premature.is_empty()).then(|| mirror.into());
+        let vouchers = report.faults.iter().filter_map(|it| match it.offence {
+            Offence::Stale { newest } => Some((Some(mirror.into()), newest)),
+            _ => None,
+        });
         Haul {
+            vouchers: vouchers.collect(),
             visited: vec![mirror.clone()],
             via,
             report,

@@ -269,6 +269,7 @@ impl<'a> Download<'a> {
             (report.hinted).retain(|it| failed.server.endpoint != it.address.into());
         }
         report.failed_witnesses = roster.failed_witnesses();
+        (report.denials, report.has_voucher) = (roster.denials(), agreeing > 0);
         // A server that the user has named is taken at its word, but it must have given one.
         let needed = if job.caches.is_one_server() { 1 } else { 2 };
         report.corroborated = report.held >= Some(job.wanted) || is_witnessed && agreeing >= needed;

@@ -33,6 +33,8 @@ pub struct State {
     /// Each connection breaks after so much of a body.
     pub breaks_after: Option<usize>,
     pub ignores_ranges: bool,
+    /// How much longer than a round trip each reply takes.
+    pub delay: Duration,
     /// If set, every URL is answered for ever as it was at first, as by a proxy.
     pub remembered: Option<HashMap<String, Option<Vec<u8>>>>,
     /// The status, headers and body that stand for a missing file, in place of a 404.
@@ -108,7 +110,8 @@ impl Site {
                 }
             }
             let (reply, is_whole) = self.state().reply(&head);
-            sleep(ROUND_TRIP).await;
+            let delay = self.state().delay;
+            sleep(ROUND_TRIP + delay).await;
             stream.write_all(&reply).await?;
             if !is_whole {
                 return Ok(());

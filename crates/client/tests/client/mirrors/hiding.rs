@@ -1,0 +1,117 @@
+//! No one source keeps a client from another that has the list.
+
+use std::sync::Arc;
+
+use lanternway_codec::encode_lean;
+
+use super::*;
+use crate::mock::{Cache, Conduct::Honest, Content};
+
+/// The network file names mirror A, and servers refuse connections unless they are put in.
+fn blocked() -> Scene {
+    let mut scene = Scene::new(&[A]);
+    scene.net.refuses = true;
+    scene
+}
+
+fn add_liar(scene: &Scene, more_ports: &[u16]) {
+    let liar = Cache::new(&scene.world.only(&scene.list(98)), Honest);
+    for &number in [0].iter().chain(more_ports) {
+        (scene.net.links).put(
+            number,
+            liar.clone()
+                .hinting(more_ports.iter().copied().map(address)),
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liars_hints_at_itself_hide_no_mirror() {
+    let scene = blocked();
+    scene.publish(100);
+    add_liar(&scene, &[50, 51]);
+    assert_eq!(outcome(&refresh(scene.client()).await).0, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_fails_does_not_make_a_liar_its_own_second_source() {
+    let scene = blocked();
+    add_liar(&scene, &[50]);
+    let got = refresh(scene.client()).await;
+    assert_eq!((outcome(&got).0, got.report.corroborated), (98, false));
+    scene.publish(98);
+    assert!(refresh(scene.client()).await.report.corroborated);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liars_delta_from_another_list_hides_no_mirror() {
+    let scene = blocked();
+    scene.publish(100);
+    let delta = encode_lean(Some(&scene.list(95)), &scene.list(100));
+    let content: Content = Arc::new(move |held| match held {
+        95 => (100, Some(delta.clone().into())),
+        _ => (0, None),
+    });
+    scene.net.links.put(0, Cache::new(&content, Honest));
+    let client = scene.client().holding(scene.world.document(95));
+    assert_eq!(outcome(&refresh(client).await).0, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_gives_only_the_next_list_hides_no_mirror() {
+    for is_mirror_late in [false, true] {
+        let scene = blocked();
+        tokio::time::sleep(PERIOD * 2 / 3).await;
+        let liar = Cache::new(&scene.world.only(&scene.list(101)), Honest);
+        scene.net.links.put(0, liar);
+        let client = scene.client().build().unwrap();
+        if is_mirror_late {
+            client.refresh().await.unwrap_err();
+        }
+        scene.publish(100);
+        assert_eq!(outcome(&client.refresh().await.unwrap()).0, 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_mirror_cuts_off_no_slow_one() {
+    let scene = Scene::new(&[]);
+    scene.net.a.state().delay = Duration::from_millis(2500);
+    scene.net.b.publish(&scene.history, 100, 100);
+    let client = scene
+        .from(&[A, B])
+        .holding(scene.list(100))
+        .build()
+        .unwrap();
+    tokio::spawn(client.clone().follow());
+    for period in 101..=104 {
+        let cut = scene.world.test.network.schedule().cut(Period(period));
+        scene.world.sleep_until(cut).await;
+        scene.publish(period);
+        scene
+            .world
+            .sleep_until(scene.world.top_of(period) + PERIOD / 10)
+            .await;
+        assert_eq!(client.directory().unwrap().period(), Period(period));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_list_is_polled_for_though_a_second_mirror_stays_silent() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    scene.net.b.state().delay = PERIOD * 9;
+    let client = scene
+        .from(&[A, B])
+        .holding(scene.list(100))
+        .build()
+        .unwrap();
+    tokio::spawn(client.clone().follow());
+    scene
+        .world
+        .sleep_until(scene.world.top_of(101) + PERIOD / 6)
+        .await;
+    scene.publish(101);
+    tokio::time::sleep(PERIOD / 2).await;
+    assert_eq!(client.directory().unwrap().period(), Period(101));
+}

@@ -1,0 +1,15 @@
+# One source kept a client from a mirror that had the list
+
+**Found by** a tester, a model, in six forms. In each but the last, the other servers refused connections.
+
+| One source | Cause | Fix |
+|---|---|---|
+| Hinted at its own ports, or had itself asked again and again | Denials were counted as faults, and not as servers | The roster's count is used, which has each server of the client's own choice once |
+| Was its own second source for a stale list, once a mirror had been tried | Addresses were counted, hinted ones too | Beside mirrors, all servers count as one |
+| Sent a delta from another list | A mere claim of another base counted as getting through | Only the authorities' confirmation does |
+| Gave only the next list | That settled the race, and ended the search for the list in use | Both go on until enough servers deny that list |
+| Was outdated, beside a mirror that took 2.5 s | A poll dropped whoever was still being asked after 2 s, so every second list was missed | A mirror has 10 s. No poll is cut short for a source that lacks even the list held |
+
+**Cost.** While a list is late, a silent second mirror makes each poll take 10 s. A client that holds only the next list goes on asking until the top, if witnesses are out of reach and few servers deny.
+
+**Tests.** `mirrors::hiding`. Five failed before, and the sixth bounds that cost.
