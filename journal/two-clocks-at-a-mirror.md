@@ -4,7 +4,7 @@
 
 **Cause.** Two fixes had each answered one report. Any late `Date` started two more downloads, which all mirrors shared, and no `Date` ever moved the time.
 
-**Fix.** Signed lists decide between the clocks. Once one has proved the machine's clock slow, the `Date` takes its place, up to that list's top. Until then it only makes the client look for that list: at the same mirror if its index names one, and elsewhere if by the `Date` the list held has expired. Each mirror has three visits of its own. A follower also fetches ahead by the `Date`. A clock is judged by the newest list that is named, not by an older one that is held.
+**Fix.** Signed lists decide between the clocks. Once one has proved the machine's clock slow, the `Date` takes its place, up to that list's top. Until then it only makes the client look for that list, from any source. Each mirror has three visits of its own. A follower also fetches ahead by the `Date`. A clock is judged by the newest list that is named, not by an older one that is held.
 
 **Cost.** A mirror can make a client whose clock is proved slow switch early, by at most the time from the cut to the top and the skew.
 
@@ -12,8 +12,10 @@
 
 **Tried.** I first went on to any list that an index named, once the clock was proved slow. A list that was signed early then drew requests that differed within a bucket, which a test of privacy caught.
 
-**What stays.** [Five pairs of cases look alike](../docs/promises.md#two-clocks-at-a-mirror). So a mirror without a `Date` still costs the request for its index. To read that only once in a process would spare most, but a virtual machine that is paused for a few periods would then lag for good, unwarned.
+I also spared the other sources unless by the `Date` the list had expired, so that a fast `Date` cost no wait. Another tester, a model, showed that a clock up to three periods slow then stayed at an outdated mirror. The two look alike and time must give way, so the wait is back. `any_clocks_at_a_mirror_whose_last_list_is_still_usable` adds 1,008 mixes for that, and failed before.
+
+**What stays.** [Four pairs of cases look alike](../docs/promises.md#two-clocks-at-a-mirror). So a mirror without a `Date` still costs the request for its index. To read that only once in a process would spare most, but a virtual machine that is paused for a few periods would then lag for good, unwarned.
 
 ## The bound on requests
 
-The fuzz target asserted 37 requests to a visit, and the tester saw 50. The number was counted by hand before the reader learnt to try the lists of both clocks. It now follows from the reader's constants, and is 72. `the_worst_mirror_draws_just_the_stated_number_of_requests` reaches it. The target also varies the `Date` and `Age` now, since without a `Date` it never took the usual path.
+The fuzz target asserted 37 requests to a visit, and the tester saw 50. The number was counted by hand before the reader learnt to try the lists of both clocks. It is 72: the index, a recipe after a misfit, and a recipe with six tries for its snapshot, for the first guess and for each of nine lists. `the_worst_mirror_draws_just_the_stated_number_of_requests` reaches it. The target also varies the `Date` and `Age` now, since without a `Date` it never took the usual path.

@@ -3,9 +3,7 @@
 #![no_main]
 
 use futures_util::FutureExt as _;
-use lanternway_codec::mirror::{
-    Base, Folder, Head, Index, MAX_REQUESTS, Publisher, Update, Want, update,
-};
+use lanternway_codec::mirror::{Base, Folder, Head, Index, Publisher, Update, Want, update};
 use lanternway_format::{Form, Period, Timestamp, binary};
 use lanternway_fuzz::{DOCUMENTS, OPEN};
 
@@ -67,7 +65,8 @@ fn run(input: &[u8]) {
         let result = update(&mut folder, want)
             .now_or_never()
             .expect("nothing waits");
-        assert!(folder.requests <= MAX_REQUESTS);
+        // As `docs/formats/mirror.md` promises.
+        assert!(folder.requests <= 72);
         if let Ok(Update::List { document, .. }) = result
             && document.map().is_none()
         {

@@ -72,7 +72,7 @@ impl Clock {
     ///
     /// They spoke at some time after they were `asked`, and perhaps long before a paused client heard.
     /// One server's word counts only if the `newest` list is current by its clock and not by ours, is
-    /// the next by its clock and over by ours, or has expired by its clock and not by ours.
+    /// the next by its clock and over by ours, or is over or has expired by its clock and not by ours.
     pub fn diagnose(
         &self,
         settled: Option<Timestamp>,
@@ -94,6 +94,7 @@ impl Clock {
         let is_borne_out = |time| {
             is_current(time) && !is_current(machine)
                 || is_over && newest == Some(schedule.period_at(time).next())
+                || !is_over && newest < Some(schedule.period_at(time))
                 || has_expired(time) && !has_expired(machine)
                 || newest.is_none() && machine < schedule.genesis
         };

@@ -284,7 +284,9 @@ async fn assert_clients_get_past(how: BadCache, fault: &str) {
         assert_eq!(from_bad, None);
         record
     };
-    get_past(Rig::start().await, clients()).await;
+    let real = get_past(Rig::start().await, clients()).await;
+    // Whichever fault each saw, they must have met the bad cache, or the run shows nothing.
+    assert!(real.faults.values().sum::<u64>() >= 10, "{real}");
     // A warm client gets its delta from the next guard before it has read a false snapshot.
     let mut counted = clients();
     if how == BadCache::FiveSignatures {

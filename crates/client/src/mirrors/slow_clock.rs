@@ -53,15 +53,8 @@ impl Client {
         let date = self.possible_times(&haul.report.times).max();
         let late_date = date.filter(|it| *it > machine + DATE_TOLERANCE);
         let is_over = late_date >= Some(schedule.valid_until(held));
-        let is_named =
-            (haul.newest_named).is_some_and(|it| it > held && (is_over || self.proves_slow(it)));
-        let is_due = match self.proves_slow(held) {
-            true => is_over || haul.report.times.is_empty(),
-            // Other sources would see the client, and may be silent. A `Date` alone is worth that only to refuse an
-            // expired list.
-            false => late_date > Some(schedule.usable_until(held)),
-        };
-        is_named || is_due
+        let is_named = (haul.newest_named).is_some_and(|it| it > held && self.proves_slow(it));
+        is_over || is_named || self.proves_slow(held) && haul.report.times.is_empty()
     }
 
     /// The time goes no further than the newest list's top, so no `Date` can take a list away.

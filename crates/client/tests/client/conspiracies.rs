@@ -60,14 +60,12 @@ fn caches_that_were_caught_lying_do_not_keep_a_cold_client_from_more_witnesses()
 }
 
 #[test]
-#[should_panic(expected = "they held it")]
 fn false_promises_hold_a_client_without_datagrams_for_under_half_a_minute() {
     let luring = Luring(6 * SECOND);
     assert_within(30, Some(99), By::Streams, luring, luring);
 }
 
 #[test]
-#[should_panic(expected = "they held it")]
 fn tricklers_among_false_promises_hold_a_cold_client_for_under_half_a_minute() {
     assert_within(
         30,

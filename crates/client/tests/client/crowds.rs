@@ -99,8 +99,16 @@ fn a_refusal_that_tells_of_a_long_line_allows_two_streams_in_twelve_seconds_and_
         let mut conducts = [Honest; 5];
         conducts[..liars].fill(Stalling);
         conducts[0] = Crowded;
-        let took_s = by_streams(&conducts).took.as_secs();
-        assert!((11..14).contains(&took_s), "{liars}: {took_s}");
+        let run = by_streams(&conducts);
+        assert_eq!(run.took.as_secs(), 9 + liars as u64);
+        // Beside the one that was refused.
+        let streams_in = |seconds| {
+            run.requests[1..]
+                .iter()
+                .filter(|it| it.0 < SECOND * seconds)
+                .count()
+        };
+        assert_eq!([6, 12].map(streams_in), [1, 2], "{liars}");
     }
 }
 

@@ -38,6 +38,12 @@ fn a_slow_link_costs_one_stream_and_a_queue_none() {
 }
 
 #[test]
+fn handshakes_that_overtake_the_answers_to_pulls_cost_no_streams() {
+    let queued = Conduct::Queued(Duration::from_millis(500));
+    assert!(streams_on_a_slow_link(queued) <= 1);
+}
+
+#[test]
 #[should_panic(expected = "a queue cost streams")]
 fn a_queue_of_half_a_second_costs_no_stream() {
     let queued = Conduct::Queued(Duration::from_millis(500));

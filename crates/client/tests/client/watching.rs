@@ -36,6 +36,8 @@ enum Conduct {
     Swamped(u64),
     /// The same once it has the list, and then it keeps its word.
     Lined(u64),
+    /// The same, but its line forms between each offer and the join.
+    Filling(u64),
     Silent,
 }
 
@@ -97,10 +99,12 @@ impl Socket {
         match conduct {
             Silent => return,
             Swamped(seconds) => return self.line_up(request, Duration::from_secs(seconds)),
-            Lined(seconds) if Instant::now() >= servers.published => {
+            Lined(seconds) | Filling(seconds) if Instant::now() >= servers.published => {
                 let wait = Duration::from_secs(seconds);
                 if let Some(Incoming::Join { question, .. }) = Incoming::parse(request) {
                     self.answer_at(question, true, Instant::now() + wait);
+                } else if conduct == Filling(seconds) {
+                    return self.line_up(request, Duration::ZERO);
                 }
                 return self.line_up(request, wait);
             }
@@ -352,7 +356,16 @@ async fn swamped_fallbacks_keep_no_client_from_its_guards() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_line_at_the_only_guard_with_the_list_is_waited_out() {
-    let guards = [Lined(10), Lulling, Lulling, Silent];
+    assert_waited_out(Lined(10)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_forms_after_the_offer_is_waited_out() {
+    assert_waited_out(Filling(10)).await;
+}
+
+async fn assert_waited_out(guard: Conduct) {
+    let guards = [guard, Lulling, Lulling, Silent];
     let wait = tokio::time::timeout(HOUR * 3, wait_beside(guards, Lulling, 4));
     let delay = wait.await.expect("no poll kept its place").delay;
     assert!(delay < 35 * SECOND, "{delay:?}");

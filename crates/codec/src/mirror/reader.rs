@@ -11,14 +11,8 @@ use lanternway_format::{
 };
 
 use super::files::{INDEX_PATH, Index, REACHES, Recipe, annex_path, recipe_path};
-use super::transfer::{Route, SNAPSHOT_TRIES, Visit};
+use super::transfer::{Route, Visit};
 use super::{Error, Flaw, Folder, MAX_TEXT_BYTES};
-
-/// The usable lists by the index, those by the client's clock, and one that is ahead of both.
-const MAX_TARGETS: usize = 2 * (1 + STALE_PERIODS as usize) + 1;
-/// The most that one [`update`] makes, beside those that resume a snapshot: the index, a recipe after a misfit, and a
-/// recipe and its snapshot for the first guess and for each target.
-pub const MAX_REQUESTS: usize = 2 + (1 + MAX_TARGETS) * (1 + SNAPSHOT_TRIES);
 
 /// What a client asks of a mirror.
 #[derive(Clone, Copy)]

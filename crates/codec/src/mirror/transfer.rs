@@ -10,7 +10,7 @@ const KEPT_PARTS: usize = 8;
 /// A reply that breaks off is asked for again if it brought this much. That bounds the requests for a file.
 const LEAST_PROGRESS_BYTES: usize = 4 << 10;
 /// How often a missing snapshot is asked for. Of several hosts under one name, only the recipe's may have it.
-pub(super) const SNAPSHOT_TRIES: usize = 6;
+const SNAPSHOT_TRIES: usize = 6;
 
 /// The way to one mirror's files: `GET`, with a range. It sets its own time limits.
 #[allow(async_fn_in_trait, reason = "a browser's futures can't be sent")]

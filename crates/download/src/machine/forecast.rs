@@ -8,6 +8,9 @@ use super::links::GRACE;
 use super::offer::{Holder, Offer};
 use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
 
+/// For so long each holder is judged only by its own promises, since in a herd honest caches break their first ones.
+const CREDULITY: Duration = SLOW.saturating_mul(2);
+
 impl Offer {
     /// What to expect of the whole: the worst that is expected of any block.
     pub fn outlook(&self, session: &Session) -> Outlook {
@@ -83,11 +86,29 @@ impl Offer {
         let is_held_up = |fetch: &Fetch| {
             let is_overdue =
                 fetch.was_late && (!fetch.has_delivered || fetch.carrier == Carrier::Pull);
-            is_overdue && fetch.carrier == holder.carrier
+            // On a slow link a handshake overtakes the answer to a pull, which may yet show that no stream is needed.
+            let may_yet_pull =
+                fetch.carrier != holder.carrier && fetch.is_unheard() && !fetch.was_late;
+            may_yet_pull
+                || is_overdue && fetch.carrier == holder.carrier
                 || holder.refused_until.is_some() && !fetch.is_answered
         };
         holder.refused_until.is_none_or(|time| time <= session.now)
             && !self.fetches_of(holder.source).any(is_held_up)
+    }
+
+    /// Whether several sources have broken promises of a short update. If each new promise were believed, liars could
+    /// take turns for as long as there are any.
+    pub fn is_passed_around(&self, session: &Session) -> bool {
+        let failed = self.holders.iter().filter(|it| it.has_failed());
+        session.now > CREDULITY && self.blocks.is_none() && failed.count() > 1
+    }
+
+    /// One liar may have chosen all the hinted caches, so in the end each answers for the others too.
+    fn shared_lates(&self, holder: &Holder, session: &Session) -> u32 {
+        let hinted = self.holders.iter().filter(|it| !it.vouches);
+        hinted.map(|it| it.lates).sum::<u32>()
+            * u32::from(!holder.vouches && session.now > CREDULITY)
     }
 
     fn finish_at(&self, holder: &Holder, bytes: u64, session: &Session) -> Duration {
@@ -120,7 +141,7 @@ impl Offer {
         start
             + Carrier::Pull.time_for(backlog_bytes, session)
             + holder.carrier.time_for(bytes, session)
-            + session.patience() * holder.lates
+            + session.patience() * (holder.lates + self.shared_lates(holder, session))
             // Otherwise liars could take turns for long, each a little ahead of an honest queue.
             + session.now / 2 * holder.lates.saturating_sub(1)
             + VERY_SLOW * u32::from(is_last_resort)

@@ -24,7 +24,8 @@ pub(super) fn ask(
     }
     // The promises of holders that have failed before count for nothing, until bytes come.
     let is_flowing = outlook.stage == Stage::Flowing || is_link_full && leader.flow.is_some();
-    let is_doubtful = !is_flowing && leader.rests_on_failures();
+    let is_doubtful =
+        !is_flowing && (leader.rests_on_failures() || leader.is_passed_around(session));
     let left = if is_doubtful {
         NEVER
     } else {

@@ -262,6 +262,12 @@ impl<'a> Session<'a> {
         }
     }
 
+    pub fn was_busy(&self, source: SourceId) -> bool {
+        let server = &self.roster[source].server.endpoint;
+        (self.report.faults.iter())
+            .any(|it| it.cache == *server && matches!(it.offence, Offence::Busy))
+    }
+
     /// Records a fault, and what it means for asking that source again.
     pub fn blame(&mut self, source: SourceId, offence: Offence) {
         self.roster[source].state = match offence {

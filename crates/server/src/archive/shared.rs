@@ -184,7 +184,7 @@ impl Shared {
         };
         let bytes = Bytes::from(text);
         let (disk, text) = (self.disk.clone(), bytes.clone());
-        let copy = match self.writer.behind().is_none() && !self.texts.reader.has_stalled() {
+        let copy = match self.writer.behind().is_none() && !self.texts.reader.is_stuck() {
             true => (self.writer.run(STALL, move || disk.unnamed_copy(&text))).flatten(),
             false => None,
         };

@@ -56,9 +56,7 @@ impl Archive {
     /// Whether a read, or a follower's write, has been under way for over five seconds.
     pub fn has_stalled(&self) -> bool {
         let shared = &self.shared;
-        shared.reader.has_stalled()
-            || shared.writer.has_stalled()
-            || shared.texts.reader.has_stalled()
+        shared.reader.has_stalled() || shared.writer.has_stalled() || shared.texts.reader.is_stuck()
     }
 
     /// Adds a document that another server has, and returns whether it is new and served. Blocks, but not for long.

@@ -18,9 +18,13 @@ pub(super) struct Waiter {
     unfinished: Arc<Unfinished>,
 }
 
-/// When each was given.
 #[derive(Default)]
-struct Unfinished(Mutex<VecDeque<Instant>>);
+struct Unfinished {
+    /// When each was given.
+    times: Mutex<VecDeque<Instant>>,
+    /// When the job before them ended.
+    last_end: Mutex<Option<Instant>>,
+}
 
 impl Waiter {
     pub(super) fn spawn(name: &str) -> io::Result<Self> {
@@ -51,14 +55,21 @@ impl Waiter {
         }
     }
 
-    /// The same for a thread that must not block. It gives up after a [`STALL`].
+    /// The same for a thread that must not block. It gives up once no job has ended for a [`STALL`].
     pub(super) async fn run_apart<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let (sender, result) = tokio::sync::oneshot::channel();
+        let (sender, mut result) = tokio::sync::oneshot::channel();
         self.start(work, move |outcome| drop(sender.send(outcome)));
-        tokio::time::timeout(STALL, result).await.ok()?.ok()
+        loop {
+            let last_end = *self.unfinished.last_end();
+            match tokio::time::timeout(STALL, &mut result).await {
+                Ok(outcome) => return outcome.ok(),
+                Err(_) if *self.unfinished.last_end() == last_end => return None,
+                Err(_) => {}
+            }
+        }
     }
 
     fn start<T>(
@@ -74,6 +85,7 @@ impl Waiter {
         let job = move || {
             let outcome = work();
             unfinished.times().pop_front();
+            *unfinished.last_end() = Some(Instant::now());
             deliver(outcome);
         };
         jobs.send(Box::new(job)).expect("its thread doesn't panic");
@@ -81,6 +93,15 @@ impl Waiter {
 
     pub(super) fn has_stalled(&self) -> bool {
         self.behind() >= Some(STALL)
+    }
+
+    /// The same where strangers can make the queue long, so that only the time of one job tells.
+    pub(super) fn is_stuck(&self) -> bool {
+        self.has_stalled()
+            && self
+                .unfinished
+                .last_end()
+                .is_none_or(|it| it.elapsed() >= STALL)
     }
 
     /// The age of the oldest job that hasn't ended.
@@ -91,6 +112,19 @@ impl Waiter {
 
 impl Unfinished {
     fn times(&self) -> MutexGuard<'_, VecDeque<Instant>> {
-        self.0.lock().expect("no panic under the lock")
+        self.times.lock().expect("no panic under the lock")
     }
+
+    fn last_end(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_end.lock().expect("no panic under the lock")
+    }
+}
+
+#[tokio::test]
+async fn work_behind_a_long_queue_that_moves_is_not_given_up() {
+    let waiter = Waiter::spawn("slow").unwrap();
+    for _ in 0..60 {
+        waiter.run(Duration::ZERO, || std::thread::sleep(STALL / 50));
+    }
+    assert_eq!(waiter.run_apart(|| 1).await, Some(1));
 }

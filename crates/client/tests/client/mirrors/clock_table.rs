@@ -38,6 +38,7 @@ struct Case {
 #[derive(Debug)]
 struct Seen {
     in_use: Option<u64>,
+    is_fresh: bool,
     warning: Option<WrongClock>,
     requests: [usize; 2],
 }
@@ -87,12 +88,13 @@ impl Case {
             client = client.holding(scene.list(90));
         }
         let client = client.clock(clock(self.clock)).build().unwrap();
-        let (in_use, warning) = match client.refresh().await {
-            Ok(got) => (Some(outcome(&got).0), got.clock),
-            Err(RefreshError::NoList(it)) => (None, it.clock),
+        let (in_use, is_fresh, warning) = match client.refresh().await {
+            Ok(got) => (Some(outcome(&got).0), !got.directory.is_stale(), got.clock),
+            Err(RefreshError::NoList(it)) => (None, false, it.clock),
         };
         Seen {
             in_use,
+            is_fresh,
             warning,
             requests: [&scene.net.a, &scene.net.b].map(|it| it.take_paths().len()),
         }
@@ -137,8 +139,8 @@ impl Case {
                 seen.in_use >= Some(100),
             ),
             (
-                "a slow clock is named, if there is a list",
-                is_slow && is_date_right && seen.in_use.is_some(),
+                "a slow clock is named, if its list passes for fresh",
+                is_slow && is_date_right && seen.is_fresh,
                 is_called_slow,
             ),
             (
@@ -153,12 +155,12 @@ impl Case {
             ),
             (
                 "no list is used that has expired by the clock",
-                is_too_fast || !can_be_had && !is_slow,
+                is_too_fast || !can_be_had && !is_slow && self.files == Files::Until(93),
                 seen.in_use.is_none(),
             ),
             (
-                "a client keeps to a mirror that delivers, unless its Date calls the list expired",
-                is_right && is_first_current && self.date != Date::Ahead(8),
+                "a client keeps to a mirror that delivers, unless its Date calls the list over",
+                is_right && is_first_current && !matches!(self.date, Date::Ahead(1..)),
                 seen.requests[1] == 0,
             ),
             (
@@ -211,4 +213,10 @@ async fn any_clocks_at_a_mirror_that_keeps_old_files() {
 #[tokio::test(start_paused = true)]
 async fn any_clocks_at_an_outdated_mirror() {
     check(Files::Until(93)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_clocks_at_a_mirror_whose_last_list_is_still_usable() {
+    check(Files::Until(98)).await;
+    check(Files::Until(99)).await;
 }

@@ -144,7 +144,7 @@ async fn a_clock_that_no_list_proves_slow_switches_on_time() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the second was asked")]
-async fn a_date_that_calls_the_list_expired_sends_no_right_clock_to_another_source() {
+async fn a_date_that_calls_the_list_over_sends_no_right_clock_to_another_source() {
     let scene = late_in_period_100().await;
     let world = scene.world.clone();
     (scene.net.a).tell_time(move || world.now() + PERIOD * 8, 0);

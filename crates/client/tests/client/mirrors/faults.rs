@@ -159,8 +159,5 @@ async fn the_worst_mirror_draws_just_the_stated_number_of_requests() {
     scene.net.a.state().headers = Some(Box::new(|_| "age: 1\r\n".into()));
     let client = scene.from(&[A]).holding(scene.world.document(96));
     client.build().unwrap().refresh().await.unwrap_err();
-    assert_eq!(
-        scene.net.a.take_paths().len(),
-        lanternway_codec::mirror::MAX_REQUESTS
-    );
+    assert_eq!(scene.net.a.take_paths().len(), 72);
 }

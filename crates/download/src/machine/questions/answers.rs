@@ -33,6 +33,7 @@ impl Questions {
         let index = self.open.iter().position(|question| question.id == id)?;
         let question = &mut self.open[index];
         let source = question.source;
+        let was_idle = question.joined.is_some() && !session.was_busy(source);
         let handled = match event {
             Event::Queue(_) if question.promised.is_some() => Ok(None),
             Event::Connected | Event::Continued | Event::Queue(_) => {
@@ -43,6 +44,13 @@ impl Questions {
                 question.since = session.now;
                 if session.roster[source].state == SourceState::Late {
                     session.roster[source].state = SourceState::Asked;
+                }
+                // A late list makes a line at once, also between an idle server's offer and the join.
+                if was_idle
+                    && session.roster.is_outage()
+                    && question.promised > Some(Duration::ZERO)
+                {
+                    session.record(source, Offence::Busy);
                 }
                 Ok(None)
             }
