@@ -928,6 +928,9 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).
+- [One source kept a client from a mirror that had the list](one-source-hid-a-mirror.md).
+- [Liars took turns to hold a client](liars-took-turns-to-promise.md).
+- [A line that formed after the offer was forgotten](a-line-that-formed-after-the-offer.md).
 - [A running mirror didn't recover from a deleted folder](a-mirrors-folder-was-deleted.md).
 - [A slow read was thrown away](a-slow-read-was-thrown-away.md).
 - [A text on a hung disk stopped the server](a-text-hung-the-server.md).
