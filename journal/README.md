@@ -725,6 +725,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [A passed-over list is left late](a-passed-over-list-is-left-late.md).
 - [A test outlasted its relay](a-test-outlasted-its-relay.md).
 - [Parked relays picked their places](parked-relays-picked-their-places.md).
 - [A lying leader could make a round need the leaver](a-lying-leader-made-a-round-need-the-leaver.md).

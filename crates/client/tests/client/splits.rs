@@ -74,8 +74,7 @@ async fn the_victim_of_a_split_takes_a_snapshot_at_once_blames_nobody_and_keeps_
 
 /// Until the top, a request that names nothing is offered the twin. Whoever showed the client its list
 /// is its guard, and says that there is no later one.
-#[tokio::test(start_paused = true)]
-async fn a_running_victim_gets_the_next_list_and_never_the_twin() {
+async fn assert_running_victim_switches_within(delay: std::time::Duration) {
     let stage = Stage::new(HOUR, FALLBACKS);
     let [true_one, twin] = twins(&stage, 100);
     let next = child(&stage, &true_one);
@@ -102,11 +101,23 @@ async fn a_running_victim_gets_the_next_list_and_never_the_twin() {
     stage.sleep_until(stage.top_of(101) - SECOND).await;
     let requests = stage.requests.lock().unwrap().clone();
     assert!(requests.iter().all(|(_, head)| !head.contains("range:")));
-    stage.sleep_until(stage.top_of(101) + 100 * SECOND).await;
+    stage.sleep_until(stage.top_of(101) + delay).await;
     assert!(!following.is_finished());
     following.abort();
-    assert_eq!(client.directory().unwrap().period(), Period(101));
+    let period = client.directory().unwrap().period();
+    assert_eq!(period, Period(101), "it switches late");
     assert_eq!(evidence(&client), [(100, true)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_victim_gets_the_next_list_and_never_the_twin() {
+    assert_running_victim_switches_within(100 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it switches late")]
+async fn a_running_victim_switches_at_the_top() {
+    assert_running_victim_switches_within(SECOND / 10).await;
 }
 
 /// Every fallback lies too. The other authorities have the next list, or there is an outage.
