@@ -2,7 +2,7 @@
 
 **Found by** models that audited the tests.
 
-**Guards.** `guardsNow` fetched another list if the one held had expired, which could hide an old or unstored list. `guardsHeld` sets the clock back instead, and asks no server. `assertSameGuards` missed a new guard that the earlier list ruled out. It now allows 16 in all, and demands equality under one list.
+**Guards.** `guardsNow` fetched another list if the one held had expired, which could hide an old or unstored list. After a restart, `guardsHeld` sets the clock back instead, and asks no server. Using it for running clients too was a mistake, which failed on an overloaded machine, since those count on from the time that a list proves. There `guardsAfterRefresh` forgives only the true expiry of the list that was just fetched. `assertSameGuards` missed a new guard that the earlier list ruled out. It now allows 16 in all, and demands equality under one list.
 
 **"has stored a guard before it gives it"** had failed once on overloaded cores. We repeated its steps 412 times, with up to 24 s between the two programs. Twice the first guard differed, and both times the later list had ruled it out. The failed run itself left no lists to examine. Its first replacement compared three guards across lists, which fails in the same way. The second program now asks no server, and must give the very same three.
 
@@ -11,3 +11,5 @@
 **A real disk.** Chromium's profiles were all in memory. "confirms a list on a real disk only once that has synced it" keeps one on the checkout's disk, holds its `fdatasync` back, and kills the whole browser. It passed at once. No power cut was tried.
 
 **Kotlin.** The checks of `close()` and of a coroutine's signals each failed with their fix taken out.
+
+**Not traced.** In that overloaded run the test network published nothing for over three periods, which failed two more tests in `refresh`.

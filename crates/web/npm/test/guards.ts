@@ -64,7 +64,22 @@ export function assertSameGuards(one: Guards, other: Guards): void {
   if (one.period === other.period) assert.deepEqual(other, one);
 }
 
-/** The guards by the very list that a dormant client holds. Its clock goes back until that hasn't expired. */
+/** The guards by the list that a refresh gives. Only if that very list has truly expired since is another fetched. */
+export async function guardsAfterRefresh(client: Client): Promise<Guards> {
+  const { period } = await client.refresh();
+  const guards = await guardsOf(client).catch((error) => {
+    const [, expired, end] = /period (\d+) has expired: it was usable until (\S+Z)/.exec(error.message) ?? [];
+    if (Number(expired) >= period && Date.parse(`${end}`) <= Date.now()) return guardsAfterRefresh(client);
+    throw error;
+  });
+  assert.ok((guards.period ?? 0) >= period, `it went back from list ${period} to ${guards.period}`);
+  return guards;
+}
+
+/**
+ * The guards by the list that a client has just read from its store. Its clock goes back until that hasn't expired.
+ * That won't do later, since a client counts on from the time that its list proves.
+ */
 export async function guardsHeld(client: Client): Promise<Guards> {
   try {
     for (let back = 8000; ; back += 8000) {

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { it } from "node:test";
 import type { Page } from "playwright-core";
 import { refreshIn } from "./browser.js";
-import { assertSameGuards, clientIn, guardsHeld, guardsIn } from "./guards.js";
+import { assertSameGuards, clientIn, guardsAfterRefresh, guardsHeld, guardsIn } from "./guards.js";
 import {
   type Network,
   openTab,
@@ -112,7 +112,7 @@ export function onRealDisk({ text: network }: Network): void {
     const flush = () => until(async () => (await outcomeOfFlush(tab)) === "stored");
     await refreshIn(tab, { network });
     await flush();
-    const guards = await guardsHeld(own);
+    const guards = await guardsAfterRefresh(own);
     writeFileSync("unsynced", "");
     const { period } = await until(() => own.refresh().then((it) => (it.via === "unchanged" ? null : it)));
     const { unsaved } = await own.status();

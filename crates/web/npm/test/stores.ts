@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Client } from "lanternway";
-import { assertSameGuards, type Guards, guardsHeld } from "./guards.js";
+import { assertSameGuards, type Guards, guardsAfterRefresh, guardsHeld } from "./guards.js";
 import type { Place, Running } from "./places.js";
 import { until } from "./rig.js";
 
@@ -28,8 +28,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
   async function inUse(): Promise<[Place, Running, Guards]> {
     const place = await newPlace();
     const running = await place.start();
-    await running.client.refresh();
-    return [place, running, await guardsHeld(running.client)];
+    return [place, running, await guardsAfterRefresh(running.client)];
   }
 
   it("keeps the guards that it has given, whichever write a kill follows", async () => {
@@ -41,8 +40,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       const outcome = await nextList(running.client).catch((error) => assert.match(error.message, /it has ended/));
       await running.kill();
       const next = await place.start();
-      await next.client.refresh();
-      assertSameGuards(guards, await guardsHeld(next.client));
+      assertSameGuards(guards, await guardsAfterRefresh(next.client));
       await next.kill();
       if (outcome) return assert.ok(write > 1, "nothing was killed");
     }
@@ -51,7 +49,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
   it("draws one set of guards for clients that start together", async () => {
     const place = await newPlace();
     const [one, other] = await Promise.all([place.start(), place.start()]);
-    const draw = ({ client }: Running) => client.refresh().then(() => guardsHeld(client));
+    const draw = ({ client }: Running) => guardsAfterRefresh(client);
     const guards = await Promise.all([draw(one), draw(other)]);
     assertSameGuards(...guards);
     await other.kill();
@@ -81,8 +79,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       const { client, setFaults } = running;
       await setFaults(fault);
       await nextList(client);
-      await client.refresh();
-      assertSameGuards(guards, await guardsHeld(client));
+      assertSameGuards(guards, await guardsAfterRefresh(client));
       assert.ok((await client.status()).unsaved);
       await assert.rejects(client.flush(), { kind: "storage" });
       await setFaults();
@@ -103,8 +100,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
       await Promise.all(calls.map((it) => assert.rejects(it, { kind: "storage" })));
       await setFaults();
       await client.flush();
-      await client.refresh();
-      await assertStored(place, running, await guardsHeld(client));
+      await assertStored(place, running, await guardsAfterRefresh(client));
     });
   }
 
@@ -116,8 +112,7 @@ export function keepsItsPromises(newPlace: () => Promise<Place>): void {
     for (const { setFaults } of both) await setFaults();
     async function draw({ client }: Running): Promise<Guards> {
       await client.flush();
-      await client.refresh();
-      return guardsHeld(client);
+      return guardsAfterRefresh(client);
     }
     assertSameGuards(await draw(both[0]), await draw(both[1]));
     for (const { kill } of both) await kill();
