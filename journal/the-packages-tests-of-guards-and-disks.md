@@ -2,7 +2,7 @@
 
 **Found by** models that audited the tests.
 
-**Guards.** `guardsNow` fetched another list if the one held had expired, which could hide an old or unstored list. After a restart, `guardsHeld` sets the clock back instead, and asks no server. Using it for running clients too was a mistake, which failed on an overloaded machine, since those count on from the time that a list proves. There `guardsAfterRefresh` forgives only the true expiry of the list that was just fetched. `assertSameGuards` missed a new guard that the earlier list ruled out. It now allows 16 in all, and demands equality under one list.
+**Guards.** `guardsNow` fetched another list if the one held had expired, which could hide an old or unstored list. `guardsFrom` forgives only the true expiry of the very list that was fetched or stored. Setting the clock back instead was a mistake, which failed on an overloaded machine, since a client counts on from the time that its list proves. `assertSameGuards` missed a new guard that the earlier list ruled out. It now allows 16 in all, and demands equality under one list.
 
 **"has stored a guard before it gives it"** had failed once on overloaded cores. We repeated its steps 412 times, with up to 24 s between the two programs. Twice the first guard differed, and both times the later list had ruled it out. The failed run itself left no lists to examine. Its first replacement compared three guards across lists, which fails in the same way. The second program now asks no server, and must give the very same three.
 

@@ -64,9 +64,12 @@ export function assertSameGuards(one: Guards, other: Guards): void {
   if (one.period === other.period) assert.deepEqual(other, one);
 }
 
-/** The guards by the list that a refresh gives. Only if that very list has truly expired since is another fetched. */
 export async function guardsAfterRefresh(client: Client): Promise<Guards> {
-  const { period } = await client.refresh();
+  return guardsFrom((await client.refresh()).period, client);
+}
+
+/** The client must hold the list of `period` or a later one. Only if that has truly expired is another fetched. */
+export async function guardsFrom(period: number, client: Client): Promise<Guards> {
   const guards = await guardsOf(client).catch((error) => {
     const [, expired, end] = /period (\d+) has expired: it was usable until (\S+Z)/.exec(error.message) ?? [];
     if (Number(expired) >= period && Date.parse(`${end}`) <= Date.now()) return guardsAfterRefresh(client);

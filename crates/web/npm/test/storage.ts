@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { it } from "node:test";
 import type { Page } from "playwright-core";
 import { refreshIn } from "./browser.js";
-import { assertSameGuards, clientIn, guardsAfterRefresh, guardsHeld, guardsIn } from "./guards.js";
+import { assertSameGuards, clientIn, guardsAfterRefresh, guardsFrom, guardsIn } from "./guards.js";
 import {
   type Network,
   openTab,
@@ -127,8 +127,6 @@ export function onRealDisk({ text: network }: Network): void {
     await next.evaluate(async (network) => {
       globalThis.client = await lanternway.open({ network, dormant: true });
     }, network);
-    const held = await guardsHeld(clientIn(next));
-    assert.equal(held.period, period);
-    assertSameGuards(guards, held);
+    assertSameGuards(guards, await guardsFrom(period, clientIn(next)));
   });
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Client } from "lanternway";
-import { assertSameGuards, type Guards, guardsAfterRefresh, guardsHeld } from "./guards.js";
+import { assertSameGuards, type Guards, guardsAfterRefresh, guardsFrom } from "./guards.js";
 import type { Place, Running } from "./places.js";
 import { until } from "./rig.js";
 
@@ -18,9 +18,7 @@ async function assertStored(place: Place, { client, kill }: Running, guards: Gua
   await client.flush();
   await kill();
   const next = await place.start();
-  const held = await guardsHeld(next.client);
-  assert.ok((held.period ?? 0) >= period, "the list wasn't stored");
-  assertSameGuards(guards, held);
+  assertSameGuards(guards, await guardsFrom(period, next.client));
   await next.kill();
 }
 
