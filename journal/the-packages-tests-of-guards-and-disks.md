@@ -12,4 +12,4 @@
 
 **Kotlin.** The checks of `close()` and of a coroutine's signals each failed with their fix taken out.
 
-**Not traced.** In that overloaded run the test network published nothing for over three periods, which failed two more tests in `refresh`.
+**Open.** In two of five runs on three cores of an overloaded machine, the test network published nothing for over three periods, which failed tests in `refresh`. At that point several browsers hold their databases with busy loops, so we suspect that they starve it.
