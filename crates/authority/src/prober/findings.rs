@@ -37,17 +37,18 @@ struct State {
     silences: [Silence; 3],
 }
 
-/// The time since anybody passed or refused a question. If many begin to fail in it, this authority was probably
-/// cut off, and those failures say nothing of a relay.
+/// The time since anybody passed or refused a question. If many begin to fail in it, or the witnesses do, this
+/// authority was probably cut off, and those failures say nothing of a relay.
 #[derive(Clone, Copy, Default)]
 struct Silence {
     first_failure: Option<Instant>,
     /// Those that were failing already are neither counted nor excused, or the dead could excuse each
     /// other for ever. A failure that was excused doesn't count as failing already.
     new_failures: usize,
-    /// Whether one of them had passed its last try, or a witness failed with them. If not, they may have
-    /// died in an earlier outage, and they aren't excused a second time.
+    /// Whether one of them had passed its last try. If not, they may have died in an earlier outage, and only
+    /// the witnesses can excuse them a second time.
     has_lost_one: bool,
+    has_lost_witnesses: bool,
     /// When the last outage began and ended.
     last_outage: Option<(Instant, Instant)>,
     last_refusal: Option<Instant>,
@@ -56,7 +57,8 @@ struct Silence {
 impl Silence {
     fn outage_since(&self, now: Instant) -> Option<Instant> {
         let is_wide = self.new_failures >= MIN_SUSPICIOUS_FAILURES;
-        (self.first_failure).filter(|since| is_wide && now - *since >= MIN_OUTAGE)
+        (self.first_failure)
+            .filter(|since| self.has_lost_witnesses || is_wide && now - *since >= MIN_OUTAGE)
     }
 }
 
@@ -64,7 +66,7 @@ impl State {
     fn end_silence(&mut self, question: Question, now: Instant) {
         let silence = &mut self.silences[question as usize];
         let outage = silence.outage_since(now);
-        if let Some(since) = outage.filter(|_| silence.has_lost_one) {
+        if let Some(since) = outage.filter(|_| silence.has_lost_one || silence.has_lost_witnesses) {
             warn!(
                 "all {question} failed for {:.0?}, so this authority disregards them; check its own network",
                 now - since
@@ -76,7 +78,7 @@ impl State {
             silence.last_outage = Some((since, now));
         }
         (silence.first_failure, silence.new_failures) = (None, 0);
-        silence.has_lost_one = false;
+        (silence.has_lost_one, silence.has_lost_witnesses) = (false, false);
     }
 }
 
@@ -164,9 +166,9 @@ impl Findings {
         self.lock().end_silence(question, Instant::now());
     }
 
-    /// Notes that a relay which had just passed has failed as a witness. That is not held against it.
+    /// Notes that relays which had just passed have failed as witnesses. That is not held against them.
     pub fn lose_witness(&self, question: Question) {
-        self.lock().silences[question as usize].has_lost_one = true;
+        self.lock().silences[question as usize].has_lost_witnesses = true;
     }
 
     /// Whether it passed its last try.

@@ -43,21 +43,31 @@ pub struct Sweep {
     second_tries: Semaphore,
     unchecked: Mutex<Vec<(Asked, Answer)>>,
     /// By question.
-    witnesses: [Witness; 3],
+    witnesses: [Witnesses; 3],
 }
 
-/// The last to answer a question. When relays fail again after an outage, it tells a link that has
-/// dropped once more from relays that died meanwhile, since no other that answers may be due for a probe.
+/// Two that have answered a question. When a relay fails, they tell a drop of our own link from its death, since
+/// no other that answers may be due for a probe.
 #[derive(Default)]
-struct Witness {
-    last: Mutex<Option<(Target, Asked)>>,
-    /// It is asked one question at a time, however many fail.
+struct Witnesses {
+    /// The last to answer, and an earlier one by lot. The last is the same neighbour in every sweep, and could
+    /// keep a dead relay `Running` by failing on purpose.
+    both: Mutex<[Option<(Target, Asked)>; 2]>,
+    /// They are asked one question at a time, however many fail.
     turn: tokio::sync::Mutex<()>,
 }
 
-impl Witness {
-    fn last(&self) -> MutexGuard<'_, Option<(Target, Asked)>> {
-        self.last.lock().expect("no holder panics")
+impl Witnesses {
+    fn both(&self) -> MutexGuard<'_, [Option<(Target, Asked)>; 2]> {
+        self.both.lock().expect("no holder panics")
+    }
+
+    fn add(&self, passed: (Target, Asked)) {
+        let [last, drawn] = &mut *self.both();
+        *last = Some(passed);
+        if drawn.is_none() || rand::random_ratio(1, 8) {
+            *drawn = *last;
+        }
     }
 }
 
@@ -177,9 +187,10 @@ impl Sweep {
             sleep(self.prober.timeout() / 4).await;
             let _open = self.second_tries.acquire().await;
             // Both at once, so that a drop which outlasts the one outlasts the other.
+            let may_be_ours = matches!(outcome, Outcome::Failed);
             let witness = async {
-                if !passed_before {
-                    Box::pin(self.ask_witness(asked.2)).await;
+                if may_be_ours {
+                    Box::pin(self.ask_witnesses(asked)).await;
                 }
             };
             (outcome, ()) = tokio::join!(self.try_once(target, asked), witness);
@@ -198,19 +209,27 @@ impl Sweep {
             }
         }
         if findings.has_passed(asked) {
-            *self.witnesses[asked.2 as usize].last() = Some((target, asked));
+            self.witnesses[asked.2 as usize].add((target, asked));
         }
     }
 
-    async fn ask_witness(&self, question: Question) {
-        let (witness, findings) = (&self.witnesses[question as usize], &self.prober.findings);
-        let last = *witness.last();
+    async fn ask_witnesses(&self, failing: Asked) {
+        let (witnesses, findings) = (&self.witnesses[failing.2 as usize], &self.prober.findings);
         // One that has failed since would excuse the dead for ever.
-        if let Some((target, asked)) = last.filter(|(_, asked)| findings.has_passed(*asked))
-            && let Ok(_turn) = witness.turn.try_lock()
-            && matches!(self.try_once(target, asked).await, Outcome::Failed)
+        let is_fit = |(_, asked): &(Target, Asked)| *asked != failing && findings.has_passed(*asked);
+        let [last, drawn] = witnesses.both().map(|it| it.filter(is_fit));
+        let fails = async |witness: Option<(Target, Asked)>| match witness {
+            Some((target, asked)) => match self.try_once(target, asked).await {
+                Outcome::Failed => Ok(()),
+                _ => Err(()),
+            },
+            None => Ok(()),
+        };
+        if last.or(drawn).is_some()
+            && let Ok(_turn) = witnesses.turn.try_lock()
+            && tokio::try_join!(fails(last), fails(drawn.filter(|_| drawn != last))).is_ok()
         {
-            findings.lose_witness(question);
+            findings.lose_witness(failing.2);
         }
     }
 
