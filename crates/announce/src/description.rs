@@ -30,7 +30,8 @@ impl Description {
         })
     }
 
-    pub(crate) fn changes(&self) -> watch::Receiver<Descriptor> {
+    /// Wakes at each change from now on.
+    pub fn changes(&self) -> watch::Receiver<Descriptor> {
         self.0.subscribe()
     }
 }

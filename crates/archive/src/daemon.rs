@@ -54,7 +54,7 @@ impl Archive {
     ) -> anyhow::Result<Self> {
         let progress = Progress::new(Trust::new(network.clone()), named.clone(), tick(&network));
         let store = Arc::new(Store::open(folder, network)?);
-        let listener = async { TcpListener::bind(accept::listen_address(listen).await?).await };
+        let listener = accept::listen(listen);
         let shared = Shared {
             index: Index::new(folder, store.clone()),
             store,

@@ -1,5 +1,6 @@
 //! An authority's configuration file.
 
+mod apart;
 mod params;
 mod patterns;
 

@@ -1,9 +1,11 @@
 //! The cache: an archive, a server, a follower and an announcer, run together.
 
 use std::convert::Infallible;
+use std::fs::File;
 use std::future::ready;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -21,12 +23,13 @@ use lanternway_server::{
     Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, only_when_woken,
     text_reply,
 };
-use tokio::task::JoinSet;
 
 use crate::Config;
+use crate::own_ports::check_up;
 use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
+const LOCK_FOLDER: &str = "cache.lock";
 const ASKING: &str = "it is asking to be listed";
 const DEFAULT_NICKNAME: &str = "cache";
 /// So many fill a gigabit link with deltas, and each thread costs memory.
@@ -59,12 +62,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     // First, since it may be the parent of the other.
     create_private_dir(&config.keys)?;
-    // Opening the archive clears away drafts, which would cancel a running cache's write.
-    create_dir(&config.data_dir).map_err(|error| FileError::new(&config.data_dir, error))?;
-    let _lock = lock_dir(
-        &config.data_dir,
-        "another server is using this folder; each needs its own data_dir",
-    )?;
+    let _lock = claim(&config.data_dir)?;
     for name in [KEY_FILE, lanternway_files::keyring::SEALING_KEY_FILE] {
         if let Some(damage) = set_aside_damaged_key(&config.keys.join(name))? {
             tracing::error!(
@@ -159,7 +157,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         tokio::select! {
             never = follower.run() => never,
             never = announce => never,
-            never = check_up(&network, &status) => never,
+            never = check_up(&network, &description, &status.checkup) => never,
             never = status.parts.run(&archive) => never,
             never = status.log_changes() => never,
         }
@@ -170,30 +168,16 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     }
 }
 
-/// Checks its listed addresses, and the key that the network file gives for it if it is a fallback.
-async fn check_up(network: &Network, status: &Status) -> Infallible {
-    let own: Vec<_> = status.description.get().profile.addresses().collect();
-    // All at once, since each name that gets no answer takes many seconds.
-    let mut lookups = JoinSet::new();
-    for url in network.fallbacks() {
-        if let (Ok(endpoint), Some(key)) = (url.parse::<Endpoint>(), network.sealing_key(url)) {
-            lookups.spawn(async move { (endpoint.look_up().await, endpoint, key) });
-        }
-    }
-    let mut as_fallback = Vec::new();
-    for (found, endpoint, key) in lookups.join_all().await {
-        if found.is_ok_and(|found| found.iter().any(|address| own.contains(address))) {
-            as_fallback.push((endpoint, key));
-        }
-    }
-    let announced = || {
-        let profile = status.description.get().profile;
-        let listed = profile
-            .addresses()
-            .map(|each| (each.into(), profile.onion_key));
-        listed.chain(as_fallback.iter().cloned()).collect()
-    };
-    status.checkup.run(announced).await
+/// Keeps a second cache out, whose start would clear away this one's drafts.
+fn claim(data_dir: &Path) -> Result<File, FileError> {
+    create_dir(data_dir).map_err(|error| FileError::new(data_dir, error))?;
+    // A relay's agent may share the folder, and locks that itself. A cache on a full or read-only disk still serves.
+    let inner = data_dir.join(LOCK_FOLDER);
+    let has_inner = create_dir(&inner).and_then(|()| File::open(&inner)).is_ok();
+    lock_dir(
+        if has_inner { &inner } else { data_dir },
+        "another server is using this folder; each needs its own data_dir",
+    )
 }
 
 fn endpoints(config: &Config) -> Vec<Endpoint> {

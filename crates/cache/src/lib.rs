@@ -5,6 +5,7 @@
 
 mod config;
 mod daemon;
+mod own_ports;
 mod parts_check;
 mod status;
 

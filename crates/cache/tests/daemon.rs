@@ -650,3 +650,26 @@ async fn a_cache_whose_clock_is_far_behind_the_signed_lists_is_not_healthy() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_cache_can_share_the_folder_that_a_relays_agent_has_locked() {
+    let mut agents_lock = None;
+    let share = |config: &mut Config| {
+        fs::create_dir(&config.data_dir).unwrap();
+        agents_lock = Some(lanternway_files::lock_dir(&config.data_dir, "").unwrap());
+    };
+    let cache = Cache::start_at(free_address(), &network(1, free_address(), &[]), &[], share);
+    cache.first_answer("/metrics").await;
+}
+
+#[tokio::test]
+async fn the_key_folder_is_private_though_the_data_folder_is_inside_it() {
+    use std::os::unix::fs::PermissionsExt as _;
+    let (folder, test) = (TempDir::new().unwrap(), network(1, free_address(), &[]));
+    let mut config = configure(&folder, &test, free_address());
+    let keys = config.keys.clone();
+    config.data_dir = keys.join("data");
+    let started = tokio::time::timeout(Duration::ZERO, lanternway_cache::run(config)).await;
+    assert!(started.is_err());
+    assert_eq!(keys.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}

@@ -83,6 +83,8 @@ pub struct Options {
 }
 
 pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
+    // A flood of connections must leave it files for its key proofs.
+    lanternway_server::raise_open_files_limit();
     if options.runs_until_stopped() {
         signals::until_stopped(options.run(output)).await
     } else {

@@ -17,9 +17,13 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use lanternway_format::admission::{Prefix, Width};
-use tokio::net::{TcpSocket, lookup_host};
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::Instant;
+
+/// How many connections may wait to be accepted.
+const BACKLOG: i32 = 1024;
 
 /// Finding victims scans the table, so this part of it is cleared at once.
 const EVICTED_ONE_IN: usize = 32;
@@ -134,6 +138,30 @@ pub async fn listen_address(configured: &str) -> io::Result<SocketAddr> {
         let cause = "this machine has no IPv6";
         Err(io::Error::new(io::ErrorKind::Unsupported, cause))
     }
+}
+
+/// A socket that doesn't block, and for which `[::]` means IPv4 too, whatever the system's default.
+pub fn open_socket(address: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), kind, None)?;
+    socket.set_nonblocking(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
+/// Listens with [such a socket](open_socket).
+pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = open_socket(address, Type::STREAM)?;
+    socket.set_reuse_address(cfg!(unix))?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Listens at the [`listen_address`].
+pub async fn listen(configured: &str) -> io::Result<TcpListener> {
+    TcpListener::from_std(bind(listen_address(configured).await?)?)
 }
 
 /// Runs `serve` on each connection that `accept` gives. Dropping the future closes them all.

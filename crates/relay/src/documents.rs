@@ -278,6 +278,34 @@ mod tests {
         assert_eq!(*lead.get(), 0);
     }
 
+    #[test]
+    fn a_proof_whose_write_stalls_is_warned_of() {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap());
+        let _logging = tracing::subscriber::set_default(subscriber.finish());
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder
+            .enable_all()
+            .max_blocking_threads(1)
+            .build()
+            .unwrap();
+        let (_stall, disk) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || disk.recv());
+        let (period, folder) = (Duration::from_secs(1), tempfile::tempdir().unwrap());
+        let prover = Prover::open(testing::entry(0).id(), folder.path().into(), <_>::default());
+        runtime.block_on(async {
+            let documents = Documents::open(TestNetwork::new(system_time(), period).network, None);
+            let documents = documents.unwrap();
+            tokio::select! {
+                biased;
+                never = documents.keep_proved(prover) => match never {},
+                () = async { tokio::time::sleep(2 * period).await } => {}
+            }
+        });
+        let said = std::fs::read_to_string(&log).unwrap();
+        assert!(said.contains("has not finished the write"), "{said}");
+    }
+
     /// Sends the whole annex of `list`, and has nothing else.
     async fn answer(server: &TcpListener, list: &Document) -> std::io::Result<()> {
         let (mut stream, mut head) = (BufReader::new(server.accept().await?.0), String::new());

@@ -23,6 +23,10 @@ pub enum RelayError {
     Unspecified(SocketAddr),
     #[error("the probe port and the relay's own are both {0}; two programs can't share a port")]
     SamePort(u16),
+    #[error(
+        "{0} is missing, and this relay is in family {1}; to put it in a new family, first run it once without --family-key"
+    )]
+    NoFamilyKey(PathBuf, Fingerprint),
     #[error("there is no authority {name}; they are {known}")]
     NoSuchAuthority { name: Word, known: String },
     #[error("{0}")]

@@ -69,9 +69,10 @@ impl Prover {
                 self.prove(list);
             }
         }
-        // Later ones were of lists that have since been given up.
         let kept = Period(newest.0.saturating_sub(EARLIER_PERIODS_KEPT))..=newest;
-        (self.proofs.lock()).retain(|period, _| kept.contains(period));
+        // A later list that this run has seen was given up. An earlier run's may be in use, and not fetched yet.
+        let may_come = |period: &Period| *period > newest && !self.seen.contains_key(period);
+        (self.proofs.lock()).retain(|period, _| kept.contains(period) || may_come(period));
         self.seen.retain(|period, _| kept.contains(period));
         if let Err(error) = self.write() {
             warn_of_unsaved(error);
@@ -210,6 +211,15 @@ mod tests {
         let mut other = open(1, folder.path());
         other.update(&[list(3, true)]);
         assert_eq!(periods(&other), [3]);
+    }
+
+    #[test]
+    fn a_restart_on_an_older_list_keeps_the_later_proofs() {
+        let folder = tempfile::tempdir().unwrap();
+        open(0, folder.path()).update(&[list(3, true), list(4, true)]);
+        let mut restarted = open(0, folder.path());
+        restarted.update(&[list(2, true)]);
+        assert_eq!(periods(&restarted), [2, 3, 4]);
     }
 
     #[test]

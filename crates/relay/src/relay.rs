@@ -18,7 +18,6 @@ use lanternway_format::{
     Role, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
-use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -274,8 +273,7 @@ impl Relay {
             address: settings.listen.clone(),
             cause,
         };
-        let address = lanternway_net::accept::listen_address(&settings.listen).await;
-        let listener = TcpListener::bind(address.map_err(cannot_listen)?)
+        let listener = lanternway_net::accept::listen(&settings.listen)
             .await
             .map_err(cannot_listen)?;
         let listening = listener.local_addr().map_err(cannot_listen)?;
@@ -349,9 +347,18 @@ impl Relay {
         {
             return Err(self.retired());
         }
+        let family = last.as_ref().and_then(|last| last.family);
         let used = (last.map(|last| last.revision)).max(self.folder.highest_sent(identity));
         profile.revision = used.unwrap_or(0).saturating_add(1);
         if let Some(path) = &settings.family_key {
+            match (path.exists(), family) {
+                (true, _) => {}
+                // Paths could then have this relay beside others of its operator.
+                (false, Some(family)) => {
+                    return Err(RelayError::NoFamilyKey(path.clone(), family.id()));
+                }
+                (false, None) => warn!("{} is missing, so a new family is made", path.display()),
+            }
             descriptor.join_family(&self.network, &config::read_or_create_key(path)?);
         }
         Ok(descriptor)

@@ -24,6 +24,7 @@ struct World {
     /// The documents that it serves, as text.
     published: Vec<Document>,
     folder: TempDir,
+    family_key: Option<&'static str>,
 }
 
 impl World {
@@ -43,6 +44,7 @@ impl World {
             gives_receipts: true.into(),
             epoch: Epoch(0),
             published: Vec::new(),
+            family_key: None,
             folder: tempfile::tempdir().unwrap(),
         }
     }
@@ -76,7 +78,7 @@ impl World {
             version: None,
             contact: None,
             onion_key: None,
-            family_key: None,
+            family_key: self.family_key.map(|name| self.dir().join(name)),
         };
         match standing {
             Standing::Active => relay.list_once(&settings, limit).await,
@@ -282,4 +284,19 @@ async fn a_try_that_outlasts_the_limit_names_the_causes_that_it_has_met() {
     };
     let text = error.to_string();
     assert!(text.contains(": unavailable: no seventh"), "{text}");
+}
+
+#[tokio::test]
+async fn a_mistyped_family_key_takes_no_relay_out_of_its_family() {
+    let mut world = World::new().await;
+    world.family_key = Some("family.key");
+    world.run(Standing::Active).await.unwrap();
+    world.family_key = Some("famly.key");
+    let refusal = world.run(Standing::Active).await.unwrap_err().to_string();
+    assert!(refusal.contains("famly.key is missing"), "{refusal}");
+    assert!(!world.dir().join("famly.key").exists());
+    for on_purpose in [None, Some("famly.key")] {
+        world.family_key = on_purpose;
+        world.run(Standing::Active).await.unwrap();
+    }
 }

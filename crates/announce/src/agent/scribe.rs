@@ -37,6 +37,11 @@ impl Scribe {
         let written = tokio::time::timeout(PATIENCE, writing).await;
         self.waited.send_replace(before + start.elapsed());
         self.has_stalled = written.is_err();
+        if let Ok(Err(error)) = written
+            && error.is_panic()
+        {
+            std::panic::resume_unwind(error.into_panic());
+        }
         if self.has_stalled {
             tracing::warn!(
                 "the disk has not saved a revision or a receipt in {PATIENCE:?}; the agent goes on"
@@ -98,4 +103,11 @@ async fn notes_under_way_are_finished_in_order_before_a_stop() {
     }
     drop(scribe);
     assert_eq!(Vec::from_iter(written.try_iter()), [100, 0]);
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_notes_panic_reaches_the_agents_owner() {
+    let agent = tokio::spawn(async { Scribe::default().write(|| panic!("the owner's")).await });
+    assert!(agent.await.is_err_and(|it| it.is_panic()));
 }

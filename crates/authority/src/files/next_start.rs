@@ -1,14 +1,17 @@
 //! Whether the authority could start by a configuration that differs from the one it runs by.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::Path;
 
 use lanternway_files::{config::FileError, keyring::Keyring};
-use lanternway_net::Endpoint;
-use rustix::fs::{Access, access};
+use lanternway_net::accept;
 
 use super::network;
-use crate::{Config, state::State, store::DISK_FILE};
+use crate::{
+    Config,
+    state::State,
+    store::{self, DISK_FILE},
+};
 
 pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Result<(), FileError> {
     let refuse = |cause: String| Err(FileError::new(file, cause));
@@ -24,32 +27,11 @@ pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Res
     if next.data_dir != running.data_dir && !next.data_dir.join(DISK_FILE).is_file() {
         return refuse("`data_dir` now names a folder without its records, so a start would count as a lost disk".into());
     }
-    if [&next.keys, &next.data_dir]
-        .map(Some)
-        .contains(&next.runtime_dir.as_ref())
-    {
-        return refuse("`runtime_dir` needs a folder of its own".into());
-    }
+    next.check_apart().or_else(|cause| refuse(cause.into()))?;
     if let Some(folder) = next.runtime_dir.as_ref()
         && next.runtime_dir != running.runtime_dir
     {
-        let nearest = folder.ancestors().find(|it| it.exists());
-        let is_writable = |it: &Path| it.is_dir() && access(it, Access::WRITE_OK).is_ok();
-        if !nearest.is_none_or(is_writable) {
-            return refuse("`runtime_dir` now names a folder that it can't make or write".into());
-        }
-    }
-    let is_any = |it: &Endpoint| {
-        it.to_string()
-            .parse::<SocketAddr>()
-            .is_ok_and(|it| it.ip().is_unspecified())
-    };
-    let (public, peers) = (&next.listen, &next.peer_listen);
-    if public.port == peers.port
-        && public.port != 0
-        && (public == peers || is_any(public) || is_any(peers))
-    {
-        return refuse("`listen` and `peer_listen` each need a port".into());
+        store::check_runtime_dir(folder)?;
     }
     let in_use = [&running.listen, &running.peer_listen];
     for endpoint in [&next.listen, &next.peer_listen] {
@@ -59,7 +41,7 @@ pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Res
             if in_use.iter().any(|it| it.port == address.port()) {
                 address.set_port(0);
             }
-            if let Err(cause) = TcpListener::bind(address) {
+            if let Err(cause) = accept::bind(address) {
                 return refuse(format!("it can't listen on {endpoint}: {cause}"));
             }
         }
@@ -69,7 +51,7 @@ pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Res
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{net::TcpListener, time::Duration};
 
     use lanternway_format::testing::TestNetwork;
     use lanternway_net::Clock;
@@ -106,6 +88,7 @@ mod tests {
         assert!(cause(&|it| it.data_dir = "gone".into()).contains("lost disk"));
         assert!(cause(&|it| it.runtime_dir = Some("d".into())).contains("of its own"));
         assert!(cause(&|it| it.runtime_dir = Some("/dev/null/r".into())).contains("can't make"));
+        assert!(cause(&|it| it.runtime_dir = Some("/tmp".into())).contains("no other may write"));
         assert!(cause(&|it| it.peer_listen = wider.into()).contains("each need a port"));
         assert!(cause(&|it| it.listen = other.into()).contains("can't listen"));
     }

@@ -14,26 +14,43 @@ const BYTES_PER_PERIOD: u64 = 64 << 10;
 const FILES_PER_PERIOD: u64 = 8;
 
 pub fn check(data_dir: &Path, runtime_dir: &Path, entries: usize) -> Result<(), FileError> {
+    check_by(
+        |folder| rustix::fs::statvfs(folder),
+        data_dir,
+        runtime_dir,
+        entries,
+    )
+}
+
+fn check_by(
+    measure: impl Fn(&Path) -> rustix::io::Result<rustix::fs::StatVfs>,
+    data_dir: &Path,
+    runtime_dir: &Path,
+    entries: usize,
+) -> Result<(), FileError> {
     // A start copies the records.
     let records = data_dir.join(DISK_FILE).metadata().map_or(0, |it| it.len());
     let period = BYTES_PER_PERIOD + BYTES_PER_ENTRY * entries as u64;
-    check_one(data_dir, records + period)?;
-    check_one(runtime_dir, period)
+    for (folder, needed) in [(data_dir, records + period), (runtime_dir, period)] {
+        let disk =
+            measure(folder).map_err(|it| FileError::new(folder, std::io::Error::from(it)))?;
+        judge(&disk, needed).map_err(|cause| FileError::new(folder, cause))?;
+    }
+    Ok(())
 }
 
-fn check_one(folder: &Path, needed: u64) -> Result<(), FileError> {
-    let disk = rustix::fs::statvfs(folder);
-    let disk = disk.map_err(|error| FileError::new(folder, std::io::Error::from(error)))?;
+fn judge(disk: &rustix::fs::StatVfs, needed: u64) -> Result<(), String> {
     if disk.f_favail < FILES_PER_PERIOD && disk.f_files > 0 {
-        return Err(FileError::new(folder, "its disk is running out of inodes"));
+        return Err("its disk is running out of inodes".into());
     }
     let free = disk.f_bavail.saturating_mul(disk.f_frsize);
     // Some file systems state no size.
     if free >= needed || disk.f_blocks == 0 {
         return Ok(());
     }
-    let cause = format!("{free} bytes are free, and a restart and the next list may need {needed}");
-    Err(FileError::new(folder, cause))
+    Err(format!(
+        "{free} bytes are free, and a restart and the next list may need {needed}"
+    ))
 }
 
 #[test]
@@ -42,4 +59,25 @@ fn a_list_that_would_not_fit_is_a_problem_before_it_is_written() {
     check(folder.path(), folder.path(), 8_000).unwrap();
     let problem = check(folder.path(), folder.path(), 1 << 50).unwrap_err();
     assert!(problem.to_string().contains("bytes are free"));
+}
+
+#[test]
+fn either_folder_is_named_if_it_lacks_bytes_or_inodes() {
+    for short in ["data", "runtime"] {
+        for (left, cause) in [((0, 1000), "bytes are free"), ((1 << 30, 1), "inodes")] {
+            let measure = |folder: &Path| {
+                let mut disk = rustix::fs::statvfs(".")?;
+                (disk.f_blocks, disk.f_files) = (1 << 30, 1000);
+                let is_short = folder == Path::new(short);
+                (disk.f_bavail, disk.f_favail) = if is_short { left } else { (1 << 30, 1000) };
+                Ok(disk)
+            };
+            let problem = check_by(measure, "data".as_ref(), "runtime".as_ref(), 1);
+            let problem = problem.unwrap_err().to_string();
+            assert!(
+                problem.contains(short) && problem.contains(cause),
+                "{problem}"
+            );
+        }
+    }
 }

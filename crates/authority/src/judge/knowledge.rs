@@ -6,6 +6,7 @@ use std::{
 };
 
 use lanternway_format::{Body, Flags, Network, Profile, PublicKey, admission::params::Rules};
+use lanternway_merge::Settings;
 use tokio::sync::watch;
 
 use super::{History, Naming, Past, Policy, Thresholds};
@@ -25,6 +26,8 @@ pub(crate) struct Knowledge {
     pub unlisted: Arc<Unlisted>,
     /// The thresholds behind the latest vote, if this run has voted.
     pub thresholds: watch::Sender<Option<Thresholds>>,
+    /// The settings in that vote.
+    pub voted_settings: watch::Sender<Option<Settings>>,
     /// Why that vote gave an entry less weight than its age allows.
     pub held_back: watch::Sender<HashMap<PublicKey, &'static str>>,
     /// What this authority's port opens questions with.
@@ -48,6 +51,7 @@ impl Knowledge {
             findings: Arc::default(),
             unlisted: Arc::default(),
             thresholds: watch::Sender::default(),
+            voted_settings: watch::Sender::default(),
             held_back: watch::Sender::default(),
             sealing_key: watch::Sender::default(),
             checkpoint_key: watch::Sender::default(),

@@ -271,11 +271,13 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn settings(&mut self) -> Settings {
-        Settings {
+        let settings = Settings {
             sealing_key: *self.knowledge.sealing_key.borrow(),
             checkpoint_key: *self.knowledge.checkpoint_key.borrow(),
             ..self.knowledge.policy.borrow().config.settings()
-        }
+        };
+        (self.knowledge.voted_settings).send_replace(Some(settings.clone()));
+        settings
     }
 
     fn draws(&self) -> bool {

@@ -50,6 +50,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_merge_versions(status);
     alerts.on_planned_move(state);
     alerts.on_key_proofs(state);
+    alerts.on_params(state);
     alerts.on_founding(state);
     alerts.on_usable_relays(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
@@ -266,6 +267,36 @@ impl Alerts {
                 "clients can't use {unusable} of the {relays} relays; `lanternway explain` says why"
             );
             self.add(Level::Warning, text);
+        }
+    }
+
+    /// It goes by the last vote, so that an edit raises nothing before it has had its round.
+    fn on_params(&mut self, state: &State) {
+        let Some(list) = state.list.borrow().clone() else {
+            return;
+        };
+        let voted = state.knowledge.voted_settings.borrow().clone();
+        let voted = voted.unwrap_or_else(|| state.policy.borrow().config.settings());
+        let plain = voted.params.iter().map(|(name, value)| {
+            let own = (*value != 0).then_some(i64::from(*value));
+            (name, own, list.params.get(name).copied().map(i64::from))
+        });
+        let signed = voted.int_params.iter().map(|(name, value)| {
+            let listed = list.int_params.get(name).copied();
+            (name, value.map(i64::from), listed.map(i64::from))
+        });
+        for (name, own, listed) in plain.chain(signed).filter(|(_, own, listed)| own != listed) {
+            // A listed value had a majority, and an operator may differ from that for good.
+            let level = listed.map_or(Level::Warning, |_| Level::Notice);
+            let [own, listed] =
+                [own, listed].map(|it| it.map_or("unset".into(), |it| it.to_string()));
+            self.0.push(Alert {
+                level,
+                own: true,
+                text: format!(
+                    "it wants `{name}` to be {own}, and in the newest list that is {listed}; a change takes a majority that votes alike"
+                ),
+            });
         }
     }
 

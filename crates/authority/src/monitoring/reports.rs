@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use lanternway_format::{PublicKey, Schedule, Timestamp};
-use lanternway_protocol::{Input, Timing, message::Report};
+use lanternway_protocol::{Input, Message, Timing, message::Report};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
@@ -12,6 +12,9 @@ use tokio::{
 use super::{Monitor, health};
 use crate::{inbox::Source, state::State};
 
+/// A link whose answer to a ping is later than this is broken, or may be too slow for votes.
+const SLOWEST_ANSWER: Duration = Duration::from_secs(3);
+
 /// How long whatever comes with each ping stands for the present. Three in a row may be lost or late.
 pub(super) fn lifetime(schedule: &Schedule) -> Duration {
     Timing::new(schedule).ping * 4
@@ -19,7 +22,8 @@ pub(super) fn lifetime(schedule: &Schedule) -> Duration {
 
 /// `linked` names the peers to which this authority has a link.
 pub(super) fn own(state: &State, linked: &[PublicKey], now: Timestamp) -> Report {
-    let lifetime = lifetime(state.network.schedule());
+    let schedule = state.network.schedule();
+    let lifetime = lifetime(schedule).min(Timing::new(schedule).ping + SLOWEST_ANSWER);
     let clocks = state.record().clocks.clone();
     let answers = (clocks.iter()).filter(|(_, it)| now.since(it.at) < lifetime);
     let mut reaches = linked.to_vec();
@@ -32,17 +36,41 @@ pub(super) fn own(state: &State, linked: &[PublicKey], now: Timestamp) -> Report
     }
 }
 
-/// Reports each change soon, and otherwise as often as it pings.
 pub(crate) async fn send(monitor: Arc<Monitor>) {
-    let state = &monitor.state;
+    let straight = |report: &Report| {
+        let message = Message::Report(report.clone());
+        for peer in &report.reaches {
+            monitor.links.send(*peer, message.lane(), message.encode());
+        }
+    };
+    let own = || monitor.report(monitor.state.clock.now());
+    keep_telling(&monitor.state, own, straight).await;
+}
+
+/// Reports each change soon, and otherwise as often as it pings.
+///
+/// A report waits behind the protocol's writes, as a vote would, so good news proves that a vote would get out.
+/// Bad news also goes `straight` to the links, since a failed write may be its cause.
+pub(super) async fn keep_telling(
+    state: &State,
+    own: impl Fn() -> Report,
+    straight: impl Fn(&Report),
+) {
     let timing = Timing::new(state.network.schedule());
-    let (mut told, mut due) = (None, Instant::now());
+    let (mut told, mut due, mut could_vote) = (None, Instant::now(), true);
     // While a hung disk holds the protocol up, reports must not pile up before it.
     let room = Arc::new(Semaphore::new(1));
     loop {
-        let place = room.clone().acquire_owned().await.expect("never closed");
-        let report = monitor.report(state.clock.now());
-        if told.as_ref() != Some(&report) || due <= Instant::now() {
+        let report = own();
+        if could_vote && !report.can_vote {
+            straight(&report);
+            // An older report may still be queued, and must be followed by a new one.
+            told = None;
+        }
+        could_vote = report.can_vote;
+        if (told.as_ref() != Some(&report) || due <= Instant::now())
+            && let Ok(place) = room.clone().try_acquire_owned()
+        {
             (told, due) = (Some(report.clone()), Instant::now() + timing.ping);
             (state.inbox).push(Source::Local, vec![Input::Report(report)], Some(place));
         }

@@ -216,7 +216,8 @@ impl Sweep {
     async fn ask_witnesses(&self, failing: Asked) {
         let (witnesses, findings) = (&self.witnesses[failing.2 as usize], &self.prober.findings);
         // One that has failed since would excuse the dead for ever.
-        let is_fit = |(_, asked): &(Target, Asked)| *asked != failing && findings.has_passed(*asked);
+        let is_fit =
+            |(_, asked): &(Target, Asked)| *asked != failing && findings.has_passed(*asked);
         let [last, drawn] = witnesses.both().map(|it| it.filter(is_fit));
         let fails = async |witness: Option<(Target, Asked)>| match witness {
             Some((target, asked)) => match self.try_once(target, asked).await {

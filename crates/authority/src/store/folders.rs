@@ -37,6 +37,19 @@ pub fn claim(folder: &Path) -> Result<File, FileError> {
     )
 }
 
+/// Whether a start could use this runtime folder. It changes nothing.
+pub fn check_runtime_dir(path: &Path) -> Result<(), FileError> {
+    let nearest = path.ancestors().find(|it| it.exists());
+    let is_writable = |it: &Path| it.is_dir() && rustix::fs::access(it, Access::WRITE_OK).is_ok();
+    if !nearest.is_none_or(is_writable) {
+        return Err(FileError::new(
+            path,
+            "it can't make or write this runtime_dir",
+        ));
+    }
+    File::open(path).map_or(Ok(()), |folder| check_private(path, &folder))
+}
+
 /// Refuses a folder in which another user could have put an old journal.
 pub fn check_private(path: &Path, folder: &File) -> Result<(), FileError> {
     let metadata = folder

@@ -1,5 +1,6 @@
 //! `status`: one authority's account of the rounds, and every authority's word on itself.
 
+mod shared;
 mod splits;
 
 use std::{
@@ -9,7 +10,7 @@ use std::{
 
 use clap::Args;
 use lanternway_authority::monitoring::{
-    Alert, Level, LinkFaults, Peer, Proof, Reboot, Round, SittingOut, Status,
+    Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status,
 };
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
 use lanternway_net::Endpoint;
@@ -94,7 +95,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let slack = (schedule.valid_after(not_first)).since(schedule.deadline(not_first));
     let clocks_ahead_ms = Some(accounts.clock_ahead().0)
         .filter(|ms| u128::from(ms.unsigned_abs()) > slack.as_millis());
-    let mut status = with_shared_links(agreed, &accounts);
+    let mut status = shared::status(agreed, &accounts);
     (status.alerts).extend(splits::alerts(&accounts, agreed.trust.network()).await);
     let report = Report {
         wrong_sealing_keys,
@@ -104,19 +105,6 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         answers: answers.collect(),
     };
     output.report(&report, &report)
-}
-
-/// The account, with the faulty links that some honest authority names, if enough have answered to tell.
-fn with_shared_links(agreed: &Account, accounts: &Accounts) -> Status {
-    let (mut status, liars) = (agreed.status.clone(), agreed.sitting.liars());
-    let all = Vec::from_iter(accounts.answered().map(|(_, it)| &it.status.links));
-    if all.len() > 2 * liars {
-        let told = BTreeSet::from_iter(status.links.lines());
-        status.alerts.retain(|alert| !told.contains(&alert.text));
-        status.links = LinkFaults::shared_by(&all, liars);
-        status.alerts.extend(status.links.alerts());
-    }
-    status
 }
 
 /// A proof speaks for itself, so one holder is enough. One that can't be fetched counts only on the word of more

@@ -429,7 +429,6 @@ fn nobody_is_accused_on_the_word_of_the_account_that_is_shown() {
 }
 
 #[test]
-#[should_panic(expected = "the liars' alert is shown")]
 fn two_liars_that_tell_each_peer_another_time_invent_no_alert() {
     let nine = Nine::new();
     for seat in 0..9 {
@@ -442,5 +441,23 @@ fn two_liars_that_tell_each_peer_another_time_invent_no_alert() {
     assert!(
         !nine.status().contains("invented"),
         "the liars' alert is shown"
+    );
+}
+
+#[test]
+fn two_liars_whose_account_is_shown_hide_no_alert_that_the_others_word_differently() {
+    let nine = Nine::new();
+    for seat in 0..9 {
+        let clock = |liar| format!("the clock of authority{liar} is {seat} hours behind this one");
+        nine.tell(seat, &[], 0, |status| {
+            if seat > 1 {
+                status.alerts = [0, 1].map(|liar| alert(false, &clock(liar))).into();
+            }
+        });
+    }
+    let text = nine.status();
+    assert!(
+        text.contains("the clock of authority0 is") && !text.contains(WELL),
+        "{text}"
     );
 }

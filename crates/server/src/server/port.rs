@@ -9,9 +9,10 @@ use std::task::{Context, Poll};
 
 use lanternway_files::take_over;
 use lanternway_format::admission::{Prefix, Width};
+pub(super) use lanternway_net::accept::open_socket as open;
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, Socket, Type};
+use socket2::{Socket, Type};
 use tokio::sync::Mutex;
 
 use super::Carrier;
@@ -41,15 +42,6 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)>
         .take(MAX_PORT_DRAWS)
         .find(|bound| !bound.as_ref().is_err_and(is_taken))
         .unwrap_or_else(|| Err(io::ErrorKind::AddrInUse.into()))
-}
-
-pub(super) fn open(address: SocketAddr, kind: Type) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
-    if address.is_ipv6() {
-        // `[::]` then means IPv4 too, whatever the system's default.
-        socket.set_only_v6(false)?;
-    }
-    Ok(socket)
 }
 
 fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {

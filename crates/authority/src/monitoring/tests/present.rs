@@ -477,7 +477,6 @@ fn a_list_whose_relays_are_mostly_unusable_needs_attention() {
 }
 
 #[test]
-#[should_panic(expected = "nothing says so")]
 fn a_parameter_that_it_votes_for_and_that_never_appears_needs_attention() {
     let mut scene = Scene::new();
     scene.state.policy.send_modify(|policy| {

@@ -219,7 +219,27 @@ fn whenever_a_reboot_is_called_safe_the_next_list_comes_without_that_authority()
 }
 
 #[test]
-#[should_panic(expected = "a reboot that was called safe stopped the list")]
 fn a_link_that_broke_seconds_ago_ends_the_leave_to_reboot() {
     follow_advice(with_a_break(1, 1, 2, ASKED_S - 8));
+}
+
+/// `docs/promises.md` shows that no advice can know of it.
+#[test]
+#[should_panic(expected = "a reboot that was called safe stopped the list")]
+fn a_link_that_breaks_as_the_advice_is_given_ends_the_leave_to_reboot() {
+    follow_advice(with_a_break(1, 1, 2, ASKED_S));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_hear_of_a_failed_write_though_the_protocol_waits_behind_it() {
+    let (scene, start) = (Scene::new(), tokio::time::Instant::now());
+    let well = reports::own(&scene.state, &scene.linked, scene.now);
+    let own = || lanternway_protocol::message::Report {
+        can_vote: start.elapsed() < Duration::from_secs(30),
+        ..well.clone()
+    };
+    let (links, heard) = std::sync::mpsc::channel();
+    let telling = reports::keep_telling(&scene.state, own, |it| links.send(it.can_vote).unwrap());
+    let _ = tokio::time::timeout(Duration::from_secs(32), telling).await;
+    assert_eq!(Vec::from_iter(heard.try_iter()), [false]);
 }

@@ -280,3 +280,15 @@ async fn a_relay_that_moves_while_operators_come_to_agree_is_sanctioned() {
     chain.rounds(2).await;
     assert!(!is_good(chain.entry(RELAY)), "it has escaped");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_moves_while_operators_come_to_agree_is_caught_by_its_id() {
+    let mut chain = Chain::new([]);
+    chain.round(&[chain.arrival(RELAY, into_range)]).await;
+    let id = chain.entry(RELAY).id().to_string();
+    name(&chain, 8..9, Flags::VALID, &[RANGE, &id]);
+    chain.change(shed_all).await;
+    name(&chain, 4..9, Flags::VALID, &[RANGE, &id]);
+    chain.round(&[]).await;
+    assert!(!is_good(chain.entry(RELAY)));
+}
