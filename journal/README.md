@@ -725,6 +725,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [A short drop of an authority's link cost live relays its vote](a-short-drop-cost-relays-a-vote.md).
+- [Bad news reached the advice on reboots late](bad-news-reached-the-advice-late.md).
+- [Two liars chose the alerts that `status` showed](liars-chose-the-alerts-of-status.md).
+- [Nothing said that a voted parameter never appeared](a-voted-parameter-never-appeared.md).
+- [A fallback whose name was corrected hid a wrong sealing key](a-moved-fallback-hid-a-wrong-key.md).
+- [The cache's lock shut out a relay's folder, and left its keys' folder open](the-caches-lock-had-side-effects.md).
+- [A mistyped `--family-key` made a new family](a-mistyped-family-key-made-a-family.md).
+- [Small faults of the relay's agent, and of the check of a next start](small-faults-of-the-agent.md).
 - [A passed-over list is left late](a-passed-over-list-is-left-late.md).
 - [A test outlasted its relay](a-test-outlasted-its-relay.md).
 - [Parked relays picked their places](parked-relays-picked-their-places.md).
