@@ -7,7 +7,7 @@ use lanternway_protocol::Waiting;
 
 use super::{
     Alert, Freshness, Level, Outcome, Peer, Span, Status,
-    health::{offset, wrong_clock},
+    health::{offset, seat, wrong_clock},
     reports,
 };
 use crate::{
@@ -102,7 +102,13 @@ impl Alerts {
             })
         };
         if let Some(cause) = &status.unhealthy {
-            add(Level::Critical, cause.clone());
+            let level = match seat(state, status.now) {
+                Err((level, _)) => level,
+                // A leaver releases its seat before a list shows that. A hand-over that stalls makes a period overdue.
+                Ok(()) if *cause == Waiting::NotSeated.to_string() => Level::Warning,
+                Ok(()) => Level::Critical,
+            };
+            add(level, cause.clone());
         }
         if let Err(fault) = peer_port(state, status) {
             add(Level::Critical, fault);

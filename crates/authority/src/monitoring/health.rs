@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanternway_format::{Epoch, KeyCertificate, Period, PublicKey, Span, Timestamp};
 use lanternway_protocol::Waiting;
 
-use super::{SittingOut, participation::last_owed};
+use super::{Level, SittingOut, participation::last_owed};
 use crate::{
     record::{ROOM, Record, STORAGE},
     state::State,
@@ -61,7 +61,7 @@ pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<Str
 /// The protocol says whether it would vote. The rest is what it can't see: that the vote wouldn't get out, or
 /// would be for a period far ahead.
 pub fn can_vote(state: &State, now: Timestamp) -> Result<(), String> {
-    seat(state, now)?;
+    seat(state, now).map_err(|(_, cause)| cause)?;
     let (newest, schedule) = (state.newest_period(), state.network.schedule());
     let round = schedule.round_at(now);
     let key = state.signer.borrow().certificate;
@@ -146,8 +146,8 @@ fn isolation(state: &State, linked: &[PublicKey]) -> Option<String> {
     })
 }
 
-/// Whether the network has this authority as a member.
-pub fn seat(state: &State, now: Timestamp) -> Result<(), String> {
+/// Whether the network has this authority as a member, and how much it matters if not.
+pub fn seat(state: &State, now: Timestamp) -> Result<(), (Level, String)> {
     let epoch = state.list.borrow().as_ref().map(|list| list.epoch());
     let record = state.record();
     let (trust, identity) = (&record.trust, &record.identity);
@@ -163,16 +163,23 @@ pub fn seat(state: &State, now: Timestamp) -> Result<(), String> {
         Ok(())
     } else if is_in(newest.epoch()) {
         match newest.from() {
-            from if from > state.network.schedule().round_at(now) => Err(format!(
-                "it waits for its seat, which it gets from period {from}"
+            from if from > state.network.schedule().round_at(now) => Err((
+                Level::Notice,
+                format!("it waits for its seat, which it gets from period {from}"),
             )),
             _ => Ok(()),
         }
     } else if has_been_seated {
-        Err("its seat has been handed over; stop it, and destroy its keys".into())
+        Err((
+            Level::Warning,
+            "its seat has been handed over; stop it, and destroy its keys".into(),
+        ))
     } else {
-        Err(format!(
-            "its identity key, {identity}, has no seat in this network; check `keys` and `network`, or install its hand-over"
+        Err((
+            Level::Critical,
+            format!(
+                "its identity key, {identity}, has no seat in this network; check `keys` and `network`, or install its hand-over"
+            ),
         ))
     }
 }

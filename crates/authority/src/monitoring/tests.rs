@@ -419,3 +419,31 @@ fn what_others_say_stays_text() {
     assert_eq!(page.matches("&quot;&gt;&lt;b id=x&gt;").count(), 6);
     assert!(!page.contains("<b id=x"));
 }
+
+#[test]
+fn neither_side_of_a_handover_that_goes_as_planned_is_in_a_critical_state() {
+    use super::Level;
+    let level_of = |scene: &Scene, text: &str| {
+        let mut alerts = scene.status().alerts.into_iter();
+        alerts.find(|it| it.text.contains(text)).unwrap().level
+    };
+    let newcomer = Scene::new();
+    newcomer.expect_handover(Seat(4), Period(1_000_000));
+    let identity = newcomer.state.record().trust.handovers()[0].member.identity;
+    newcomer.state.record().identity = identity;
+    assert_eq!(level_of(&newcomer, "waits for its seat"), Level::Notice);
+
+    let leaver = Scene::new();
+    leaver.expect_handover(Seat(0), PERIOD);
+    leaver.state.record().obstacle = Some(lanternway_protocol::Waiting::NotSeated);
+    assert_eq!(
+        level_of(&leaver, "not in this period's committee"),
+        Level::Warning
+    );
+    let handovers = leaver.state.record().trust.handovers().to_vec();
+    leaver
+        .state
+        .list
+        .send_modify(|list| Arc::make_mut(list.as_mut().unwrap()).handovers = handovers);
+    assert_eq!(level_of(&leaver, "has been handed over"), Level::Warning);
+}

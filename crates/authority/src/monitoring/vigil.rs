@@ -23,6 +23,7 @@ pub(crate) async fn keep(monitor: Arc<Monitor>) {
         let status = monitor.status();
         let peer_port = alerts::peer_port(&monitor.state, &status).err();
         let seat = health::seat(&monitor.state, status.now).err();
+        let seat = seat.map(|(_, cause)| cause);
         let faults: Vec<_> = seat.into_iter().chain(peer_port.clone()).collect();
         monitor.glance.send_replace(Some(Glance {
             link_faults: peer_port.into_iter().chain(status.links.lines()).collect(),
