@@ -504,6 +504,25 @@ fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
 }
 
 #[test]
+#[should_panic(expected = "some gave up")]
+fn nobody_gives_up_in_a_lasting_overload() {
+    assert_eq!(give_up_in_a_lasting_overload(1.0), 0.0, "some gave up");
+}
+
+#[test]
+#[should_panic(expected = "the late list was slow")]
+fn a_late_list_spreads_in_two_seconds_though_polls_keep_caches_busy() {
+    let scenario = include_str!("../../../scenarios/herd/late-list-on-slow-caches.toml");
+    let waits = &report(scenario, &["--seed", "1"])["periods"][1]["waits"]["ahead"];
+    let [first_s, last_s] =
+        [&waits["quantiles"][0][1], &waits["p99"]].map(|it| it.as_f64().unwrap());
+    assert!(
+        last_s - first_s < 2.0,
+        "the late list was slow: {first_s} to {last_s} s"
+    );
+}
+
+#[test]
 fn nobody_goes_without_when_a_third_of_the_caches_fail_and_deltas_overfill_the_rest() {
     let scenario = include_str!("../../../scenarios/herd/third-fails-far-behind.toml");
     let waits = &report(scenario, &["--shrink", "10"])["periods"][0]["waits"];

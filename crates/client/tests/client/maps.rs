@@ -145,6 +145,20 @@ async fn a_client_of_whole_lists_asks_like_any_other_until_relays_prove_their_ke
     );
 }
 
+/// It needs other bytes, so only sending every client the whole list could hide it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cache told them apart")]
+async fn a_client_of_whole_lists_asks_like_any_other_once_relays_prove_their_keys() {
+    let stage = Stage::new(|_| true);
+    let [usual, whole] =
+        [stage.client(), stage.client().whole_lists()].map(|it| it.build().unwrap());
+    let asked = [
+        stage.refresh(&usual, 100).await.0,
+        stage.refresh(&whole, 100).await.0,
+    ];
+    assert_eq!(asked[0], asked[1], "the cache told them apart");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_server_that_sends_the_whole_list_leaves_no_mark() {
     let stage = Stage::new(|_| true);

@@ -39,3 +39,13 @@ fn a_flood_from_one_range_is_new_once_and_each_of_a_crowd_is() {
         assert!(is_new([11, each, 0, 1]));
     }
 }
+
+#[test]
+#[should_panic(expected = "it passed for a crowd")]
+fn a_flood_from_a_hundred_ranges_is_told_from_a_crowd() {
+    let mut strangers = Strangers::default();
+    for range in (0..100).cycle().take(10_000) {
+        strangers.note([10, range, 0, 1].into());
+    }
+    assert!(!strangers.was_last_new, "it passed for a crowd");
+}
