@@ -938,6 +938,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).
+- [Attempts on three limits of a server](attempts-on-floods-and-shut-windows.md).
 - [One source kept a client from a mirror that had the list](one-source-hid-a-mirror.md).
 - [Liars took turns to hold a client](liars-took-turns-to-promise.md).
 - [A line that formed after the offer was forgotten](a-line-that-formed-after-the-offer.md).
