@@ -18,11 +18,11 @@
 | A map is a ninth of the bytes, or a seventh | An eighth to a tenth, [by the list](the-bytes-of-a-map.md) |
 | No line follows an entry | `second-key` does |
 | Any server keeps an old network file good | It must hold the file's sealing key, or anyone on the path could answer for it |
-| Lists are stored before the app gets them | Unless the disk stalls. A list can be fetched again, so the app isn't kept waiting |
+| Lists are stored before the app gets them | Unless the disk stalls. A list can be fetched again, and no call may wait for storage without a limit, so this promise gives way |
 | CRLF is refused | `import` undoes it before it verifies |
 | Requests to a mirror never follow from the period held | A spoilt delta shows a little, which has a proof |
 | When the network file's mirrors are asked | Whenever no server gives the list |
 | Whether `only_from` excludes the app's own mirrors | It doesn't |
-| No relay is `Stable` in its first list | Except in a network's first list of relays, which would otherwise have no guard |
+| No relay is `Stable` in its first list | Except in a network's first list of relays, which would otherwise have no stable path |
 | What a lost disk loses | Also part of the budgets, and ended logs |
 | The key folder is never lost | A restore from its backup is a further fault |

@@ -11,3 +11,5 @@
 **Cost.** A relay that returns waits one more list for `Stable`. The commands of 0.5 can't repeat a merge of version 6.
 
 **Test.** `a_relay_is_not_stable_in_the_list_in_which_it_becomes_usable`, which failed before.
+
+A tester then chose among all the parked relays, and won 1 of 16 places where it had won 12. It also showed a cost: if 39 of 40 relays miss one list, the fortieth is the only `Stable` one in the next too. Waiving the rule for a large return would let an operator with many parked relays switch it off, so it stays.

@@ -251,13 +251,18 @@ fn a_vote_has_its_part_only_on_a_parent_of_version_5_and_within_a_bound() {
 
 #[test]
 fn a_relay_is_not_stable_in_the_first_list_that_has_it_at_its_address() {
+    assert_new_addresses_are_not_stable(Version::V5);
+    assert_new_addresses_are_not_stable(Version::V6);
+}
+
+fn assert_new_addresses_are_not_stable(version: Version) {
     let stable = Opinion {
         set: UP.set | Flags::STABLE,
         ..UP
     };
     let listed = |relay| Entry::new(testing::descriptor(relay, Timestamp(0)).profile);
     let mut world = World::new([listed(0), listed(1)]);
-    world.only = Some(Version::V5);
+    world.only = Some(version);
     let [stays, moves] = [0, 1].map(|relay| {
         world.upload(relay, |profile| {
             profile.revision += 1;

@@ -90,7 +90,12 @@ impl World {
         let [oldest, fourth, fifth, newest] = Version::ALL.map(by);
         let but_for_stable = |body: &Body| {
             let mut body = body.clone();
-            (body.entries.iter_mut()).for_each(|it| it.flags -= Flags::STABLE);
+            for entry in &mut body.entries {
+                let before = self.parent.unverified_body().entry(&entry.profile.identity);
+                if before.is_some_and(|it| !it.is_usable()) {
+                    entry.flags -= Flags::STABLE;
+                }
+            }
             body.merge_version = 5;
             body.commit_to_parts();
             body
