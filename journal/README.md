@@ -725,6 +725,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [A test looked before a slow save had ended](a-test-looked-before-a-slow-save-ended.md).
 - [Nine lost disks in the first period](nine-lost-disks-in-the-first-period.md).
 - [A hand-over that went as planned raised critical alerts](a-planned-hand-over-was-critical.md).
 - [A short drop of an authority's link cost live relays its vote](a-short-drop-cost-relays-a-vote.md).

@@ -126,11 +126,14 @@ async fn a_stale_list_on_one_servers_word_is_used_but_never_named_even_after_a_r
     );
 
     let honest = Cache::new(&world.up_to(100), Honest).serve_on(fallbacks.remove(0));
-    let refresh = refresh_in_seconds(client()).await;
+    let restarted = client();
+    let refresh = refresh_in_seconds(restarted.clone()).await;
     assert_eq!(
         (refresh.directory.period(), refresh.via),
         (Period(100), Via::Delta)
     );
+    // A refresh doesn't wait for a stalled disk.
+    restarted.flush().await.unwrap();
     let mut named = [liar, honest]
         .into_iter()
         .flat_map(|cache| cache.periods_named());
