@@ -923,6 +923,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Any user of the machine could read the guards](any-user-could-read-the-guards.md).
 - [A first choice stayed after the app had dropped it](a-first-choice-stayed.md).
 - [On Node 26, the client bypassed a proxy that undici 6 had set](node-26-bypassed-undici-6s-proxy.md).
+- [Importing the package broke a program's own undici](the-import-broke-a-programs-undici.md).
 - [A heavier twin hid a guard from clients of maps](a-heavier-twin-hid-a-guard.md).
 - [The client panicked on a Tokio runtime without timers or I/O](a-runtime-without-timers-panicked.md).
 - [An id passed to another relay at a switch of maps](an-id-passed-to-another-relay.md).

@@ -169,6 +169,62 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.deepEqual(proxy.ports, []);
   });
 
+  for (const undici of ["undici", "undici7"]) {
+    it(`leaves ${undici} its own agent on Node 26, though it is imported later`, async () => {
+      const site = await listen((_, reply) => reply.end());
+      const script = `import undici from "${undici}";
+        const agent = undici.getGlobalDispatcher();
+        const reply = await undici.request("${site}", { dispatcher: agent.compose(undici.interceptors.retry()) });
+        console.log(agent instanceof undici.Agent, reply.statusCode, (await fetch("${site}")).status);`;
+      assert.equal(await runScript(script, { node: NEW_NODE }), "true 200 200\n");
+    });
+  }
+
+  function withProxyIn(variable: string, proxy: string): object {
+    const unset = Object.keys(process.env).flatMap((name) => (/_proxy$/i.test(name) ? [[name, undefined]] : []));
+    return { ...Object.fromEntries(unset), NODE_USE_ENV_PROXY: "1", [variable]: proxy };
+  }
+
+  /** Whether each request takes the proxy, where Node 26 has it from `variable` and undici 6 then sets `agent`. */
+  async function isProxied(variable: string, agent: (proxy: string) => string): Promise<boolean> {
+    const [site, proxy] = [await startSite(".", { cache }), await startProxy()];
+    const script = `import undici from "undici"; ${setAgent(agent(proxy.url))} ${opening(site.url)} ${refresh}`;
+    const env = withProxyIn(variable, proxy.url);
+    assert.equal(await runScript(script, { env, node: NEW_NODE }), "snapshot\n");
+    return site.ports.every((it) => proxy.ports.includes(it));
+  }
+
+  it("uses undici 6's proxy on Node 26 though the environment has one for HTTPS", async () => {
+    assert.ok(await isProxied("HTTPS_PROXY", (proxy) => `ProxyAgent("${proxy}")`));
+  });
+
+  it("keeps the environment's proxy on Node 26 though undici 6 sets a plain agent", async () => {
+    const site = await startSite(".", { cache });
+    const script = `import undici from "undici"; ${setAgent("Agent()")} ${opening(site.url)}
+      await client.refresh().catch(() => console.log("refused"));`;
+    const given = { env: withProxyIn("HTTP_PROXY", "http://127.0.0.1:2"), node: NEW_NODE };
+    assert.deepEqual([await runScript(script, given), site.ports], ["refused\n", []]);
+  });
+
+  // A known issue: it looks like an agent that only sets timeouts, which must not displace the environment's proxy.
+  it("is expected to fail to use a proxy inside a plain agent beside the environment's", async () => {
+    assert.ok(!(await isProxied("HTTPS_PROXY", (it) => `Agent({ factory: () => new undici.ProxyAgent("${it}") })`)));
+  });
+
+  // A known issue: the agent tells nobody of a socket until its handshake has ended.
+  it("is expected to fail to let the program end while a handshake gets no answer", async () => {
+    const script = `import undici from "undici";
+      import { once } from "node:events";
+      import { createServer } from "node:net";
+      const proxy = createServer((it) => it.unref()).listen(0, "127.0.0.1");
+      await once(proxy, "listening");
+      ${setAgent('ProxyAgent("https://127.0.0.1:" + proxy.address().port)')}
+      const asked = once(proxy, "connection");
+      ${opening(cache, false)} await asked; proxy.unref(); await client.close();
+      setTimeout(() => process.exit(console.log("still alive")), 1000).unref();`;
+    assert.equal(await runScript(script), "still alive\n");
+  });
+
   // A known issue: at its end, Node waits for each of its threads.
   it("is expected to fail to let the program end while its disk hangs", async () => {
     const [cwd, stateDir] = [newFolder(), newFolder()];

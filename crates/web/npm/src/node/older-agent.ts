@@ -16,18 +16,20 @@ type Handler = Record<string, ((controller: object, ...rest: unknown[]) => void)
 const places = globalThis as { [OLDER]?: Dispatcher; [NEWER]?: Dispatcher };
 
 // Node loads its undici now, or the program could have it do so at any time, and lose its dispatcher.
-if (Number.parseInt(`${process.versions.undici}`, 10) > 6) {
+if (Number.parseInt(`${process.versions.undici}`, 10) >= 8) {
   const older = places[OLDER];
   new Headers();
-  if (older) places[OLDER] = older;
+  // An empty place stays empty, or undici 6 would adopt Node's agent, which refuses some of its options.
+  places[OLDER] = older;
 }
 
-/** Calls `start`, in which Node's `fetch` uses the older dispatcher if only that can be the program's choice. */
+/** Calls `start`, in which Node's `fetch` uses the older dispatcher if that is the program's choice. */
 export function withProgramsAgent<T>(start: () => T): T {
   const older = places[OLDER];
   if (!older || older === places[NEWER] || older.constructor.name === "Dispatcher1Wrapper") return start();
   const newer = places[NEWER];
-  if (newer?.constructor.name !== "Agent") return start();
+  // The newer one may hold a proxy unless it is plain. Then it gives way only to what is sure to be one.
+  if (!newer || (newer.constructor.name !== "Agent" && older.constructor.name !== "ProxyAgent")) return start();
   places[NEWER] = { dispatch: (options, handler) => older.dispatch(options, asOlder(handler as Handler)) };
   try {
     return start();
