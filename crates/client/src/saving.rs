@@ -20,7 +20,8 @@ use crate::store::{Store, Unsaved};
 use crate::waiting::Draw;
 
 /// How often a save is tried while other clients overtake it. The list must not wait for ever.
-const MAX_TRIES: u32 = 3;
+/// Without a lock, two clients can each spoil the other's try, so three are at times too few.
+const MAX_TRIES: u32 = 16;
 
 /// What this client knows of the folder.
 #[derive(Default)]

@@ -121,6 +121,33 @@ fn a_client_that_is_paused_in_a_save_takes_the_guards_that_another_stored_meanwh
     assert_eq!(paused, first);
 }
 
+/// WebAssembly has no lock, so there two clients can spoil each other's tries several times in a row.
+#[test]
+fn a_save_that_is_overtaken_six_times_still_ends_well() {
+    let stage = Stage::new(HOUR, 0..0);
+    let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
+    let start = |state: &Path| stage.client().state_dir(state).holding(list.clone());
+    let other_guards = Mutex::new(Vec::from_iter((0..6).map(|_| {
+        let state = tempfile::tempdir().unwrap();
+        path_guards(&start(state.path()).build().unwrap());
+        fs::read(state.path().join("guards")).unwrap()
+    })));
+    let state = tempfile::tempdir().unwrap();
+    let (folder, time) = (state.path().to_owned(), stage.now());
+    let overtaking = move || {
+        if fs::remove_file(folder.join("lock")).is_ok()
+            && let Some(file) = other_guards.lock().unwrap().pop()
+        {
+            fs::write(folder.join("guards"), file).unwrap();
+        }
+        time
+    };
+    let client = start(state.path()).clock(overtaking).build().unwrap();
+    assert!(client.unsaved().is_none(), "{:?}", client.unsaved());
+    let restarted = start(state.path()).build().unwrap();
+    assert_eq!(path_guards(&restarted), path_guards(&client));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_client_that_wakes_after_months_keeps_the_directory_guards_that_another_drew() {
     let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
