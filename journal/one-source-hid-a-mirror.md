@@ -13,3 +13,11 @@
 **Cost.** While a list is late, a silent second mirror makes each poll take 10 s. A client that holds only the next list goes on asking until the top, if witnesses are out of reach and few servers deny.
 
 **Tests.** `mirrors::hiding`. Five failed before, and the sixth bounds that cost.
+
+## What a tester then found
+
+Another tester, a model, showed that servers which had once been blocked are still dropped after 1 s in every poll. Giving them 4 s mended its case, but left a blocked client too few polls: `a_late_list_is_polled_for_though_the_servers_stay_silent` failed in 21 of 149 runs. So that was undone, and `a_lagging_mirror_cuts_off_no_far_servers_that_are_back` is expected to fail. Polling the mirror again while the servers are still being asked is untried.
+
+It also showed that a fast `Date` made a new client wait out every blocked server, for 33 s. The search for a later list now gives silent sources 10 s.
+
+`a_fast_date_makes_nobody_wait_out_every_blocked_server` failed before.

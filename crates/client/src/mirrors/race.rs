@@ -59,12 +59,12 @@ pub(super) struct Haul {
 }
 
 impl Client {
-    /// Asks no mirror that is `spent`.
+    /// A download that only looks for a later list than the clock asked for names the mirrors that are `spent`.
     pub(super) async fn download_once(
         &self,
         attempt: Try,
         watches: Option<&Watches>,
-        spent: &[Mirror],
+        spent: Option<&[Mirror]>,
     ) -> Haul {
         let (had_base, began) = (self.held().base().is_some(), Instant::now());
         let mut haul = self.race(attempt, watches, spent).await;
@@ -96,10 +96,15 @@ impl Client {
         haul
     }
 
-    async fn race(&self, attempt: Try, watches: Option<&Watches>, spent: &[Mirror]) -> Haul {
+    async fn race(
+        &self,
+        attempt: Try,
+        watches: Option<&Watches>,
+        spent: Option<&[Mirror]>,
+    ) -> Haul {
         let (mut waiting, mut haul) = (self.parties(), Haul::default());
         waiting
-            .retain(|it| !matches!(it, Party::Named(it) | Party::Spare(it) if spent.contains(it)));
+            .retain(|it| !matches!(it, Party::Named(it) | Party::Spare(it) if spent.unwrap_or_default().contains(it)));
         let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
         let (mut has_news, mut last_start) = (false, Instant::now());
         loop {
@@ -126,12 +131,15 @@ impl Client {
                 continue;
             }
             // Waiting for those who are blocked would cost the next polls of a source that answers. But each poll
-            // would cut off a mirror that is merely slow, so one has its time to answer.
-            let is_poll = watches.is_some() && self.seems_late(attempt, &haul.report);
+            // would cut off a mirror that is merely slow, so one has its time to answer. In the search for a later
+            // list, which isn't repeated, the servers have that time too.
+            let is_poll =
+                spent.is_some() || watches.is_some() && self.seems_late(attempt, &haul.report);
             let is_visiting = (started.iter())
                 .any(|(party, it)| *party != Party::Servers && it.strong_count() > 0);
+            let has_grace = is_poll && is_visiting || spent.is_some();
             let grace = Some(last_start + self.0.settings.policy.silence_limit);
-            let lease = lease.or(grace.filter(|it| is_poll && is_visiting && *it > Instant::now()));
+            let lease = lease.or(grace.filter(|it| has_grace && *it > Instant::now()));
             if lease.is_none() && is_poll {
                 let is_running = |(party, lease): &(Party, Weak<Lease>)| {
                     *party == Party::Servers && lease.strong_count() > 0

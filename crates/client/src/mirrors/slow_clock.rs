@@ -25,7 +25,7 @@ impl Client {
         mut attempt: Try,
         watches: Option<&Watches>,
     ) -> (Via, Report) {
-        let mut haul = self.download_once(attempt, watches, &[]).await;
+        let mut haul = self.download_once(attempt, watches, None).await;
         if haul.visited.is_empty() {
             self.held().mirrors.lag = Duration::ZERO;
             return (haul.via, haul.report);
@@ -36,7 +36,7 @@ impl Client {
         {
             (attempt.wanted, attempt.time_to_top) = (held.next(), None);
             let spent = haul.spent();
-            let later = self.download_once(attempt, None, &spent).await;
+            let later = self.download_once(attempt, None, Some(&spent)).await;
             let is_last = later.visited.iter().all(|it| spent.contains(it));
             haul.add_further(later);
             if is_last {

@@ -115,3 +115,39 @@ async fn a_late_list_is_polled_for_though_a_second_mirror_stays_silent() {
     tokio::time::sleep(PERIOD / 2).await;
     assert_eq!(client.directory().unwrap().period(), Period(101));
 }
+
+/// The servers are silent until the client has turned to the mirror, which then gets no more lists.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they were cut off")]
+async fn a_lagging_mirror_cuts_off_no_far_servers_that_are_back() {
+    let mut scene = Scene::new(&[A]);
+    scene.net.cache_delay = Duration::from_secs(2);
+    scene.publish(100);
+    let client = scene.client().build().unwrap();
+    client.refresh().await.unwrap();
+    let content = scene.world.only(&scene.list(101));
+    for number in 0..6 {
+        scene.net.links.put(number, Cache::new(&content, Honest));
+    }
+    tokio::spawn(client.clone().follow());
+    scene
+        .world
+        .sleep_until(scene.world.top_of(101) + PERIOD / 3)
+        .await;
+    assert_eq!(
+        client.newest_period(),
+        Some(Period(101)),
+        "they were cut off"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_date_makes_nobody_wait_out_every_blocked_server() {
+    let scene = Scene::new(&[A]);
+    scene.publish(100);
+    let (world, began) = (scene.world.clone(), scene.world.now());
+    scene.net.a.tell_time(move || world.now() + PERIOD, 0);
+    assert_eq!(outcome(&refresh(scene.client()).await).0, 100);
+    let took = scene.world.now().since(began);
+    assert!(took < Duration::from_secs(16), "{took:?}");
+}

@@ -176,6 +176,8 @@ pub struct Censored {
     pub links: Links,
     /// Whether the censor refuses connections, in place of dropping their packets.
     pub refuses: bool,
+    /// How much longer a connection to a cache takes.
+    pub cache_delay: Duration,
 }
 
 impl Transport for Censored {
@@ -184,7 +186,10 @@ impl Transport for Censored {
             "a.test:80" => self.a.clone(),
             "b.test:80" => self.b.clone(),
             _ if self.refuses || self.links.caches.lock().unwrap().contains_key(server) => {
-                return self.links.connect(server);
+                return Box::pin(async {
+                    sleep(self.cache_delay).await;
+                    self.links.connect(server).await
+                });
             }
             _ => {
                 self.links.dialled.lock().unwrap().push(server.clone());
