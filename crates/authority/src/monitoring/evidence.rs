@@ -42,12 +42,12 @@ impl EvidenceFolder {
     }
 
     /// Saves the evidence for each document that is signed or published. Blocks its thread while it writes.
-    pub async fn save_each(self: Arc<Self>, state: Arc<State>) {
+    pub async fn save_each(self: Arc<Self>, state: Arc<State>, archive: Archive) {
         let mut list = state.list.subscribe();
         while let Ok(Ok(())) | Err(_) = timeout(LONGEST_UNSAVED, list.changed()).await {
             let unsaved = state.record().unsaved_evidence.clone();
             for (period, evidence) in unsaved {
-                let saved = self.save(period, &binary::seal(&evidence));
+                let saved = self.save(period, &binary::seal(&evidence), &archive.chain());
                 let mut record = state.record();
                 if record.note("evidence", saved).is_some() {
                     record.unsaved_evidence.remove(&period);
@@ -111,15 +111,16 @@ impl EvidenceFolder {
         read.inspect_err(|error| tracing::warn!("{error}")).ok()
     }
 
-    fn save(&self, period: Period, evidence: &[u8]) -> Result<(), FileError> {
+    fn save(&self, period: Period, evidence: &[u8], chain: &[Period]) -> Result<(), FileError> {
         let failed = |error| FileError::new(&self.folder, error);
         fs::create_dir_all(&self.folder).map_err(failed)?;
         checked::write(&self.path(period), evidence)?;
-        self.prune(period).map_err(failed)
+        self.prune(period, chain).map_err(failed)
     }
 
-    /// Periods after `newest` were signed under wrong clocks, and must not crowd out the present.
-    fn prune(&self, newest: Period) -> std::io::Result<()> {
+    /// Only the `chain` counts, which is given newest first. Otherwise lists that were signed and never finished would
+    /// crowd out published ones. So would periods after `newest`, which were signed under wrong clocks.
+    fn prune(&self, newest: Period, chain: &[Period]) -> std::io::Result<()> {
         let mut sizes = BTreeMap::new();
         for file in fs::read_dir(&self.folder)? {
             let file = file?;
@@ -130,10 +131,18 @@ impl EvidenceFolder {
             }
         }
         sizes.retain(|period, _| *period <= newest);
+        let kept = chain.iter().filter(|it| **it <= newest);
+        let kept = Vec::from_iter(kept.take(Evidence::KEPT_LISTS));
+        let is_old = |it: Period| {
+            kept.get(Evidence::KEPT_LISTS - 1)
+                .is_some_and(|oldest| it < **oldest)
+        };
+        let mut sizes = Vec::from_iter(sizes.into_iter().rev());
+        sizes.sort_by_key(|(period, _)| *period != newest && !kept.contains(&period));
         let mut total_bytes = 0;
-        for (newer, (period, bytes)) in sizes.into_iter().rev().enumerate() {
+        for (period, bytes) in sizes {
             total_bytes += bytes;
-            if newer >= Evidence::KEPT_LISTS || total_bytes > MAX_EVIDENCE_BYTES as u64 {
+            if is_old(period) || total_bytes > MAX_EVIDENCE_BYTES as u64 {
                 fs::remove_file(self.path(period))?;
             }
         }
@@ -154,8 +163,11 @@ mod tests {
         let data_dir = tempfile::tempdir().unwrap();
         let evidence_folder = EvidenceFolder::new(data_dir.path());
         let kept = || (1..=60).filter(|period| evidence_folder.path(Period(*period)).exists());
+        let chain = Vec::from_iter((1..=52).rev().map(Period));
         for period in 1..=50 {
-            evidence_folder.save(Period(period), b"votes").unwrap();
+            evidence_folder
+                .save(Period(period), b"votes", &chain)
+                .unwrap();
         }
         assert!(kept().eq(3..=50));
 
@@ -163,15 +175,32 @@ mod tests {
         large
             .set_len(MAX_EVIDENCE_BYTES as u64 - 2 * (5 + checked::OVERHEAD_BYTES as u64))
             .unwrap();
-        evidence_folder.save(Period(52), b"votes").unwrap();
+        evidence_folder.save(Period(52), b"votes", &chain).unwrap();
         assert!(kept().eq(50..=52));
+    }
+
+    #[test]
+    fn lists_that_are_not_on_the_chain_take_no_place_and_no_room_from_those_that_are() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let folder = EvidenceFolder::new(data_dir.path());
+        let kept = || Vec::from_iter((1..=70).filter(|it| folder.path(Period(*it)).exists()));
+        let chain = [3, 2, 1].map(Period);
+        for period in 1..=60 {
+            folder.save(Period(period), b"votes", &chain).unwrap();
+        }
+        assert_eq!(kept(), Vec::from_iter(1..=60));
+
+        let large = fs::File::create(folder.path(Period(61))).unwrap();
+        large.set_len(MAX_EVIDENCE_BYTES as u64).unwrap();
+        folder.save(Period(62), b"votes", &chain).unwrap();
+        assert_eq!(kept(), [1, 2, 3, 62]);
     }
 
     #[test]
     fn damaged_evidence_is_not_offered() {
         let data_dir = tempfile::tempdir().unwrap();
         let folder = EvidenceFolder::new(data_dir.path());
-        folder.save(Period(1), b"votes").unwrap();
+        folder.save(Period(1), b"votes", &[]).unwrap();
         assert_eq!(folder.read(Period(1)).unwrap(), b"votes");
         let mut bytes = fs::read(folder.path(Period(1))).unwrap();
         bytes[23] ^= 1;

@@ -172,6 +172,19 @@ impl Archive {
         self.shared.index().parents.keys().copied().collect()
     }
 
+    /// The periods of the newest document and its ancestors, newest first, as far back as all are held.
+    pub fn chain(&self) -> Vec<Period> {
+        let index = self.shared.index();
+        let mut next = index.parents.keys().next_back();
+        let ancestors = index.parents.iter().rev().filter_map(|(period, parent)| {
+            (next == Some(period)).then(|| {
+                next = Some(parent);
+                *period
+            })
+        });
+        ancestors.collect()
+    }
+
     /// Follows the latest period held.
     pub fn subscribe(&self) -> watch::Receiver<Option<Period>> {
         self.shared.newest.subscribe()
