@@ -32,10 +32,13 @@ async fn ask_for_all(shared: &Shared, server: &Endpoint, is_named: bool) -> bool
     let due = shared.progress().due(server, start);
     for gap in due {
         let want = gap.want;
-        if !shared.progress().begin(want, Instant::now()) {
+        if !shared.progress().begin(gap, server, Instant::now()) {
             continue;
         }
-        let mut fetched = fetch(shared, server, want).await;
+        let mut fetched = tokio::select! {
+            fetched = fetch(shared, server, want) => fetched,
+            () = until_met(shared, want) => Ok(Some(true)),
+        };
         if matches!((&fetched, want), (Ok(None), Want::ParentOf(_))) && is_named {
             fetched = fetch_across_hole(shared, server, want.period()).await;
         }
@@ -58,6 +61,13 @@ async fn ask_for_all(shared: &Shared, server: &Endpoint, is_named: bool) -> bool
         }
     }
     false
+}
+
+/// Ends a download that another source has won, which would only fill the link.
+async fn until_met(shared: &Shared, want: Want) {
+    while !want.is_met(&shared.store.catalog()) {
+        sleep(UPKEEP_PAUSE).await;
+    }
 }
 
 /// Another archive may lack the same lists, and still have all that came before them.
@@ -84,6 +94,7 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
     let (store, network) = (&shared.store, shared.store.network());
     let held = |list| store.list(list).context("the archive has lost a list");
     let keep = |list| anyhow::Ok(keep(shared, &Trust::new(network.clone()).verify(list)?));
+    let bytes_came = || shared.progress().note_bytes(want, server, Instant::now());
     match want {
         Want::VotesOf(id) => {
             let path = format!("{EVIDENCE_PREFIX}{}", id.period);
@@ -94,7 +105,7 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
                     .note("store votes", store.add_votes(id, &votes))
                     .is_some())
             };
-            let votes = download(shared, server, &path, MAX_VOTES_BYTES).await?;
+            let votes = download(shared, server, &path, MAX_VOTES_BYTES, bytes_came).await?;
             take_in_turn(shared, want, votes.as_deref(), take).await
         }
         Want::ParentOf(child) => {
@@ -108,12 +119,12 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
                 ensure!(is_named, "it sent another list");
                 Ok(is_stored)
             };
-            let delta = download(shared, server, &path, MAX_UPDATE_BYTES).await?;
+            let delta = download(shared, server, &path, MAX_UPDATE_BYTES, bytes_came).await?;
             take_in_turn(shared, want, delta.as_deref(), take).await
         }
         Want::Skipped(period) => {
             let path = wire::document_path(period.0);
-            let text = download(shared, server, &path, MAX_DOCUMENT_BYTES).await?;
+            let text = download(shared, server, &path, MAX_DOCUMENT_BYTES, bytes_came).await?;
             // A copy, or a long annex would wait for the turn that its own list has.
             let Some(text) = text.map(|it| it.to_vec()) else {
                 return Ok(None);
@@ -124,7 +135,7 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
                 keep(list)
             };
             let path = wire::annex_path(period.0);
-            let annex = download(shared, server, &path, MAX_ANNEX_BYTES).await?;
+            let annex = download(shared, server, &path, MAX_ANNEX_BYTES, bytes_came).await?;
             take_in_turn(shared, want, Some(&annex.unwrap_or_default()), take).await
         }
     }

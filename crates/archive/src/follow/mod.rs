@@ -3,34 +3,27 @@
 mod gaps;
 mod newest;
 mod progress;
+mod requests;
 mod wants;
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
+use anyhow::{Context, ensure};
 use lanternway_format::{Digest, Document, Network, Trust, binary};
 use lanternway_merge::Merges;
-use lanternway_net::http::{self, HttpError, StatusCode};
-use lanternway_net::{Endpoint, Tcp, system_time};
+use lanternway_net::{Endpoint, system_time};
 use lanternway_protocol::{Evidence, message::Certificate};
-use tokio::sync::OwnedMutexGuard;
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::daemon::Shared;
 use crate::{Store, locked};
 pub(crate) use progress::Progress;
+use requests::download;
+pub use requests::get;
 pub(crate) use wants::Want;
-
-const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
-const BODY_TIMEOUT: Duration = Duration::from_secs(120);
-const BUSY_PAUSE: Duration = Duration::from_millis(100);
-/// What every source may make it hold at once. The votes of 8,000 relays have a fiftieth of this.
-const USUAL_REPLY_BYTES: usize = 16 << 20;
 
 /// Each source has a task, so that a slow one holds up no other.
 pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible {
@@ -65,60 +58,6 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
             assert!(ended.is_cancelled(), "{ended}");
         }
         sleep(shared.tick()).await;
-    }
-}
-
-/// As [`get`], but only one reply at a time may be longer than usual. Or each lying source could fill the limit.
-async fn download(
-    shared: &Shared,
-    server: &Endpoint,
-    path: &str,
-    limit_bytes: usize,
-) -> anyhow::Result<Option<Bytes>> {
-    struct Long {
-        body: Bytes,
-        _turn: OwnedMutexGuard<()>,
-    }
-    impl AsRef<[u8]> for Long {
-        fn as_ref(&self) -> &[u8] {
-            &self.body
-        }
-    }
-    match get(server, path, USUAL_REPLY_BYTES).await {
-        Err(error) if matches!(error.downcast_ref(), Some(HttpError::TooLarge { .. })) => {
-            let _turn = shared.long_reply.clone().lock_owned().await;
-            let body = get(server, path, limit_bytes).await?;
-            Ok(body.map(|body| Bytes::from_owner(Long { body, _turn })))
-        }
-        usual => usual,
-    }
-}
-
-/// The body at a server's path, or `None` if it doesn't have it. A busy one is asked again.
-pub async fn get(
-    server: &Endpoint,
-    path: &str,
-    limit_bytes: usize,
-) -> anyhow::Result<Option<Bytes>> {
-    let head = async {
-        loop {
-            match http::send(&Tcp, server, http::get(path)).await {
-                Ok(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => {
-                    sleep(BUSY_PAUSE).await
-                }
-                reply => return reply,
-            }
-        }
-    };
-    let reply = http::within(&Tcp, server, HEAD_TIMEOUT, head)
-        .await
-        .context("it is busy or silent")??;
-    match reply.status() {
-        StatusCode::OK => Ok(Some(
-            timeout(BODY_TIMEOUT, reply.into_body().collect(limit_bytes)).await??,
-        )),
-        StatusCode::NOT_FOUND | StatusCode::NO_CONTENT => Ok(None),
-        status => bail!("it answered {status}"),
     }
 }
 

@@ -27,8 +27,11 @@ pub struct Progress {
 }
 
 struct Search {
-    /// Until then one source has it to itself, so that it isn't downloaded from all at once.
+    first: Endpoint,
+    /// Until then the `first` source has it to itself, so that it isn't downloaded from all at once.
     head_start: Instant,
+    /// How far its bytes can put that off. The others keep three quarters of the time until it expires.
+    longest_head_start: Instant,
     misses: HashMap<Endpoint, Miss>,
 }
 
@@ -84,16 +87,34 @@ impl Progress {
     }
 
     /// Whether a source may be asked now. Only the first gets a head start, so slow ones can't take turns at it.
-    pub fn begin(&mut self, want: Want, now: Instant) -> bool {
+    pub fn begin(&mut self, gap: Gap, source: &Endpoint, now: Instant) -> bool {
+        let want = gap.want;
         if want.is_met(&self.catalog) {
             return false;
         }
         if let Some(search) = self.searches.get(&want) {
             return search.head_start <= now;
         }
-        let (head_start, misses) = (now + self.tick / 4, HashMap::new());
-        self.searches.insert(want, Search { head_start, misses });
+        let period = self.trust.network().schedule().length;
+        let search = Search {
+            first: source.clone(),
+            head_start: now + self.tick / 4,
+            longest_head_start: now + period * gap.lists_left.unwrap_or(0) as u32 / 4,
+            misses: HashMap::new(),
+        };
+        self.searches.insert(want, search);
         true
+    }
+
+    /// A head start lasts while bytes come. On a slow link, more downloads would only divide it.
+    pub fn note_bytes(&mut self, want: Want, source: &Endpoint, now: Instant) {
+        if let Some(search) = self.searches.get_mut(&want)
+            && search.first == *source
+            && !search.misses.contains_key(source)
+        {
+            let until = search.longest_head_start.min(now + self.tick);
+            search.head_start = search.head_start.max(until);
+        }
     }
 
     /// Notes that a source has denied having it, or else has failed.

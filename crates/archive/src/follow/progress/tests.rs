@@ -30,7 +30,7 @@ fn without_votes() -> (Progress, Vec<Endpoint>) {
 
 fn miss_all(progress: &mut Progress, source: &Endpoint, is_denial: bool, now: Instant) {
     for gap in progress.gaps.clone() {
-        progress.begin(gap.want, now);
+        progress.begin(gap, source, now);
         progress.note_miss(gap.want, source, is_denial, now);
     }
 }
@@ -55,9 +55,10 @@ fn votes_that_expire_first_are_asked_for_first_however_often_that_has_failed() {
 
 #[test]
 fn slow_sources_hold_up_others_once_and_briefly() {
-    let ((mut progress, _), now) = (without_votes(), Instant::now());
-    let want = progress.gaps[0].want;
-    let begun = [0, 0, 1, 1].map(|quarters| progress.begin(want, now + TICK / 4 * quarters));
+    let ((mut progress, sources), now) = (without_votes(), Instant::now());
+    let gap = progress.gaps[0];
+    let begun =
+        [0, 0, 1, 1].map(|quarters| progress.begin(gap, &sources[0], now + TICK / 4 * quarters));
     assert_eq!(begun, [true, false, true, true]);
 }
 
@@ -72,4 +73,16 @@ fn votes_are_overdue_until_a_quorum_has_denied_having_them() {
         miss_all(&mut progress, source, true, now);
     }
     assert_eq!(progress.overdue().count(), 0);
+}
+
+#[test]
+fn a_head_start_lasts_while_bytes_come_and_for_a_quarter_of_the_time_left_at_most() {
+    let ((mut progress, sources), start) = (without_votes(), Instant::now());
+    let gap = progress.gaps[8];
+    assert!(gap.lists_left == Some(8) && progress.begin(gap, &sources[0], start));
+    let joined = (0..999).map(Duration::from_secs).find(|after| {
+        progress.note_bytes(gap.want, &sources[0], start + *after);
+        progress.begin(gap, &sources[1], start + *after)
+    });
+    assert_eq!(joined, Some(2 * PERIOD));
 }

@@ -1,0 +1,138 @@
+//! One request to a source, and its limits of time and memory.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytes::{Bytes, BytesMut};
+use lanternway_net::http::{self, HttpError, StatusCode};
+use lanternway_net::{Endpoint, Tcp};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::daemon::Shared;
+
+const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
+const BODY_TIMEOUT: Duration = Duration::from_secs(120);
+/// What a reply of the usual limit may take beyond that, so it needs 37 kbit/s. A slow source holds up only itself.
+const USUAL_REPLY_TIME: Duration = Duration::from_hours(1);
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+/// What every source may make it hold at once. The votes of 8,000 relays have a fiftieth of this.
+const USUAL_REPLY_BYTES: usize = 16 << 20;
+
+/// As [`get`], but it waits for a slow link, and says when `bytes_came`. Only one reply at a time may be longer than
+/// usual, or each lying source could fill the limit.
+pub async fn download(
+    shared: &Shared,
+    server: &Endpoint,
+    path: &str,
+    limit_bytes: usize,
+    bytes_came: impl Fn(),
+) -> anyhow::Result<Option<Bytes>> {
+    struct Long {
+        body: Bytes,
+        _turn: OwnedMutexGuard<()>,
+    }
+    impl AsRef<[u8]> for Long {
+        fn as_ref(&self) -> &[u8] {
+            &self.body
+        }
+    }
+    match get_slowly(
+        server,
+        path,
+        USUAL_REPLY_BYTES,
+        USUAL_REPLY_TIME,
+        bytes_came,
+    )
+    .await
+    {
+        Err(error) if matches!(error.downcast_ref(), Some(HttpError::TooLarge { .. })) => {
+            let _turn = shared.long_reply.clone().lock_owned().await;
+            let period = shared.store.network().schedule().length;
+            let body = get_slowly(server, path, limit_bytes, period, || {}).await?;
+            Ok(body.map(|body| Bytes::from_owner(Long { body, _turn })))
+        }
+        usual => usual,
+    }
+}
+
+/// The body at a server's path, or `None` if it doesn't have it. A busy one is asked again.
+pub async fn get(
+    server: &Endpoint,
+    path: &str,
+    limit_bytes: usize,
+) -> anyhow::Result<Option<Bytes>> {
+    get_slowly(server, path, limit_bytes, Duration::ZERO, || {}).await
+}
+
+/// The body earns `more_time` as it comes, and all of it at the limit.
+async fn get_slowly(
+    server: &Endpoint,
+    path: &str,
+    limit_bytes: usize,
+    more_time: Duration,
+    bytes_came: impl Fn(),
+) -> anyhow::Result<Option<Bytes>> {
+    let head = async {
+        loop {
+            match http::send(&Tcp, server, http::get(path)).await {
+                Ok(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                    sleep(BUSY_PAUSE).await
+                }
+                reply => return reply,
+            }
+        }
+    };
+    let reply = http::within(&Tcp, server, HEAD_TIMEOUT, head)
+        .await
+        .context("it is busy or silent")??;
+    let mut body = match reply.status() {
+        StatusCode::OK => reply.into_body(),
+        StatusCode::NOT_FOUND | StatusCode::NO_CONTENT => return Ok(None),
+        status => bail!("it answered {status}"),
+    };
+    let (start, mut whole) = (Instant::now(), BytesMut::new());
+    let due = |bytes| start + BODY_TIMEOUT + more_time.mul_f64(bytes as f64 / limit_bytes as f64);
+    while timeout_at(due(whole.len()), body.read_into(&mut whole, limit_bytes)).await?? {
+        bytes_came();
+    }
+    Ok(Some(whole.freeze()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+    use tokio::sync::Notify;
+    use tokio::time;
+
+    use super::*;
+
+    /// Fetches a body that comes in ten pieces, a minute apart.
+    async fn in_pieces_of(bytes: usize) -> anyhow::Result<Option<Bytes>> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let server = format!("http://{}", listener.local_addr()?).parse()?;
+        let came = Notify::new();
+        let send = async {
+            let (mut stream, _) = listener.accept().await?;
+            let _request = stream.read(&mut [0; 1024]).await?;
+            let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", 10 * bytes);
+            stream.write_all(head.as_bytes()).await?;
+            for _ in 0..10 {
+                stream.write_all(&vec![0; bytes]).await?;
+                came.notified().await;
+                time::pause();
+                time::advance(Duration::from_mins(1)).await;
+                time::resume();
+            }
+            std::future::pending().await
+        };
+        let got = get_slowly(&server, "/", 10_000, USUAL_REPLY_TIME, || came.notify_one());
+        tokio::select! { failed = send => failed, got = got => got }
+    }
+
+    #[tokio::test]
+    async fn a_reply_on_a_slow_link_is_waited_for_and_a_trickle_is_not() {
+        assert_eq!(in_pieces_of(200).await.unwrap().unwrap().len(), 2000);
+        assert!(in_pieces_of(20).await.is_err());
+    }
+}
