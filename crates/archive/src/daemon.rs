@@ -1,6 +1,6 @@
 //! Puts an archive's parts together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
-use lanternway_format::{Network, Trust};
+use lanternway_format::{DocumentId, Network, Trust};
 use lanternway_net::{Endpoint, accept, system_time};
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place, yield_now};
@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     pub filled_at: Mutex<Option<Instant>>,
     /// Held while a reply that fills a gap is decoded.
     pub decoding: tokio::sync::Mutex<()>,
+    /// Those of recent lists, so that each is rebuilt once for all sources.
+    pub etags: tokio::sync::Mutex<BTreeMap<DocumentId, String>>,
     /// Held with any reply of unusual length.
     pub long_reply: Arc<tokio::sync::Mutex<()>>,
 }
@@ -62,6 +64,7 @@ impl Archive {
             progress: Mutex::new(progress),
             filled_at: Mutex::default(),
             decoding: tokio::sync::Mutex::default(),
+            etags: tokio::sync::Mutex::default(),
             long_reply: Arc::default(),
         };
         Ok(Self {

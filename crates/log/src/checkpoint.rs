@@ -48,6 +48,13 @@ impl Origin {
         ))
     }
 
+    /// The same for a key that has replaced the authority's first. A witness keeps one head for each origin, whatever
+    /// the key, and a thief of the former key may have given it a false one.
+    #[must_use]
+    pub fn for_later_key(&self, key: &PublicKey) -> Self {
+        Self(format!("{self}/{:.16}", Digest(key.0)))
+    }
+
     /// A checkpoint, as a signed note.
     pub fn sign(&self, head: Log, key: &SecretKey) -> Vec<u8> {
         let secret = format!(

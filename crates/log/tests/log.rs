@@ -169,19 +169,3 @@ fn an_origin_tells_which_periods_are_void_however_the_file_spells_them() {
     assert_ne!(origin(&[(90, 92)]), origin(&[(9, 11)]));
     assert_eq!(origin(&[(11, 11), (9, 10), (9, 9)]), origin(&[(9, 11)]));
 }
-
-/// A witness keeps one size and root for each origin, whatever the key.
-#[test]
-#[should_panic(expected = "the origin is the same")]
-fn a_new_key_escapes_a_witness_that_a_thief_has_jammed() {
-    let net = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
-    let origin = Origin::new(&net.network, &net.identities[0].public(), Height::FIRST);
-    let [stolen, new] = [[1; 32], [2; 32]].map(|seed| {
-        String::from_utf8(origin.sign(leaves(1..=3).head(), &SecretKey::from_seed(seed))).unwrap()
-    });
-    assert_ne!(
-        stolen.lines().next(),
-        new.lines().next(),
-        "the origin is the same"
-    );
-}

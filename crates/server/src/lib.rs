@@ -16,7 +16,7 @@ mod sealing_key;
 mod server;
 mod waking;
 
-pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker};
+pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker, etag};
 pub use checkup::{Checkup, Finding};
 pub use follow::Follower;
 pub use follow::damaged::{refetch, refetch_damaged};

@@ -122,23 +122,32 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
             let delta = download(shared, server, &path, MAX_UPDATE_BYTES, bytes_came).await?;
             take_in_turn(shared, want, delta.as_deref(), take).await
         }
-        Want::Skipped(period) => {
-            let path = wire::document_path(period.0);
-            let text = download(shared, server, &path, MAX_DOCUMENT_BYTES, bytes_came).await?;
-            // A copy, or a long annex would wait for the turn that its own list has.
-            let Some(text) = text.map(|it| it.to_vec()) else {
-                return Ok(None);
-            };
-            let take = |annex: &[u8]| {
-                let list = UnverifiedDocument::parse(&text, annex)?;
-                ensure!(list.period() == period, "it sent another list");
-                keep(list)
-            };
-            let path = wire::annex_path(period.0);
-            let annex = download(shared, server, &path, MAX_ANNEX_BYTES, bytes_came).await?;
-            take_in_turn(shared, want, Some(&annex.unwrap_or_default()), take).await
-        }
+        Want::Skipped(period) => fetch_list(shared, server, period, bytes_came).await,
     }
+}
+
+/// The same for whichever list the server has of a period.
+pub async fn fetch_list(
+    shared: &Shared,
+    server: &Endpoint,
+    period: Period,
+    bytes_came: impl Fn() + Copy,
+) -> anyhow::Result<Option<bool>> {
+    let path = wire::document_path(period.0);
+    let text = download(shared, server, &path, MAX_DOCUMENT_BYTES, bytes_came).await?;
+    // A copy, or a long annex would wait for the turn that its own list has.
+    let Some(text) = text.map(|it| it.to_vec()) else {
+        return Ok(None);
+    };
+    let path = wire::annex_path(period.0);
+    let annex = download(shared, server, &path, MAX_ANNEX_BYTES, bytes_came).await?;
+    let _turn = shared.decoding.lock().await;
+    block_in_place(|| {
+        let list = UnverifiedDocument::parse(&text, &annex.unwrap_or_default())?;
+        ensure!(list.period() == period, "it sent another list");
+        let list = Trust::new(shared.store.network().clone()).verify(list)?;
+        Ok(Some(keep(shared, &list)))
+    })
 }
 
 /// Decodes one reply at a time, and none that another source has forestalled.

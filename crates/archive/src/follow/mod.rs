@@ -4,6 +4,7 @@ mod gaps;
 mod newest;
 mod progress;
 mod requests;
+mod twins;
 mod wants;
 
 use std::collections::{BTreeSet, HashMap};
@@ -44,7 +45,7 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
                 );
                 let is_named = named.contains(server);
                 [
-                    tasks.spawn(async move { newest::watch(&one.0, &one.1).await }),
+                    tasks.spawn(async move { newest::watch(&one.0, &one.1, is_named).await }),
                     tasks.spawn(async move { gaps::fill(&other.0, &other.1, is_named).await }),
                 ]
             };

@@ -1,19 +1,30 @@
 //! Asks a source for each new list. One copy would do, but a twin, or a list that will be passed over, may reach
 //! only one of them.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Mutex;
 
 use anyhow::ensure;
-use lanternway_format::{Document, DocumentId, Trust, UnverifiedDocument};
+use lanternway_format::{Document, DocumentId, Period, Trust, UnverifiedDocument};
 use lanternway_net::wire::{self, MAX_UPDATE_BYTES, NOW_QUERY};
 use lanternway_net::{Backoff, Endpoint};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::{download, keep};
-use crate::daemon::Shared;
+use super::{download, keep, twins};
+use crate::{daemon::Shared, locked};
 
-pub async fn watch(shared: &Shared, server: &Endpoint) -> Infallible {
+pub async fn watch(shared: &Shared, server: &Endpoint, is_named: bool) -> Infallible {
+    let known = Mutex::default();
+    tokio::select! {
+        never = follow(shared, server, &known) => never,
+        // Another archive has no `etag`, and would send every list whole.
+        never = twins::search(shared, server, &known), if !is_named => never,
+    }
+}
+
+async fn follow(shared: &Shared, server: &Endpoint, known: &Mutex<BTreeSet<Period>>) -> Infallible {
     let retry = Backoff::new(shared.tick(), shared.store.network().schedule().length);
     // Not the newest, so that the server's first reply shows whether it has a twin of that.
     let mut seen = shared.store.catalog().chain().iter().copied().nth_back(1);
@@ -25,6 +36,7 @@ pub async fn watch(shared: &Shared, server: &Endpoint) -> Infallible {
             Ok(Some(list)) => {
                 let is_kept = block_in_place(|| keep(shared, &list));
                 seen = is_kept.then_some(list.id()).or(seen);
+                locked(known).extend(is_kept.then_some(list.period()));
                 is_kept
             }
             Err(error) => {

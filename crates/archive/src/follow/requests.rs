@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ::http::{Request, Response, header::IF_NONE_MATCH};
 use anyhow::{Context, bail};
 use bytes::{Bytes, BytesMut};
 use lanternway_net::http::{self, HttpError, StatusCode};
@@ -73,19 +74,7 @@ async fn get_slowly(
     more_time: Duration,
     bytes_came: impl Fn(),
 ) -> anyhow::Result<Option<Bytes>> {
-    let head = async {
-        loop {
-            match http::send(&Tcp, server, http::get(path)).await {
-                Ok(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => {
-                    sleep(BUSY_PAUSE).await
-                }
-                reply => return reply,
-            }
-        }
-    };
-    let reply = http::within(&Tcp, server, HEAD_TIMEOUT, head)
-        .await
-        .context("it is busy or silent")??;
+    let reply = ask(server, || http::get(path)).await?;
     let mut body = match reply.status() {
         StatusCode::OK => reply.into_body(),
         StatusCode::NOT_FOUND | StatusCode::NO_CONTENT => return Ok(None),
@@ -97,6 +86,36 @@ async fn get_slowly(
         bytes_came();
     }
     Ok(Some(whole.freeze()))
+}
+
+/// Whether the server has a body at this path that may not be the one with this `etag`.
+pub async fn has_other(server: &Endpoint, path: &str, etag: &str) -> anyhow::Result<bool> {
+    let mut request = http::get(path);
+    request.headers_mut().insert(IF_NONE_MATCH, etag.parse()?);
+    match ask(server, || request.clone()).await?.status() {
+        StatusCode::OK => Ok(true),
+        StatusCode::NOT_MODIFIED | StatusCode::NOT_FOUND => Ok(false),
+        status => bail!("it answered {status}"),
+    }
+}
+
+async fn ask(
+    server: &Endpoint,
+    request: impl Fn() -> Request<Bytes>,
+) -> anyhow::Result<Response<http::Body>> {
+    let head = async {
+        loop {
+            match http::send(&Tcp, server, request()).await {
+                Ok(reply) if reply.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                    sleep(BUSY_PAUSE).await
+                }
+                reply => return reply,
+            }
+        }
+    };
+    Ok(http::within(&Tcp, server, HEAD_TIMEOUT, head)
+        .await
+        .context("it is busy or silent")??)
 }
 
 #[cfg(test)]

@@ -64,7 +64,7 @@ impl Summary {
             let parent = catalog.parent(*list).filter(|it| !catalog.holds(*it))?;
             Some((previous.next(), parent.period))
         };
-        let off_chain = catalog.lists().filter(|it| !catalog.is_on_chain(*it));
+        let off_chain = catalog.beside_chain();
         Self {
             oldest: chain.first().map(|it| it.period),
             newest,

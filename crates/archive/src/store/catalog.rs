@@ -59,7 +59,7 @@ impl Catalog {
         self.held.keys().copied()
     }
 
-    /// The newest list and those of its ancestors that are held, the oldest first.
+    /// The newest list and those of its ancestors that are held, the oldest first. Just before a hole, it is a guess.
     pub fn chain(&self) -> &[DocumentId] {
         &self.chain
     }
@@ -74,9 +74,23 @@ impl Catalog {
         self.held.contains_key(&list)
     }
 
-    /// Whether it is in the [chain](Self::chain). Any other was passed over, or is a twin.
-    pub fn is_on_chain(&self, list: DocumentId) -> bool {
-        self.chain.binary_search(&list).is_ok()
+    /// Whether it is the newest list or an ancestor. `None` between a hole and the last final list before it, since
+    /// the missing ones may have passed over any of those.
+    pub fn is_on_chain(&self, list: DocumentId) -> Option<bool> {
+        let onward = &self.chain[self.chain.partition_point(|it| it.period < list.period)..];
+        for pair in onward.windows(2) {
+            let parent = self.parent(pair[1]).filter(|it| *it == pair[0])?;
+            if parent.period.next() == pair[1].period {
+                break;
+            }
+        }
+        Some(onward.first() == Some(&list))
+    }
+
+    /// The lists that the [chain](Self::chain) leaves out, such as twins.
+    pub fn beside_chain(&self) -> impl Iterator<Item = DocumentId> {
+        self.lists()
+            .filter(|it| self.chain.binary_search(it).is_err())
     }
 
     /// Whether the votes behind this list are held.
@@ -114,7 +128,7 @@ impl Catalog {
     /// The lists of a period, with the chain's first. More than one is a split.
     pub fn of_period(&self, period: Period) -> Vec<DocumentId> {
         let mut lists = Vec::from_iter(self.since(period).take_while(|it| it.period == period));
-        lists.sort_by_key(|list| !self.is_on_chain(*list));
+        lists.sort_by_key(|list| self.chain.binary_search(list).is_err());
         lists
     }
 

@@ -163,7 +163,7 @@ fn passed_over_lists_and_twins_are_kept_beside_the_chain_and_void_ones_are_not_g
     assert!(
         others
             .iter()
-            .all(|it| !store.catalog().is_on_chain(it.id()))
+            .all(|it| store.catalog().is_on_chain(it.id()) == Some(false))
     );
     assert_eq!(store.catalog().splits(), [Period(4)].into());
     assert_eq!(store.list_of(Period(3)).unwrap(), others[0]);
@@ -272,14 +272,21 @@ fn a_start_makes_again_a_list_that_was_deleted_from_an_old_shelf() {
 }
 
 #[test]
-#[should_panic(expected = "it is taken for an ancestor")]
 fn a_passed_over_list_just_before_a_hole_is_not_on_the_chain() {
     let scene = Scene::new();
     let (store, chain) = (scene.open(), scene.chain([1, 3, 4]));
     let passed_over = scene.sign(2, Some(&chain[0]), Vec::new());
     add_all(&store, [&chain[0], &passed_over, &chain[2]]);
-    assert!(
-        !store.catalog().is_on_chain(passed_over.id()),
-        "it is taken for an ancestor"
-    );
+    assert_eq!(store.catalog().is_on_chain(passed_over.id()), None);
+    add_all(&store, [&chain[1]]);
+    assert_eq!(store.catalog().is_on_chain(passed_over.id()), Some(false));
+}
+
+#[test]
+fn a_final_list_before_a_hole_is_on_the_chain() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(1..=4));
+    add_all(&store, [&chain[0], &chain[1], &chain[3]]);
+    let places = [0, 1, 3].map(|it| store.catalog().is_on_chain(chain[it].id()));
+    assert_eq!(places, [Some(true), None, Some(true)]);
 }

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use lanternway_files::{checked, config::FileError};
-use lanternway_format::{Hash256, Log, binary};
+use lanternway_format::{Hash256, Log, PublicKey, binary};
 use lanternway_log::{Leaves, Origin};
 
 const FILE: &str = "checkpoint.heads";
 /// An origin takes about 100.
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
-/// The size and the root, by origin.
-type Stored = BTreeMap<String, (u64, [u8; 32])>;
+/// The first key that signed, and the size and the root by that key's origins.
+type Stored = (PublicKey, BTreeMap<String, (u64, [u8; 32])>);
 
 pub struct SignedHeads(PathBuf);
 
@@ -24,11 +24,17 @@ impl SignedHeads {
         Self(keys.join(FILE))
     }
 
-    /// Stores this log's head, and returns whether it may be signed. A shorter log may not, until it has grown.
-    pub fn advance(&self, origin: &Origin, log: &Leaves) -> Result<bool, FileError> {
-        let (mut stored, head) = (self.read()?, log.head());
+    /// Stores this log's head, and returns the origin under which `key` may sign it. A shorter log has none.
+    pub fn advance(
+        &self,
+        origin: &Origin,
+        log: &Leaves,
+        key: PublicKey,
+    ) -> Result<Option<Origin>, FileError> {
+        let (first_key, mut stored) = self.read()?.unwrap_or((key, BTreeMap::new()));
+        let head = log.head();
         match stored.insert(origin.to_string(), (head.size, head.root.0)) {
-            Some((size, _)) if size > head.size => return Ok(false),
+            Some((size, _)) if size > head.size => return Ok(None),
             Some((size, root))
                 if !log.extends(Log {
                     size,
@@ -39,16 +45,21 @@ impl SignedHeads {
                 return Err(FileError::new(&self.0, cause));
             }
             Some((size, _)) if size == head.size => {}
-            _ => checked::write(&self.0, &binary::seal(&stored))?,
+            _ => checked::write(&self.0, &binary::seal(&(first_key, stored)))?,
         }
-        Ok(true)
+        Ok(Some(match key == first_key {
+            true => origin.clone(),
+            false => origin.for_later_key(&key),
+        }))
     }
 
-    fn read(&self) -> Result<Stored, FileError> {
+    fn read(&self) -> Result<Option<Stored>, FileError> {
         if !(self.0.try_exists()).map_err(|error| FileError::new(&self.0, error))? {
-            return Ok(Stored::new());
+            return Ok(None);
         }
         let bytes = checked::read(&self.0, MAX_FILE_BYTES)?;
-        binary::open(&bytes).map_err(|error| FileError::new(&self.0, error))
+        binary::open(&bytes)
+            .map(Some)
+            .map_err(|error| FileError::new(&self.0, error))
     }
 }

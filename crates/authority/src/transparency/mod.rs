@@ -42,6 +42,8 @@ pub struct Logs {
     allowance: Allowance,
 }
 
+const SHORTER: &str = "the log is shorter than a checkpoint that it signed, so it signs none. If the network has lost final lists, void their periods";
+
 #[derive(Clone)]
 struct Published {
     leaves: Arc<Leaves>,
@@ -127,11 +129,18 @@ impl Logs {
         heads: &SignedHeads,
     ) -> Result<(), String> {
         let (identity, mut outcome) = (self.state.signer.borrow().identity, Ok(()));
+        // Before it has caught up, a short log is no news.
+        let current = (logs.keys().next_back().copied()).filter(|_| self.state.record().caught_up);
         let published = logs.into_iter().map(|(first, leaves)| {
             let origin = Origin::new(&self.state.network, &identity, first);
-            let advanced = heads.advance(&origin, &leaves);
-            let advanced = advanced.map_err(|error| outcome = Err(error.to_string()));
-            let origin = (advanced == Ok(true)).then_some(origin);
+            let advance = |key: &SecretKey| heads.advance(&origin, &leaves, key.public());
+            let advanced = self.key.as_ref().map(advance);
+            match &advanced {
+                Some(Err(error)) => outcome = Err(error.to_string()),
+                Some(Ok(None)) if Some(first) == current => outcome = Err(SHORTER.into()),
+                _ => {}
+            }
+            let origin = advanced.and_then(Result::ok).flatten();
             (first, Published { leaves, origin })
         });
         self.published.send_replace(published.collect());

@@ -210,7 +210,8 @@ fn a_log_is_signed_only_if_it_extends_all_that_were_under_its_origin() {
     let (world, anew) = (World::new(1..=3), World::new(7..=9));
     let advance = |first, log: Leaves| {
         let origin = Origin::new(&world.network, &PublicKey([1; 32]), Height(first));
-        SignedHeads::in_folder(world.data_dir.path()).advance(&origin, &log)
+        let heads = SignedHeads::in_folder(world.data_dir.path());
+        (heads.advance(&origin, &log, PublicKey([2; 32]))).map(|signed| signed == Some(origin))
     };
     assert!(advance(1, world.leaves()).unwrap());
     assert!(!advance(1, World::new(1..=2).leaves()).unwrap());

@@ -32,12 +32,15 @@ use lanternway_net::{Endpoint, Tcp, wire};
 use serde::de::DeserializeOwned;
 
 use super::{Split, table::printable};
+use archived::Pointers;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 
 const ANNEX: &str = "annex";
-const DOCUMENT: &str = "txt";
+pub const DOCUMENT: &str = "txt";
+/// For a twin whose period has another list in the folder.
+pub const TWIN: &str = "twin";
 const EVIDENCE: &str = "evidence";
 /// `AUDIT.period` has the period that a saved audit started from.
 const START: &str = "period";
@@ -83,6 +86,7 @@ pub struct Source<'a> {
     /// Whether each has failed, and the whole seconds of its slowest reply. They are asked in this order.
     demerits: RefCell<HashMap<Endpoint, (bool, u64)>>,
     faults: RefCell<Vec<String>>,
+    pointers: RefCell<Pointers>,
 }
 
 impl Servers {
@@ -136,8 +140,12 @@ impl Options {
 
     /// The same, but a saved folder gives the document that this `audit` started from. Others may have been saved since.
     pub async fn open_for(&self, audit: &str) -> anyhow::Result<(Source<'_>, Document)> {
-        self.open_at(saved_start(self.saved.as_deref(), audit)?)
-            .await
+        let start = saved_start(self.saved.as_deref(), audit)?;
+        let (source, newest) = self.open_at(start).await?;
+        if let Some(folder) = &self.saved {
+            source.pointers.replace(Pointers::read(folder, audit)?);
+        }
+        Ok((source, newest))
     }
 
     async fn open_at(&self, start: Option<Period>) -> anyhow::Result<(Source<'_>, Document)> {
@@ -201,6 +209,7 @@ impl<'a> Source<'a> {
             named: None,
             demerits: RefCell::default(),
             faults: RefCell::default(),
+            pointers: RefCell::default(),
         }
     }
 
@@ -217,6 +226,7 @@ impl<'a> Source<'a> {
     /// call it only once all that the verdict rests on is saved.
     pub fn save_start(&self, audit: &str, period: Period) -> Result<(), config::FileError> {
         self.save.map_or(Ok(()), |folder| {
+            self.pointers.borrow().write(folder, audit)?;
             let file = folder.join(audit).with_extension(START);
             config::write_atomically(&file, format!("{period}\n").as_bytes())
         })
@@ -310,8 +320,8 @@ impl<'a> Source<'a> {
         Ok(parent)
     }
 
-    /// Another signed list of the period of this one.
-    pub async fn twin(&self, of: DocumentId) -> anyhow::Result<LeanDocument> {
+    /// Another signed list of the period of this one, which is saved as this `kind` of file.
+    pub async fn twin(&self, of: DocumentId, kind: &str) -> anyhow::Result<LeanDocument> {
         let (period, alike) = (of.period, Cell::new(0));
         let check = |text: &[u8]| {
             let list = Split::verify(&self.network, UnverifiedLean::parse(text)?)?;
@@ -324,7 +334,7 @@ impl<'a> Source<'a> {
                 alike.update(|count| count + 1);
                 return Ok(None);
             }
-            self.save(period, DOCUMENT, text)?;
+            self.save(period, kind, text)?;
             Ok(Some(list))
         };
         let path = wire::document_path(period.0);
@@ -335,9 +345,7 @@ impl<'a> Source<'a> {
                 .find_map(|text| check(&text).transpose())
                 .transpose()?
         } else if self.saved.is_some() {
-            self.first_good(period, DOCUMENT, &path, check)
-                .await?
-                .flatten()
+            self.first_good(period, kind, &path, check).await?.flatten()
         } else {
             let ask = async |path: &str| {
                 self.ask_in_turn(path, MAX_DOCUMENT_BYTES, |text, _| check(text))

@@ -200,6 +200,16 @@ fn a_void_committees_receipt_that_no_document_shows_is_called_neither_good_nor_b
 }
 
 #[test]
+fn a_source_from_before_a_hand_over_does_not_call_the_new_committees_stamps_bad() {
+    let saved = listing();
+    let mut receipt = promise(&saved, 2, Period(PARENT + 9), |_| {});
+    receipt.batch.epoch = Epoch(1);
+    saved.write("receipt", receipt.to_bytes());
+    let line = format!("audit receipt {SAVED} .");
+    fail(saved.dir(), &line, 1, "the receipt can't be checked yet");
+}
+
+#[test]
 fn a_document_that_was_passed_over_honours_no_receipt() {
     let saved = listing();
     let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));

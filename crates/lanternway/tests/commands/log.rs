@@ -1,13 +1,13 @@
 //! `audit log` among servers that lie.
 
-use lanternway_format::{DocumentId, Flags, Height, Period, Seat, testing};
+use lanternway_format::{DocumentId, Flags, Height, Period, Seat, VoidPeriods, testing};
 use lanternway_log::{Leaves, Origin};
 use lanternway_net::wire;
 use serde_json::Value;
 
-use crate::saved::{PARENT, Saved};
+use crate::saved::{PARENT, SAVED, Saved};
 use crate::stand_in::{GONE, StandIn};
-use crate::support::run;
+use crate::support::{fail, run};
 
 #[test]
 fn false_leaves_are_passed_over_and_only_an_authoritys_own_false_checkpoint_accuses_it() {
@@ -29,6 +29,7 @@ fn false_leaves_are_passed_over_and_only_an_authoritys_own_false_checkpoint_accu
         let (ids, signer) = match seat {
             0 | 1 => (vec![twin], key(0)),
             2 => (vec![parent, child.id(), newest.id()], key(2)),
+            4 => (vec![parent; 1000], key(4)),
             _ => (vec![parent], key(seat)),
         };
         let (leaves, server) = (Leaves::new(first, ids), StandIn::start(PARENT + 2, 404));
@@ -56,4 +57,30 @@ fn false_leaves_are_passed_over_and_only_an_authoritys_own_false_checkpoint_accu
     saved.write("network.toml", file.to_toml());
     let text = run(saved.dir(), "audit log --network network.toml").stdout;
     assert!(text.contains("authority8: no checkpoint"), "{text}");
+
+    file.authorities[0].url = GONE.into();
+    saved.write("network.toml", file.to_toml());
+    fail(
+        saved.dir(),
+        "audit log --network network.toml",
+        1,
+        "more lists than there can be",
+    );
+    assert_eq!(report["checkpoints"][4]["finding"], "overlong");
+}
+
+#[test]
+fn a_void_list_is_not_called_passed_over_under_an_old_network_file() {
+    let saved = Saved::round(Flags::empty(), |_| {});
+    let (first, last) = (saved.child.period(), saved.child.period());
+    let mut body = saved.net.body(last.next(), Some(&saved.parent), Vec::new());
+    body.continue_log(Some(&saved.parent));
+    (body.voidings.0).insert(VoidPeriods { first, last }, body.height);
+    saved.put(&saved.net.sign(body));
+    saved.write(
+        "log",
+        Leaves::new(Height(PARENT), [saved.parent.id()]).text(),
+    );
+    let line = format!("audit log {SAVED} {last}.txt");
+    fail(saved.dir(), &line, 1, "Get the new network file");
 }

@@ -34,6 +34,7 @@ pub(crate) use content::{Content, Taking};
 use disk::Disk;
 pub(crate) use hints::Hints;
 pub(crate) use padded::Padded;
+pub use replies::etag;
 pub(crate) use replies::{Finished, Form, Item};
 pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};

@@ -64,6 +64,16 @@ enum Urgency {
     Expected,
 }
 
+/// The `etag` header of a reply with this body.
+pub fn etag(body: &[u8]) -> String {
+    let tag = Digest::of(body)
+        .0
+        .first_chunk()
+        .copied()
+        .map(u64::from_be_bytes);
+    format!("\"{:016x}\"", tag.unwrap_or_default())
+}
+
 impl Finished {
     pub(crate) fn new(period: Period, bytes: Bytes) -> Arc<Self> {
         Arc::new(Self::hashed(period, bytes))
@@ -79,12 +89,7 @@ impl Finished {
     }
 
     fn hashed(period: Period, bytes: Bytes) -> Self {
-        let tag = Digest::of(&bytes)
-            .0
-            .first_chunk()
-            .copied()
-            .map(u64::from_be_bytes);
-        let etag = format!("\"{:016x}\"", tag.unwrap_or_default());
+        let etag = etag(&bytes);
         Self {
             content: bytes.clone().into(),
             bytes,

@@ -125,7 +125,7 @@ async fn check_rivals(
     {
         let list = source.document(period).await?;
         if source.claimed_twin(list.id()).await?.is_some() {
-            source.twin(list.id()).await?;
+            source.twin(list.id(), source::TWIN).await?;
             bail!(
                 "the archive has two lists for period {period}; `audit split` names those who signed both"
             );

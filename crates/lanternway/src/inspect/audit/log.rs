@@ -3,6 +3,7 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
+    time::Instant,
 };
 
 use anyhow::{Context, ensure};
@@ -10,7 +11,7 @@ use futures_util::future::join_all;
 use lanternway_files::config;
 use lanternway_format::{Body, Document, DocumentId, Height, Member, Seat, Trust};
 use lanternway_log::{Bundle, FalseLeaves, Leaves, Origin, Verdict};
-use lanternway_net::{Endpoint, wire};
+use lanternway_net::{Endpoint, system_time, wire};
 use serde::Serialize;
 use serde_json::json;
 
@@ -60,6 +61,11 @@ enum Finding {
     Contradicts {
         note: String,
     },
+    /// It has more leaves than the periods since the newest list can have added.
+    Overlong {
+        size: u64,
+        note: String,
+    },
     Missing {
         cause: String,
     },
@@ -70,6 +76,7 @@ pub async fn run(
     files: &[PathBuf],
     output: &Output,
 ) -> anyhow::Result<()> {
+    let start = Instant::now();
     let (source, newest) = options.open_for(AUDIT).await?;
     let mut faults = source.faults();
     let mut leaves = find_leaves(&source, newest.body(), &mut faults).await?;
@@ -78,9 +85,18 @@ pub async fn run(
     }
     source.save_start(AUDIT, newest.period())?;
     leaves.truncate(newest.body().final_leaves());
-    let lists = files.iter().map(|file| judge(&source, &leaves, file));
+    let lists = files
+        .iter()
+        .map(|file| judge(&source, newest.body(), &leaves, file));
     let lists = lists.collect::<anyhow::Result<Vec<_>>>()?;
-    let checkpoints = checkpoints(&source, options.servers.from.as_ref(), &newest, &leaves).await;
+    let checkpoints = checkpoints(
+        &source,
+        options.servers.from.as_ref(),
+        &newest,
+        &leaves,
+        start,
+    )
+    .await;
 
     let (head, period) = (leaves.head(), newest.period());
     let mut text = format!("Period {period} commits to {} final lists", head.size);
@@ -103,13 +119,28 @@ pub async fn run(
         !(checkpoints.iter()).any(|it| matches!(it.finding, Finding::Contradicts { .. })),
         "an authority signed another history; --json gives its checkpoint, which is the proof"
     );
+    ensure!(
+        !(checkpoints.iter()).any(|it| matches!(it.finding, Finding::Overlong { .. })),
+        "a checkpoint has more lists than there can be, if this machine's clock is right; --json gives it"
+    );
     Ok(())
 }
 
 /// Anyone can make up a list that the log lacks, so only a signed one gets a verdict.
-fn judge<'a>(source: &Source<'_>, leaves: &Leaves, file: &'a Path) -> anyhow::Result<Held<'a>> {
+fn judge<'a>(
+    source: &Source<'_>,
+    newest: &Body,
+    leaves: &Leaves,
+    file: &'a Path,
+) -> anyhow::Result<Held<'a>> {
     let list = Trust::new(source.network.clone()).verify(read_document(file)?);
     let id = list.with_context(|| file.display().to_string())?.id();
+    ensure!(
+        !(newest.voidings.0.keys()).any(|void| (void.first..=void.last).contains(&id.period)),
+        "{}: the newest list says that period {} is void, and this network file doesn't. Get the new network file",
+        file.display(),
+        id.period
+    );
     let verdict = leaves.verdict(id);
     Ok(Held { file, id, verdict })
 }
@@ -186,12 +217,22 @@ async fn latest_ancestors(
     Ok(found)
 }
 
+/// The most leaves that the log can have by now. An audit that began at `start` counts on from the newest list, in
+/// case this machine's clock is behind.
+fn most_leaves(source: &Source<'_>, newest: &Document, start: Instant) -> u64 {
+    let schedule = source.network.schedule();
+    let by_clock = (schedule.round_at(system_time()).0).saturating_sub(newest.period().0);
+    let by_audit = start.elapsed().div_duration_f64(schedule.length).ceil() as u64;
+    newest.body().log.map_or(0, |it| it.size) + by_clock.max(by_audit) + 1
+}
+
 /// Of all members. But none is asked offline, and no other than `only`.
 async fn checkpoints(
     source: &Source<'_>,
     only: Option<&Endpoint>,
     newest: &Document,
     leaves: &Leaves,
+    start: Instant,
 ) -> Vec<Checkpoint> {
     let (trust, keys) = (source.trust_at(newest), &newest.body().checkpoint_keys());
     let ask = |(seat, member): (Seat, &Member)| {
@@ -200,7 +241,7 @@ async fn checkpoints(
             .parse()
             .ok()
             .filter(|it| source.saved.is_none() && only.is_none_or(|only| only == it))?;
-        let origin = Origin::new(&source.network, &member.identity, leaves.first());
+        let mut origin = Origin::new(&source.network, &member.identity, leaves.first());
         let (authority, key) = (member.name.to_string(), keys.get(&seat));
         Some(async move {
             let found = async {
@@ -209,13 +250,18 @@ async fn checkpoints(
                 let note =
                     source::small(&server, &wire::log_path(leaves.first(), wire::CHECKPOINT))
                         .await?;
+                if origin.for_later_key(key).open(&note, key).is_ok() {
+                    origin = origin.for_later_key(key);
+                }
                 let head = origin.open(&note, key)?;
+                let note = String::from_utf8_lossy(&note).into();
                 anyhow::Ok(match head.size {
+                    size if size > most_leaves(source, newest, start) => {
+                        Finding::Overlong { size, note }
+                    }
                     size if size > leaves.size() => Finding::Ahead { size },
                     size if leaves.extends(head) => Finding::Agrees { size },
-                    _ => Finding::Contradicts {
-                        note: String::from_utf8_lossy(&note).into(),
-                    },
+                    _ => Finding::Contradicts { note },
                 })
             };
             let missing = |error| Finding::Missing {
@@ -241,6 +287,10 @@ impl fmt::Display for Checkpoint {
                 write!(f, "its checkpoint of {size} lists is too new to check")
             }
             Finding::Contradicts { .. } => write!(f, "its checkpoint CONTRADICTS the log"),
+            Finding::Overlong { size, .. } => write!(
+                f,
+                "its checkpoint of {size} lists is LONGER than the log can be"
+            ),
             Finding::Missing { cause } => write!(f, "no checkpoint: {cause}"),
         }
     }

@@ -46,10 +46,15 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         false => (None, None),
     };
     let trust = source.trust_at(shown.as_ref().unwrap_or(&newest));
+    let is_uncheckable =
+        trust.committee_at(receipt.batch.epoch).is_none() && receipt.covers(descriptor.digest());
+    ensure!(
+        !is_uncheckable || is_voided || newest.period() >= from,
+        "the receipt can't be checked yet: it promises period {from}, and names a committee that the newest document, of period {}, doesn't record. Try again with a source that has later documents",
+        newest.period()
+    );
     // Only void documents seated its committee. Nobody is blamed, so its stamps can go unchecked.
-    let is_uncheckable = is_voided
-        && trust.committee_at(receipt.batch.epoch).is_none()
-        && receipt.covers(descriptor.digest());
+    let is_uncheckable = is_uncheckable && is_voided;
     ensure!(
         !is_uncheckable || shown.is_some(),
         "the receipt can't be checked: it was given among void periods, by a committee that no true document records. The newest document, of period {}, lacks the upload. Try again after the first that is made after the voiding",
@@ -232,17 +237,27 @@ async fn first_from(
     mut document: Document,
     period: Period,
 ) -> anyhow::Result<Document> {
-    while !is_first_from(&document, period) {
-        document = match source.parent(&document).await? {
-            Some(parent) => parent,
+    // Behind a hole, a document is known to be an ancestor only from a final one on.
+    let mut after_hole = None;
+    while let Some(named) = document.body().parent.filter(|it| it.period >= period) {
+        if let Some(parent) = source.parent(&document).await? {
+            after_hole.take_if(|_| document.body().follows_at_once());
+            document = parent;
+            continue;
+        }
+        match source.earlier(named.period).await? {
+            Some(earlier) if earlier >= period => {
+                after_hole.get_or_insert(document);
+                document = source.document(earlier).await?;
+            }
             // Release 0.3 saved none of the documents between.
-            None if source.saved.is_some() => {
+            None if source.saved.is_some() && after_hole.is_none() => {
                 return Ok(source.document_if_held(period).await?.unwrap_or(document));
             }
-            None => break,
-        };
+            _ => break,
+        }
     }
-    Ok(document)
+    Ok(after_hole.unwrap_or(document))
 }
 
 fn is_first_from(document: &Document, period: Period) -> bool {

@@ -34,7 +34,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         None => {
             let (source, newest) = options.source.open().await?;
             (
-                source.twin(list.id()).await?,
+                source.twin(list.id(), source::DOCUMENT).await?,
                 Some(source.trust_at(&newest)),
             )
         }

@@ -1,23 +1,53 @@
 //! What an archive has beside its chain. A running one's word only says where to look.
 
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::Context;
 use lanternway_archive::{PERIOD_PREFIX, SUMMARY_PATH};
+use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, DocumentId, Period};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{MAX_REPORT_BYTES, Source, get};
+
+/// `AUDIT.archived` has the [`Pointers`] of a saved audit.
+const POINTERS: &str = "archived";
+
+/// What an archive has told an audit. A saved one needs it to find the same lists behind holes and beside the chain.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pointers {
+    off_chain: Vec<Period>,
+    accounts: BTreeMap<u64, Account>,
+}
+
+impl Pointers {
+    pub fn read(folder: &Path, audit: &str) -> anyhow::Result<Self> {
+        let file = folder.join(audit).with_extension(POINTERS);
+        if !file.exists() {
+            return Ok(Self::default());
+        }
+        let text = config::read_bytes(&file, MAX_REPORT_BYTES as u64)?;
+        serde_json::from_slice(&text).with_context(|| file.display().to_string())
+    }
+
+    pub fn write(&self, folder: &Path, audit: &str) -> Result<(), FileError> {
+        let text = serde_json::to_vec(self).expect("numbers can be keys");
+        config::write_atomically(&folder.join(audit).with_extension(POINTERS), &text)
+    }
+}
 
 #[derive(Default, Deserialize)]
 struct Summary {
     off_chain: Vec<Period>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Account {
     lists: Vec<Listed>,
     earlier: Option<Period>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Listed {
     digest: Digest,
 }
@@ -25,11 +55,13 @@ struct Listed {
 impl Source<'_> {
     /// The periods of an archive's twins and passed-over lists.
     pub async fn off_chain(&self) -> anyhow::Result<Vec<Period>> {
-        let Some(catalog) = self.archive.as_ref().map(|it| it.catalog()) else {
-            return Ok(self.ask_archive::<Summary>(SUMMARY_PATH).await?.off_chain);
+        let periods = match self.archive.as_ref().map(|it| it.catalog()) {
+            Some(catalog) => catalog.beside_chain().map(|it| it.period).collect(),
+            None if self.saved.is_some() => self.pointers.borrow().off_chain.clone(),
+            None => self.ask_archive::<Summary>(SUMMARY_PATH).await?.off_chain,
         };
-        let lists = catalog.lists().filter(|it| !catalog.is_on_chain(*it));
-        Ok(lists.map(|it| it.period).collect())
+        self.pointers.borrow_mut().off_chain.clone_from(&periods);
+        Ok(periods)
     }
 
     /// The latest period before this one of which an archive has a list.
@@ -54,14 +86,24 @@ impl Source<'_> {
     }
 
     async fn account(&self, period: Period) -> anyhow::Result<Account> {
-        let Some(catalog) = self.archive.as_ref().map(|it| it.catalog()) else {
-            return self.ask_archive(&format!("{PERIOD_PREFIX}{period}")).await;
+        let account = match self.archive.as_ref().map(|it| it.catalog()) {
+            Some(catalog) => {
+                let lists = catalog.of_period(period).into_iter();
+                Account {
+                    lists: lists.map(|it| Listed { digest: it.digest }).collect(),
+                    earlier: catalog.earlier(period),
+                }
+            }
+            None if self.saved.is_some() => {
+                (self.pointers.borrow().accounts.get(&period.0).cloned()).unwrap_or_default()
+            }
+            None => {
+                self.ask_archive(&format!("{PERIOD_PREFIX}{period}"))
+                    .await?
+            }
         };
-        let lists = catalog.of_period(period).into_iter();
-        Ok(Account {
-            lists: lists.map(|it| Listed { digest: it.digest }).collect(),
-            earlier: catalog.earlier(period),
-        })
+        (self.pointers.borrow_mut().accounts).insert(period.0, account.clone());
+        Ok(account)
     }
 
     /// The default, unless the named server is an archive.

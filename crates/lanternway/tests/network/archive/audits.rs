@@ -13,6 +13,7 @@ use crate::net::PERIOD;
 use crate::support::{fail, succeed};
 
 /// An archive with these lists, each given as its period and its parent's. The first of each period is a file too.
+/// Beside them is a receipt that the second honours.
 fn archive(lists: &[(u64, u64)], lost: u64) -> (TempDir, Store) {
     let net = TestNetwork::new(system_time() - PERIOD * 20, PERIOD);
     let folder = tempfile::tempdir().unwrap();
@@ -31,6 +32,11 @@ fn archive(lists: &[(u64, u64)], lost: u64) -> (TempDir, Store) {
         fs::write(folder.path().join(list.period().to_string()), list.text()).unwrap();
         store.add(list).unwrap();
     }
+    let descriptor = testing::descriptor(2, system_time());
+    let descriptor = descriptor.sign(&net.network, &testing::key("relay", 2));
+    let receipt = net.receipt(descriptor.digest(), Period(2), 6);
+    fs::write(folder.path().join("descriptor"), descriptor.bytes()).unwrap();
+    fs::write(folder.path().join("receipt"), receipt.to_bytes()).unwrap();
     (folder, store)
 }
 
@@ -82,4 +88,40 @@ fn an_emptied_file_of_votes_fails_the_chain() {
     .unwrap();
     let line = "audit chain --network network.toml --saved archive";
     fail(folder.path(), line, 1, "votes of period 1 are damaged");
+}
+
+#[test]
+fn a_finding_in_an_archive_is_repeated_from_what_was_saved() {
+    for (lists, lost, cause) in [
+        (&[(1, 0), (2, 1), (3, 2)], 2, "periods 2 to 2"),
+        (&[(1, 0), (2, 1), (3, 0)], 0, "period 1 was final"),
+        (&[(1, 0), (2, 1), (2, 1)], 0, "two lists for period 2"),
+    ] {
+        let (folder, _) = archive(lists, lost);
+        both_ways(&folder, |source| {
+            let fail = |line: &str| fail(folder.path(), line, 1, cause);
+            fail(&format!("audit chain {source} --save kept"));
+            fail("audit chain --network network.toml --saved kept");
+            fs::remove_dir_all(folder.path().join("kept")).unwrap();
+        });
+    }
+}
+
+#[test]
+fn behind_a_hole_only_a_final_list_honours_a_receipt() {
+    let lists = [(1, 0), (2, 1), (3, 2), (4, 3), (5, 4)];
+    let (folder, _) = archive(&lists, 4);
+    both_ways(&folder, |source| {
+        let report = succeed(folder.path(), &format!("audit receipt {source} ."));
+        assert_eq!(report["verdict"], "honoured");
+    });
+    let (folder, _) = archive(&lists, 3);
+    both_ways(&folder, |source| {
+        fail(
+            folder.path(),
+            &format!("audit receipt {source} ."),
+            1,
+            "period 3 is no longer",
+        );
+    });
 }

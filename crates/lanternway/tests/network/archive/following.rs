@@ -157,16 +157,13 @@ fn a_page_of_another_origin_may_read_a_refusal_and_its_headers() {
 }
 
 #[test]
-#[should_panic(expected = "the twin was missed")]
 fn a_twin_from_while_the_archive_was_stopped_is_found() {
     let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
     (scene.publish(1..=3).iter()).for_each(|list| scene.serve_as_parent(list));
     let twin = scene.net.sign(scene.net.body(Period(2), None, Vec::new()));
     scene.authorities[0].serve("/v1/document/2", twin.to_text());
     scene.authorities[0].serve("/v1/annex/2", twin.annex_text());
-    let has_ended = |it: &serde_json::Value| {
-        it["lists"].as_u64() >= Some(3) && !it["problems"].to_string().contains("still lacks")
-    };
-    let summary = scene.start("").await_json("/v1/archive", has_ended);
-    assert_eq!(summary["splits"], json!([2]), "the twin was missed");
+    scene
+        .start("")
+        .await_json("/v1/archive", |it| it["splits"] == json!([2]));
 }

@@ -89,3 +89,47 @@ fn authorities_that_all_begin_anew_sign_no_second_root() {
     let (status, text) = get(&all[0], "/v1/log/checkpoint");
     assert_eq!(status, 503, "{text}");
 }
+
+/// A witness keeps one size and root for each origin, whatever the key.
+#[test]
+fn a_new_key_escapes_a_witness_that_a_thief_has_jammed() {
+    let mut net = Net::start(0);
+    let robbed = [net.authorities[0].clone()];
+    let await_key = |net: &Net, former: &str| {
+        net.await_document(&robbed[0], "a final list", |it| it.body().follows_at_once());
+        await_some("a checkpoint under a new key", || {
+            let report = run(net.dir(), &format!("audit log {NETWORK} --json")).stdout;
+            let found = &serde_json::from_str::<serde_json::Value>(&report).ok()?["checkpoints"][0];
+            let key = found["key"].as_str()?;
+            (found["finding"] == "agrees" && key != former).then(|| key.to_owned())
+        })
+    };
+    let stolen = await_key(&net, "");
+    net.cluster.kill(&robbed);
+    fs::remove_file(robbed[0].keys_dir().join("checkpoint.key")).unwrap();
+    net.cluster.start(&robbed).unwrap();
+    let new = await_key(&net, &stolen);
+    let [stolen, new] = [&stolen, &new].map(|key| key.split('+').next().unwrap());
+    assert_ne!(stolen, new, "the origin is the same");
+    assert_eq!(stolen.split('/').count(), 5);
+    assert_eq!(
+        get(&robbed[0], "/v1/log/checkpoint").1.lines().next(),
+        Some(new)
+    );
+}
+
+#[test]
+fn a_log_that_is_shorter_than_its_checkpoint_needs_attention() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.await_document(&all[0], "six leaves", |it| it.body().final_leaves() > 6);
+    net.cluster.kill(&all);
+    for node in &all {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+    }
+    net.cluster.start(&all).unwrap();
+    await_some("the alert", || {
+        let status = run(net.dir(), &format!("status {NETWORK}")).stdout;
+        status.contains("shorter than a checkpoint").then_some(())
+    });
+}
