@@ -877,6 +877,14 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A withdrawn hand-over hid the only copy of the log](a-withdrawn-hand-over-hid-the-log.md).
 - [A request for the annex told a mirror the period held](an-annex-told-the-period.md).
 - [An archive asked too late for votes](an-archive-asked-too-late-for-votes.md).
+- [Unfinished lists crowded out the votes of published ones](unfinished-lists-crowded-out-votes.md).
+- [An archive on a slow link never got large votes](an-archive-on-a-slow-link-got-no-votes.md).
+- [An archive gave its guess about the chain as a fact](an-archive-guessed-its-chain.md).
+- [An archive missed a split from while it was stopped](an-archive-missed-twins-while-stopped.md).
+- [Audits misjudged what an incomplete source gave them](audits-of-incomplete-sources.md).
+- [Nobody was told of a log that is shorter than its checkpoint](a-log-shorter-than-its-checkpoint.md).
+- [A thief could jam a witness even under a new key](a-thief-jammed-a-witness-for-good.md).
+- [Two flaws of the random value stay](two-flaws-of-the-random-value-stay.md).
 - [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).
 - [A host that had booted on a fast clock kept the seat from its standby](an-earlier-host-took-the-seat-back.md).
 - [An emptied archive called its answers complete](an-emptied-archive-called-its-answers-complete.md).

@@ -2,6 +2,7 @@
 
 mod audits;
 mod following;
+mod released;
 
 use std::fs::{self, File};
 use std::path::Path;
