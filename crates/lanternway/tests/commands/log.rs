@@ -60,11 +60,10 @@ fn false_leaves_are_passed_over_and_only_an_authoritys_own_false_checkpoint_accu
 
     file.authorities[0].url = GONE.into();
     saved.write("network.toml", file.to_toml());
-    fail(
-        saved.dir(),
-        "audit log --network network.toml",
-        1,
-        "more lists than there can be",
+    let outcome = run(saved.dir(), "audit log --network network.toml");
+    assert!(
+        outcome.code == Some(1) && outcome.stderr.contains("more lists than there can be"),
+        "{outcome:#?}"
     );
     assert_eq!(report["checkpoints"][4]["finding"], "overlong");
 }

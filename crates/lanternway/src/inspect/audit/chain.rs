@@ -65,11 +65,13 @@ pub async fn run(
     check_parts(&oldest).map_err(found)?;
     check_rivals(&source, &walked, to).await.map_err(found)?;
     let documents = walked.len();
-    ensure!(
-        holes.is_empty(),
-        "the archive lacks the lists of periods {}, so its {documents} others, which hold, can't be shown to form one chain",
-        joined(holes)
-    );
+    if !holes.is_empty() {
+        save()?;
+        bail!(
+            "the archive lacks the lists of periods {}, so its {documents} others, which hold, can't be shown to form one chain",
+            joined(holes)
+        );
+    }
     let unseen = oldest.body().parent.map(|parent| parent.period);
     if unseen.is_none() {
         votes_saved += u64::from(save_votes(&source, &oldest, None).await?);
