@@ -725,6 +725,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [One port on two families did not start](one-port-on-two-families-did-not-start.md).
 - [Two clients spoilt each other's saves](two-clients-spoilt-each-others-saves.md).
 - [A test looked before a slow save had ended](a-test-looked-before-a-slow-save-ended.md).
 - [Nine lost disks in the first period](nine-lost-disks-in-the-first-period.md).

@@ -179,6 +179,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it signs its former address")]
+    fn a_slow_relay_that_has_just_moved_leaves_from_its_new_address() {
+        let mut moved = testing::descriptor(1, system_time() - 90 * HOUR / 60);
+        (moved.profile.revision, moved.profile.ipv4) = (2, testing::entry(9).profile.ipv4);
+        let said = farewell(Some(moved.clone()), &testing::entry(1), &[]);
+        assert_eq!(
+            said.profile.ipv4, moved.profile.ipv4,
+            "it signs its former address"
+        );
+    }
+
+    #[test]
     fn the_family_is_named_only_with_the_folders_proof() {
         let network = testing::TestNetwork::new(system_time(), Duration::from_secs(60)).network;
         let mut last = testing::descriptor(1, system_time());

@@ -176,14 +176,11 @@ impl Archive {
     /// The periods of the newest document and its ancestors, newest first, as far back as all are held.
     pub fn chain(&self) -> Vec<Period> {
         let index = self.shared.index();
-        let mut next = index.parents.keys().next_back();
-        let ancestors = index.parents.iter().rev().filter_map(|(period, parent)| {
-            (next == Some(period)).then(|| {
-                next = Some(parent);
-                *period
-            })
-        });
-        ancestors.collect()
+        let ancestors =
+            std::iter::successors(index.parents.last_key_value(), |(period, parent)| {
+                (index.parents.get_key_value(parent)).filter(|_| parent < period)
+            });
+        ancestors.map(|(period, _)| *period).collect()
     }
 
     /// Follows the latest period held.
