@@ -725,72 +725,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
-- [One port on two families did not start](one-port-on-two-families-did-not-start.md).
-- [Two clients spoilt each other's saves](two-clients-spoilt-each-others-saves.md).
-- [A test looked before a slow save had ended](a-test-looked-before-a-slow-save-ended.md).
-- [Nine lost disks in the first period](nine-lost-disks-in-the-first-period.md).
-- [A hand-over that went as planned raised critical alerts](a-planned-hand-over-was-critical.md).
-- [A short drop of an authority's link cost live relays its vote](a-short-drop-cost-relays-a-vote.md).
-- [Bad news reached the advice on reboots late](bad-news-reached-the-advice-late.md).
-- [Two liars chose the alerts that `status` showed](liars-chose-the-alerts-of-status.md).
-- [Nothing said that a voted parameter never appeared](a-voted-parameter-never-appeared.md).
-- [A fallback whose name was corrected hid a wrong sealing key](a-moved-fallback-hid-a-wrong-key.md).
-- [The cache's lock shut out a relay's folder, and left its keys' folder open](the-caches-lock-had-side-effects.md).
-- [A mistyped `--family-key` made a new family](a-mistyped-family-key-made-a-family.md).
-- [Small faults of the relay's agent, and of the check of a next start](small-faults-of-the-agent.md).
-- [A passed-over list is left late](a-passed-over-list-is-left-late.md).
-- [A test outlasted its relay](a-test-outlasted-its-relay.md).
-- [Parked relays picked their places](parked-relays-picked-their-places.md).
-- [A lying leader could make a round need the leaver](a-lying-leader-made-a-round-need-the-leaver.md).
-- [Partings ended a round beside release 0.5](partings-ended-a-round-beside-release-0-5.md).
-- [A lightened load, a turned test, and tests that CI left out](a-lightened-load-and-a-turned-test.md).
-- [Eighteen contradictions in the manual](contradictions-in-the-manual.md).
-- [The outside check of the deadlines, traced](the-outside-check-traced.md).
-- [Releases wrapped on overflow, and a datagram's panic ended the server](releases-wrapped-on-overflow.md).
-- [A link that lost packets passed for dead](a-link-that-lost-packets-passed-for-dead.md).
-- [The bound on a healed round](a-healed-rounds-bound.md).
-- [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
-- [A round waited for an authority that was behind](a-round-waited-for-one-that-was-behind.md).
-- [Faults of Node's disk thread and borrowed `fetch`](faults-of-nodes-new-threads.md).
-- [Five authorities fetched a long change that they could have merged](five-fetched-what-they-could-have-merged.md).
-- [Answers that came late were fetched again](late-answers-were-fetched-again.md).
-- [`set_mirrors` dropped the only source](set-mirrors-dropped-the-only-source.md).
-- [What the bound on a round left out](what-the-bound-on-a-round-left-out.md).
+- [`--leave` said that a relay which had returned was leaving](leave-said-that-a-returned-relay-had-left.md).
+- [`--leave` signed a former address](leave-signed-a-former-address.md).
 - [A backup forgot acceptances unnoticed](a-backup-forgot-acceptances-unnoticed.md).
-- [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
-- [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
-- [A restart forgot usable maps](a-restart-forgot-usable-maps.md).
-- [A stalled read hung a cache](a-stalled-read-hung-a-cache.md).
-- [A test's free port was taken](a-tests-free-port-was-taken.md).
-- [An outage at the start of a rush passed for a narrow link](an-outage-passed-for-a-narrow-link.md).
-- [Connections starved the line](connections-starved-the-line.md).
-- [No poll kept its place in a long line](no-poll-kept-its-place.md).
-- [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
-- [`status` passed a cache that served no list](status-passed-a-cache-that-served-nothing.md).
-- [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
-- [A fast clock went unnamed once a mirror had the next list](a-fast-clock-went-unnamed-at-a-mirror.md).
-- [A mirror's clock was believed too far, or not at all](a-mirrors-clock-was-believed.md).
-- [A paused removal took a later base of the same name](a-paused-removal-took-a-later-base.md).
-- [A restart showed a mirror the edge of a bucket](a-restart-moved-the-bucket.md).
-- [A sleep in a download was blamed on the clock](a-sleep-was-blamed-on-the-clock.md).
-- [An index that was being copied cost the list](an-empty-index-cost-the-list.md).
-- [JavaScript never tried a cache's second address](javascript-never-tried-a-second-address.md).
-- [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
-- [A paused host took its seat back](a-paused-host-took-its-seat-back.md).
-- [A clone of hard links spent the live marker](a-clone-of-hard-links-spent-the-live-marker.md).
-- [A lost authority held new lists back](a-lost-authority-held-back-new-lists.md).
-- [A restart took 21 syncs](a-restart-took-21-syncs.md).
-- [The proofs of the waits, attacked](the-proofs-of-the-waits-attacked.md), and a pause that peers had run through.
-- Three waits that have ended: [a change of owner](a-marker-without-a-birth.md#generations), [a missing document](a-damaged-document-counted-as-a-lost-disk.md#if-it-comes-later-or-was-deleted) and [two void leavers](two-void-leavers-wait-for-each-other.md).
-- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
-- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
-- [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
-- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
-- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
-- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
-- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
-- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
-- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
+- [A bad exit shed its sanction by returning as a cache](a-sanction-was-shed-as-a-cache.md).
 - [A bad exit was rejected for its address's next tenant](a-bad-exit-was-rejected-for-a-tenant.md).
 - [A broken circuit passed for the end of the data](a-broken-circuit-passed-for-the-end.md).
 - [A browser confirmed writes that then failed](a-browser-confirmed-writes-that-then-failed.md).
@@ -798,204 +736,224 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A busy cache behind a proxy lost its weight](a-busy-cache-behind-a-proxy-lost-its-weight.md).
 - [A cache forgot its doubt](a-cache-forgot-its-doubt.md).
 - [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
-- [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
-- [After its fast clock was corrected, an authority refused every upload](a-corrected-clock-stopped-all-receipts.md).
+- [A censored client got no annex](no-annex-behind-a-censor.md).
+- [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
+- [A client gave up at a mirror's first odd reply](a-mirrors-first-reply.md).
+- [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
+- [A client of whole lists didn't know its guards' ids](whole-lists-pinned-no-guard.md).
 - [A client that was up to date fetched its list again from a mirror](a-current-client-fetched-its-list-again.md).
+- [A clone of hard links spent the live marker](a-clone-of-hard-links-spent-the-live-marker.md).
 - [A damaged index was believed, or kept](a-damaged-index-was-believed-or-kept.md).
 - [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
-- [A detached server ended at a hang-up](a-detached-server-ended-at-a-hang-up.md).
-- [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
-- [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A failed audit spoilt the saved one](a-failed-audit-spoilt-the-saved-one.md).
 - [A failed read passed for a folder without guards](a-failed-read-passed-for-no-guards.md).
+- [A fallback whose name was corrected hid a wrong sealing key](a-moved-fallback-hid-a-wrong-key.md).
 - [A fast clock went unnamed once a mirror had the next list](a-fast-clock-went-unnamed-at-a-mirror.md).
+- [A file of roots with a byte-order mark was refused](roots-with-a-byte-order-mark.md).
+- [A first choice stayed after the app had dropped it](a-first-choice-stayed.md).
+- [A folder's name that isn't UTF-8 was blamed on JSON](a-folders-name-was-blamed-on-json.md).
 - [A forked child crashed in its parent's table of threads](a-forked-child-crashed-in-its-parents-table.md).
-- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
-- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
 - [A full quota made a browser save for ever](a-full-quota-made-a-browser-save-for-ever.md).
+- [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
+- [A hand-over that went as planned raised critical alerts](a-planned-hand-over-was-critical.md).
 - [A hang-up ended servers](a-hang-up-ended-servers.md).
+- [A heavier twin hid a guard from clients of maps](a-heavier-twin-hid-a-guard.md).
+- [A host that had booted on a fast clock kept the seat from its standby](an-earlier-host-took-the-seat-back.md).
+- [A hung disk keeps a program in Node alive](a-hung-disk-keeps-node-alive.md).
 - [A key folder's parents were closed to the services](a-key-folders-parents-were-closed.md).
 - [A kill between two files drew new guards](a-kill-between-two-files-drew-new-guards.md).
+- [A kill left part of a list in a mounted file](a-kill-left-part-of-a-mounted-list.md).
 - [A killed cache's page vanished](a-killed-caches-page-vanished.md).
 - [A late archive kept a snapshot of each list](a-late-archive-kept-a-snapshot-of-each-list.md).
 - [A later upload barred a renewal](a-later-upload-barred-a-renewal.md).
 - [A later upload silenced one of three holders](a-later-upload-silenced-a-holder.md).
+- [A lightened load, a turned test, and tests that CI left out](a-lightened-load-and-a-turned-test.md).
+- [A line that formed after the offer was forgotten](a-line-that-formed-after-the-offer.md).
+- [A link that lost packets passed for dead](a-link-that-lost-packets-passed-for-dead.md).
 - [A list and its map named different responsible relays](a-list-and-its-map-named-different-relays.md).
 - [A list was served before it was stored](a-list-was-served-before-it-was-stored.md).
-- [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
-- [A mirror went on serving void lists](a-mirror-served-void-lists.md).
+- [A long delta begins again in the next period](a-long-delta-begins-again.md).
+- [A lost authority held new lists back](a-lost-authority-held-back-new-lists.md).
+- [A lying leader could make a round need the leaver](a-lying-leader-made-a-round-need-the-leaver.md).
 - [A mirror started new clients from a void list](a-mirror-started-from-a-void-list.md).
+- [A mirror went on serving void lists](a-mirror-served-void-lists.md).
 - [A mirror's clock was believed too far, or not at all](a-mirrors-clock-was-believed.md).
-- [A client gave up at a mirror's first odd reply](a-mirrors-first-reply.md).
-- [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
+- [A mistyped `--family-key` made a new family](a-mistyped-family-key-made-a-family.md).
 - [A mounted file was emptied under its reader](a-mounted-file-was-emptied-under-its-reader.md).
 - [A mounted file was only "busy"](a-mounted-file-was-only-busy.md).
 - [A new host brought back an old policy](a-new-host-brought-back-an-old-policy.md).
 - [A passed-over list blocked a mirror's last list](a-passed-over-list-at-a-mirror.md).
+- [A passed-over list is left late](a-passed-over-list-is-left-late.md).
+- [A paused host took its seat back](a-paused-host-took-its-seat-back.md).
 - [A paused removal took a later base of the same name](a-paused-removal-took-a-later-base.md).
 - [A pin was used before it was stored](a-pin-was-used-before-it-was-stored.md).
 - [A proposal outlived the revoked keys behind it](a-proposal-outlived-its-revoked-keys.md).
 - [A proxied cache always showed a problem](a-proxied-cache-always-had-a-problem.md).
 - [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
-- [A reader's lock ended `follow`](a-readers-lock-ended-follow.md).
-- [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
 - [A reboot was called safe with a configuration that couldn't start](a-reboot-was-safe-with-a-configuration-that-could-not-start.md).
 - [A refused upload displaced a later one](a-refused-upload-displaced-a-later-one.md).
-- [Lost disks forgot when uploads were signed](lost-disks-forgot-dates.md).
-- [A slow clock shut its relay out](a-slow-clock-shut-its-relay-out.md).
-- [`--leave` signed a former address](leave-signed-a-former-address.md).
-- [Two without their documents waited for each other](two-without-documents-waited-for-each-other.md).
+- [A relay's signature outlives the accepting keys](a-signature-outlives-the-accepting-keys.md).
+- [A relay's slow clock made every key proof late](a-slow-clock-made-proofs-late.md).
 - [A repeat waited for an origin that had finished](a-repeat-waited-for-a-finished-origin.md).
-- [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
+- [A request for the annex told a mirror the period held](an-annex-told-the-period.md).
 - [A reset at the exit passed for the end](a-reset-at-the-exit-passed-for-the-end.md).
 - [A restart forgot usable maps](a-restart-forgot-usable-maps.md).
 - [A restart showed a mirror the edge of a bucket](a-restart-moved-the-bucket.md).
+- [A restart took 21 syncs](a-restart-took-21-syncs.md).
 - [A round waited for an authority that was behind](a-round-waited-for-one-that-was-behind.md).
-- [A bad exit shed its sanction by returning as a cache](a-sanction-was-shed-as-a-cache.md).
+- [A running mirror didn't recover from a deleted folder](a-mirrors-folder-was-deleted.md).
 - [A save's thread took the host's signal](a-saves-thread-took-the-hosts-signal.md).
+- [A second `--save` spoilt the first](a-second-save-spoilt-the-first.md).
 - [A second client dropped guards that had no addresses yet](a-second-client-dropped-guards-without-addresses.md).
 - [A second import confirmed an unsaved list](a-second-import-confirmed-an-unsaved-list.md).
 - [A second mirror's newer list was ignored](a-second-mirrors-newer-list.md).
-- [A second `--save` spoilt the first](a-second-save-spoilt-the-first.md).
 - [A server could flood an operator's terminal](a-server-could-flood-a-terminal.md).
-- [A relay's signature outlives the accepting keys](a-signature-outlives-the-accepting-keys.md).
+- [A short drop of an authority's link cost live relays its vote](a-short-drop-cost-relays-a-vote.md).
+- [A silent proxy kept a program in Node alive](a-silent-proxy-kept-node-alive.md).
 - [A silent server held up each list of an audit](a-silent-server-held-up-each-list-of-an-audit.md).
 - [A sleep in a download was blamed on the clock](a-sleep-was-blamed-on-the-clock.md).
 - [A slow clock followed old lists at a mirror](a-slow-clock-at-a-mirror.md).
 - [A slow clock kept an expired list in use](a-slow-clock-kept-an-expired-list-in-use.md).
-- [A relay's slow clock made every key proof late](a-slow-clock-made-proofs-late.md).
-- [An authority on a slow link never caught up](a-slow-link-never-caught-up.md).
+- [A slow clock shut its relay out](a-slow-clock-shut-its-relay-out.md).
 - [A slow lookup was held against the server](a-slow-lookup-was-held-against-the-server.md).
+- [A slow read was thrown away](a-slow-read-was-thrown-away.md).
 - [A stalled disk hung a cache](a-stalled-disk-hung-a-cache.md).
 - [A stalled disk hung Node, and any client's first refresh](a-stalled-disk-hung-node-and-a-first-refresh.md).
 - [A stalled read hung a cache](a-stalled-read-hung-a-cache.md).
-- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
-- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
 - [A stored delta was never tried](a-stored-delta-was-never-tried.md).
+- [A test looked before a slow save had ended](a-test-looked-before-a-slow-save-ended.md).
+- [A test outlasted its relay](a-test-outlasted-its-relay.md).
 - [A test's free port was taken](a-tests-free-port-was-taken.md).
+- [A text on a hung disk stopped the server](a-text-hung-the-server.md).
+- [A thief could jam a witness even under a new key](a-thief-jammed-a-witness-for-good.md).
 - [A try that began before the deadline left no time for the witnesses](a-try-across-the-deadline.md).
-- [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
 - [A withdrawn hand-over hid the only copy of the log](a-withdrawn-hand-over-hid-the-log.md).
-- [A request for the annex told a mirror the period held](an-annex-told-the-period.md).
+- [After its fast clock was corrected, an authority refused every upload](a-corrected-clock-stopped-all-receipts.md).
 - [An archive asked too late for votes](an-archive-asked-too-late-for-votes.md).
-- [Unfinished lists crowded out the votes of published ones](unfinished-lists-crowded-out-votes.md).
-- [An archive on a slow link never got large votes](an-archive-on-a-slow-link-got-no-votes.md).
 - [An archive gave its guess about the chain as a fact](an-archive-guessed-its-chain.md).
 - [An archive missed a split from while it was stopped](an-archive-missed-twins-while-stopped.md).
-- [Audits misjudged what an incomplete source gave them](audits-of-incomplete-sources.md).
-- [Nobody was told of a log that is shorter than its checkpoint](a-log-shorter-than-its-checkpoint.md).
-- [A thief could jam a witness even under a new key](a-thief-jammed-a-witness-for-good.md).
-- [Two flaws of the random value stay](two-flaws-of-the-random-value-stay.md).
+- [An archive on a slow link never got large votes](an-archive-on-a-slow-link-got-no-votes.md).
 - [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).
-- [A host that had booted on a fast clock kept the seat from its standby](an-earlier-host-took-the-seat-back.md).
+- [An authority on a slow link never caught up](a-slow-link-never-caught-up.md).
+- [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).
+- [An authority without its runtime folder counted as a spare](a-cleaned-runtime-folder-counted-as-a-spare.md).
 - [An emptied archive called its answers complete](an-emptied-archive-called-its-answers-complete.md).
-- [An index that was being copied cost the list](an-empty-index-cost-the-list.md).
 - [An heir passed for healthy](an-heir-passed-for-healthy.md).
+- [An id passed to another relay at a switch of maps](an-id-passed-to-another-relay.md).
+- [An index that was being copied cost the list](an-empty-index-cost-the-list.md).
 - [An old marker's own file came back, and a restore passed for a reboot](an-old-markers-own-file-came-back.md).
 - [An order back to merge version 4 was never carried out](an-order-back-was-never-carried-out.md).
 - [An origin repeated an old receipt](an-origin-repeated-an-old-receipt.md).
 - [An outage at the start of a rush passed for a narrow link](an-outage-passed-for-a-narrow-link.md).
+- [Another program can share a server's port](a-shared-port.md).
+- [Answers that came late were fetched again](late-answers-were-fetched-again.md).
+- [Any user of the machine could read the guards](any-user-could-read-the-guards.md).
+- [Attempts on three limits of a server](attempts-on-floods-and-shut-windows.md).
+- [Audits misjudged what an incomplete source gave them](audits-of-incomplete-sources.md).
 - [Audits named operators without proof](audits-named-operators-without-proof.md).
 - [Audits passed what they had not checked](audits-passed-what-they-had-not-checked.md).
+- [Bad news reached the advice on reboots late](bad-news-reached-the-advice-late.md).
 - [Browser tests demanded a guard that had stopped](browser-tests-demanded-a-guard-that-had-stopped.md).
-- [Clients that were turned away paused as if offline](busy-was-taken-for-offline.md).
 - [Capabilities kept a relay out of the first list](capabilities-kept-a-founder-out.md).
 - [Checkpoints shrank and forked](checkpoints-shrank-and-forked.md).
-- [In Kotlin, `close()` stopped nothing while a call was pending](close-stopped-nothing-in-kotlin.md).
+- [Clients that were turned away paused as if offline](busy-was-taken-for-offline.md).
 - [Connections starved the line](connections-starved-the-line.md).
+- [Ctrl-C didn't reach a Python call under asyncio](ctrl-c-did-not-reach-a-call-under-asyncio.md).
 - [Drafts from kills kept a small disk full](drafts-from-kills-kept-a-small-disk-full.md).
 - [Early requests froze a mirror behind a proxy](early-requests-froze-a-mirror.md).
+- [Eighteen contradictions in the manual](contradictions-in-the-manual.md).
 - [`explain` gave another relay, and another reason](explain-gave-another-relay-and-another-reason.md).
+- [Faults of Node's disk thread and borrowed `fetch`](faults-of-nodes-new-threads.md).
 - [Five authorities fetched a long change that they could have merged](five-fetched-what-they-could-have-merged.md).
+- [`follow --map` gave no warning where there is no map](follow-gave-no-warning-of-a-missing-map.md).
 - [Four fuzz targets were wrong](four-fuzz-targets-were-wrong.md).
 - [Four heirs waited for each other](four-heirs-waited-for-each-other.md).
 - [Guards depended too much on the file of their addresses](guards-depended-on-the-file-of-addresses.md).
+- [`guards()` gave an empty list during a first stall](guards-gave-none-in-a-first-stall.md).
 - [Half a lookup dropped an address](half-a-lookup-dropped-an-address.md).
 - [Health checks passed wrong clocks](health-passed-wrong-clocks.md).
+- [Importing the package broke a program's own undici](the-import-broke-a-programs-undici.md).
+- [In Kotlin, `close()` stopped nothing while a call was pending](close-stopped-nothing-in-kotlin.md).
 - [JavaScript never tried a cache's second address](javascript-never-tried-a-second-address.md).
-- [Answers that came late were fetched again](late-answers-were-fetched-again.md).
-- [`--leave` said that a relay which had returned was leaving](leave-said-that-a-returned-relay-had-left.md).
 - [Liars founded a network on merge version 3](liars-founded-a-network-on-an-old-merge.md).
+- [Liars took turns to hold a client](liars-took-turns-to-promise.md).
 - [Liars who work together](liars-who-work-together.md).
 - [Losses that need more faults than the promises allow](losses-beyond-the-promised-faults.md).
 - [Lost disks forgot acceptances](lost-disks-forgot-acceptances.md).
-- [Nothing said that most relays were unusable](most-relays-unusable-went-unsaid.md).
+- [Lost disks forgot when uploads were signed](lost-disks-forgot-dates.md).
 - [New folders weren't synced](new-folders-were-not-synced.md).
-- [A censored client got no annex](no-annex-behind-a-censor.md).
+- [Nine lost disks in the first period](nine-lost-disks-in-the-first-period.md).
+- [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
 - [No poll kept its place in a long line](no-poll-kept-its-place.md).
+- [Nobody was told of a log that is shorter than its checkpoint](a-log-shorter-than-its-checkpoint.md).
 - [Node bypassed the program's proxy](node-bypassed-the-programs-proxy.md).
 - [Node resumed TLS sessions](node-resumed-tls-sessions.md).
-- [The package's tests were loose on guards, and never met a disk](the-packages-tests-of-guards-and-disks.md).
-- [A hung disk keeps a program in Node alive](a-hung-disk-keeps-node-alive.md).
-- [What servers still learn of a client's kind](what-servers-learn-of-a-clients-kind.md).
-- [A long delta begins again in the next period](a-long-delta-begins-again.md).
-- [A kill left part of a list in a mounted file](a-kill-left-part-of-a-mounted-list.md).
-- [Any user of the machine could read the guards](any-user-could-read-the-guards.md).
-- [A first choice stayed after the app had dropped it](a-first-choice-stayed.md).
+- [Nothing said that a voted parameter never appeared](a-voted-parameter-never-appeared.md).
+- [Nothing said that most relays were unusable](most-relays-unusable-went-unsaid.md).
 - [On Node 26, the client bypassed a proxy that undici 6 had set](node-26-bypassed-undici-6s-proxy.md).
-- [Importing the package broke a program's own undici](the-import-broke-a-programs-undici.md).
-- [A heavier twin hid a guard from clients of maps](a-heavier-twin-hid-a-guard.md).
-- [The client panicked on a Tokio runtime without timers or I/O](a-runtime-without-timers-panicked.md).
-- [An id passed to another relay at a switch of maps](an-id-passed-to-another-relay.md).
-- [`guards()` gave an empty list during a first stall](guards-gave-none-in-a-first-stall.md).
-- [`follow --map` gave no warning where there is no map](follow-gave-no-warning-of-a-missing-map.md).
-- [A folder's name that isn't UTF-8 was blamed on JSON](a-folders-name-was-blamed-on-json.md).
-- [Ctrl-C didn't reach a Python call under asyncio](ctrl-c-did-not-reach-a-call-under-asyncio.md).
-- [A silent proxy kept a program in Node alive](a-silent-proxy-kept-node-alive.md).
 - [One address held up all calls](one-address-held-up-all-calls.md).
 - [One handler's panic would have ended the listener](one-handlers-panic-ended-the-listener.md).
 - [One liar makes a sound leaver lost](one-liar-makes-a-sound-leaver-lost.md).
 - [One lost file cost a browser its guards](one-lost-file-cost-a-browser-its-guards.md).
 - [One member kept the network on an old merge quietly](one-member-kept-an-old-merge-quietly.md).
+- [One port on two families did not start](one-port-on-two-families-did-not-start.md).
 - [One reply of votes exhausted memory](one-reply-of-votes-exhausted-memory.md).
 - [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
-- [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).
-- [Attempts on three limits of a server](attempts-on-floods-and-shut-windows.md).
 - [One source kept a client from a mirror that had the list](one-source-hid-a-mirror.md).
-- [Liars took turns to hold a client](liars-took-turns-to-promise.md).
-- [A line that formed after the offer was forgotten](a-line-that-formed-after-the-offer.md).
-- [A running mirror didn't recover from a deleted folder](a-mirrors-folder-was-deleted.md).
-- [A slow read was thrown away](a-slow-read-was-thrown-away.md).
-- [A text on a hung disk stopped the server](a-text-hung-the-server.md).
-- [Another program can share a server's port](a-shared-port.md).
+- [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).
 - [Opening waited for storage without a limit](opening-waited-for-storage-without-a-limit.md).
-- [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
-- [A client of 0.4 spoilt the stored next list](release-0-4-spoilt-the-next-list.md).
+- [Parked relays picked their places](parked-relays-picked-their-places.md).
+- [Partings ended a round beside release 0.5](partings-ended-a-round-beside-release-0-5.md).
+- [Releases wrapped on overflow, and a datagram's panic ended the server](releases-wrapped-on-overflow.md).
 - [Revocations are dated from the archive](revocations-are-dated-from-the-archive.md).
 - [Rewriting the guards emptied the pins](rewriting-the-guards-emptied-the-pins.md).
-- [A file of roots with a byte-order mark was refused](roots-with-a-byte-order-mark.md).
+- [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
 - [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
+- [`set_mirrors` dropped the only source](set-mirrors-dropped-the-only-source.md).
 - [Signers threw away a late list's votes](signers-threw-away-a-late-lists-votes.md).
 - [Silence passed for a spare authority](silence-passed-for-a-spare.md).
 - [Silent caches held back a late list](silent-caches-held-back-a-late-list.md).
 - [Slow clocks at boot skipped the fallbacks, and began an empty list](slow-boot-clocks-skipped-the-fallbacks.md).
+- [Small faults of the relay's agent, and of the check of a next start](small-faults-of-the-agent.md).
 - [Small faults on ordinary hosts](small-faults-on-ordinary-hosts.md).
+- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [`status` believed an unchecked proof](status-believed-an-unchecked-proof.md).
 - [`status` blamed one authority when none had voted](status-blamed-its-own-authority.md).
 - [`status` passed a cache that served no list](status-passed-a-cache-that-served-nothing.md).
-- [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
 - [Swamped fallbacks kept clients from their guards](swamped-fallbacks-kept-clients-from-their-guards.md).
-- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
-- [Some of an authority's tasks could die unnoticed](tasks-died-unnoticed.md).
 - [The archive's thread could die unnoticed](the-archives-thread-died-unnoticed.md).
+- [The bound on a healed round](a-healed-rounds-bound.md).
+- [The cache's lock shut out a relay's folder, and left its keys' folder open](the-caches-lock-had-side-effects.md).
+- [The client panicked on a Tokio runtime without timers or I/O](a-runtime-without-timers-panicked.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
 - [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
-- [With key proofs, the map undid a cut download](the-map-undid-a-cut-download.md).
 - [The only line on offer was never joined](the-only-line-was-never-joined.md).
+- [The outside check of the deadlines, traced](the-outside-check-traced.md).
+- [The package's tests were loose on guards, and never met a disk](the-packages-tests-of-guards-and-disks.md).
+- [The proofs of the waits, attacked](the-proofs-of-the-waits-attacked.md), and a pause that peers had run through.
 - [The view from inside blamed an open port](the-view-from-inside-blamed-an-open-port.md).
 - [Three false alarms of the checker](three-false-alarms-of-the-checker.md).
+- Three waits that have ended: [a change of owner](a-marker-without-a-birth.md#generations), [a missing document](a-damaged-document-counted-as-a-lost-disk.md#if-it-comes-later-or-was-deleted) and [two void leavers](two-void-leavers-wait-for-each-other.md).
 - [Three ways in which the npm package did not open](three-ways-in-which-the-package-did-not-open.md).
 - [TLS ignored the corrected clock](tls-ignored-the-corrected-clock.md).
 - [Two caches shared a folder](two-caches-shared-a-folder.md).
+- [Two clients spoilt each other's saves](two-clients-spoilt-each-others-saves.md).
 - [Two damaged files of an archive were lost for good](two-damaged-files-were-lost.md).
-- [With key proofs, over twelve servers saw a new client](two-downloads-followed-two-sets-of-hints.md).
+- [Two flaws of the random value stay](two-flaws-of-the-random-value-stay.md).
 - [Two kinds of line in a bandwidth file were misread](two-lines-of-the-bandwidth-file.md).
+- [Two liars chose the alerts that `status` showed](liars-chose-the-alerts-of-status.md).
 - [Two proxies gave a false time](two-proxies-gave-a-false-time.md).
 - [Two tests that drew lots](two-tests-that-drew-lots.md).
+- [Two without their documents waited for each other](two-without-documents-waited-for-each-other.md).
+- [Unfinished lists crowded out the votes of published ones](unfinished-lists-crowded-out-votes.md).
 - [Uploads on thin links cost the list](uploads-on-thin-links-cost-the-list.md).
 - [Vite's development server left the worker behind](vite-left-the-worker-behind.md).
 - [Waits of downloads that stay, and limits of tests that had moved](waits-of-downloads-that-stay.md).
+- [Web pages could not read an archive's refusals](pages-could-not-read-an-archives-refusals.md).
+- [What servers still learn of a client's kind](what-servers-learn-of-a-clients-kind.md).
 - [What the bound on a round left out](what-the-bound-on-a-round-left-out.md).
-- [A client of whole lists didn't know its guards' ids](whole-lists-pinned-no-guard.md).
 - [Why three mutants survived](why-three-mutants-survived.md).
+- [With key proofs, over twelve servers saw a new client](two-downloads-followed-two-sets-of-hints.md).
+- [With key proofs, the map undid a cut download](the-map-undid-a-cut-download.md).
+- [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).

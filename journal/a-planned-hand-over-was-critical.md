@@ -17,3 +17,5 @@ The newcomer's wait is a notice, and the leaver's two states are warnings. Both 
 ## Tests
 
 `neither_side_of_a_handover_that_goes_as_planned_is_in_a_critical_state`, which was seen to fail for that case.
+
+A tester, a model, still saw the newcomer critical for about 0.3 s, while it caught up. This is open.

@@ -11,3 +11,7 @@
 **Test.** `a_reply_on_a_slow_link_is_waited_for_and_a_trickle_is_not` and `a_head_start_lasts_while_bytes_come_and_for_a_quarter_of_the_time_left_at_most`. The tester's script passes.
 
 **Cost.** A liar that is asked first can delay a period's votes by up to twelve periods, or about an hour if that is less.
+
+## What a tester then found
+
+The fix is partial. At 2 Mbit/s and periods of 10 s, three of five archives still ran seven to nine large downloads at once. One had no votes after 240 s, where release 0.5 had all after about 90 s. No lasting loss was shown. The head start probably lapses on a full link. This is open.

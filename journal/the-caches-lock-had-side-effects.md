@@ -17,3 +17,5 @@ The cache locks the empty folder `cache.lock` in `data_dir`. It locks `data_dir`
 ## Tests
 
 `a_cache_can_share_the_folder_that_a_relays_agent_has_locked` failed first. `the_key_folder_is_private_though_the_data_folder_is_inside_it` came after its fix.
+
+A tester, a model, then started a cache in a running authority's `data_dir`, as release 0.5 also allows. It saw no damage. This is open.
