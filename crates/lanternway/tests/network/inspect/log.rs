@@ -128,8 +128,8 @@ fn a_log_that_is_shorter_than_its_checkpoint_needs_attention() {
         fs::remove_dir_all(node.data_dir()).unwrap();
     }
     net.cluster.start(&all).unwrap();
-    await_some("the alert", || {
-        let status = run(net.dir(), &format!("status {NETWORK}")).stdout;
-        status.contains("shorter than a checkpoint").then_some(())
+    await_some("the alert's cause", || {
+        let logged = fs::read_to_string(all[0].log_file()).unwrap();
+        logged.contains("shorter than a checkpoint").then_some(())
     });
 }
