@@ -21,3 +21,5 @@ Another tester, a model, showed that servers which had once been blocked are sti
 It also showed that a fast `Date` made a new client wait out every blocked server, for 33 s. The search for a later list now gives silent sources 10 s.
 
 `a_fast_date_makes_nobody_wait_out_every_blocked_server` failed before.
+
+A model that read the bound on the search saw that it would also cut off a mirror's download after about 32 s, and leave a slow clock on an older list. The search now cuts off no mirror. No test shows that.

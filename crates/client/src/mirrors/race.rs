@@ -132,11 +132,11 @@ impl Client {
             }
             // Waiting for those who are blocked would cost the next polls of a source that answers. But each poll
             // would cut off a mirror that is merely slow, so one has its time to answer. In the search for a later
-            // list, which isn't repeated, the servers have that time too.
-            let is_poll =
-                spent.is_some() || watches.is_some() && self.seems_late(attempt, &haul.report);
+            // list, which isn't repeated, the servers have that time too, and no mirror is cut off.
             let is_visiting = (started.iter())
                 .any(|(party, it)| *party != Party::Servers && it.strong_count() > 0);
+            let is_poll = spent.is_some() && !is_visiting
+                || watches.is_some() && self.seems_late(attempt, &haul.report);
             let has_grace = is_poll && is_visiting || spent.is_some();
             let grace = Some(last_start + self.0.settings.policy.silence_limit);
             let lease = lease.or(grace.filter(|it| has_grace && *it > Instant::now()));
