@@ -14,4 +14,4 @@
 
 **Tests.** `only_those_who_may_write_the_folder_can_read_the_guards`, and "lets only those read its guards who may write their folder". Both failed first.
 
-**What a tester, a model, then found.** A user who may write the folder through an ACL, with no default ACL, is refused the guards. By its mode such a folder looks like one that a umask of 002 has made, and neither Node nor Rust's standard library reads ACLs. Sparing it would leave the guards readable in all of those. So the break stays: the error names the file, no guard is lost, and the changelog has the step.
+**What a tester, a model, then found.** A user who may write the folder through an ACL, with no default ACL, is refused the guards. By its mode such a folder looks like one that a umask of 002 has made, and neither Node nor Rust's standard library reads ACLs. Sparing it would leave the guards readable in all of those. So the break stayed at first, and [was mended later](a-shared-folder-shut-out-its-second-user.md).

@@ -16,4 +16,4 @@
 
 **What a tester, a model, then found.** If the program itself had Node load its undici before the client's first request, the dispatcher was gone by then. The package now has that done as it is imported. The case "just before" failed first.
 
-**What remains.** A dispatcher that Node has removed before that import leaves no trace, and the program's own requests go direct too. Its test is expected to fail.
+A dispatcher that Node had removed before that import seemed to leave no trace. [It leaves one](two-proxies-were-bypassed-in-silence.md).

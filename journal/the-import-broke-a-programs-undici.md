@@ -18,6 +18,4 @@
 
 With `NODE_USE_ENV_PROXY` and only `HTTPS_PROXY`, the client ignored undici 6's `ProxyAgent` and connected directly, since the newer place held more than a plain agent. A `ProxyAgent` now always wins: it was set later, and it never connects directly. "uses undici 6's proxy on Node 26 though the environment has one for HTTPS" failed first.
 
-## What remains
-
-A plain `Agent` of undici 6 may hold a proxy or only timeouts. To prefer it would bypass the environment's proxy in the second case, so it is ignored in both. Each case has a test, and the first is expected to fail.
+A plain `Agent` of undici 6 was still ignored there, until [a later fix](two-proxies-were-bypassed-in-silence.md).

@@ -2,6 +2,8 @@
 
 #![warn(missing_docs)]
 
+#[cfg(target_os = "linux")]
+mod acl;
 pub mod checked;
 pub mod config;
 mod draft;

@@ -245,6 +245,52 @@ fn only_those_who_may_write_the_folder_can_read_the_guards() {
     }
 }
 
+#[test]
+#[ignore = "needs setfacl"]
+fn those_with_whom_the_folder_is_shared_can_read_the_guards() {
+    let run = |program, flags: &str, path: &Path| {
+        let mut command = std::process::Command::new(program);
+        let output = command.arg(flags).arg(path).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let map = list(1, relays(), true);
+    for (of_folder, expected) in [
+        (
+            "--set=u::rwx,u:61002:rwx,u:61003:rx,g::rx,g:62000:rwx,o::rx",
+            "user::rw- user:61002:r-- user:61003:--- group::--- group:62000:r-- mask::r-- other::---",
+        ),
+        // This folder keeps strangers out by itself.
+        (
+            "--set=u::rwx,g::rwx,o::-",
+            "user::rw- group::r-- other::r--",
+        ),
+    ] {
+        // A new folder, one that an earlier release wrote, and one that is shared only now.
+        for earlier_mode in [None, Some(0o644), Some(0o600)] {
+            let folder = tempfile::tempdir().unwrap();
+            let files = FILES.map(|it| folder.path().join(it));
+            let visit = || {
+                let client = start(&map, folder.path()).0;
+                greet(&client, &map).unwrap();
+                smol::block_on(client.flush()).unwrap();
+            };
+            if let Some(mode) = earlier_mode {
+                visit();
+                for file in &files {
+                    fs::set_permissions(file, PermissionsExt::from_mode(mode)).unwrap();
+                }
+            }
+            run("setfacl", of_folder, folder.path());
+            visit();
+            for file in &files {
+                let found = run("getfacl", "-cn", file).trim().replace('\n', " ");
+                assert_eq!(found, expected, "{earlier_mode:?}");
+            }
+        }
+    }
+}
+
 /// As on Android, where the standard library has no lock.
 #[test]
 fn clients_that_start_together_without_a_lock_share_their_guards() {

@@ -42,6 +42,31 @@ async fn a_state_folder_that_stalls_does_not_keep_a_later_list_from_use() {
     );
 }
 
+/// A known issue: to wait for the disk would fail the test above.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a kill would set the app back")]
+async fn a_list_is_stored_before_the_app_gets_it_though_the_disk_stalls() {
+    let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
+    stage.serve(10..11, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE);
+    let client = stage.client().state_dir(state.path());
+    let client = client.holding(stage.list(99, &[], 0..9)).build().unwrap();
+    let guards = stall(state.path());
+    let following = tokio::spawn(client.clone().follow());
+    pass_ten_minutes().await;
+    let given = client.directory().unwrap().period();
+    let after_a_kill = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(state.path()).unwrap().flatten() {
+        if file.path().is_file() {
+            fs::copy(file.path(), after_a_kill.path().join(file.file_name())).unwrap();
+        }
+    }
+    fs::write(guards, "").unwrap();
+    following.abort();
+    let next = stage.client().state_dir(after_a_kill.path()).build();
+    let stored = next.unwrap().newest_period().unwrap();
+    assert_eq!(stored, given, "a kill would set the app back");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stall_brings_no_guard_into_use_that_is_not_stored_and_its_end_sets_nothing_back() {
     let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());

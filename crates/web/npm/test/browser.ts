@@ -121,6 +121,9 @@ export function inChromium({ text: network, cache, servers }: Network): void {
     });
     await until(() => tab.evaluate(async () => (await client.refresh()).via !== "unchanged"));
     assert.match(`${await tab.evaluate(async () => (await client.status()).unsaved)}`, /over 4 s/);
+    // As when that tab is frozen in a save: a new one must neither hang nor draw guards.
+    const late = await openTab(browser, site.url);
+    await assert.rejects(refreshIn(late, { network, stateDir: "shared" }), /storage has taken over 20 s/);
     await other.close();
     await tab.evaluate(() => client.flush().then(client.refresh));
     assertSameGuards(guards, await guardsIn(tab));

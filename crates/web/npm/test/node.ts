@@ -85,6 +85,26 @@ export function inNode({ text: network, file, servers }: Network): void {
     }
   });
 
+  it("lets those read its guards with whom the folder is shared", async () => {
+    // The namespace of these tests has no other user to name.
+    for (const [ofFolder, expected] of [
+      ["u::rwx,g::rx,g:0:rwx,o::rx", "user::rw- group::r-- other::---"],
+      ["u::rwx,u:0:rwx,g::rx,o::rx", "user::rw- group::--- other::---"],
+      ["u::rwx,u:0:rwx,g::-,o::-", "user::rw- group::r-- other::r--"],
+    ] as const) {
+      for (const isSharedLater of [false, true]) {
+        const stateDir = newFolder();
+        const share = () => run("setfacl", ["--set", ofFolder, stateDir]);
+        if (!isSharedLater) await share();
+        const client = await open({ network, stateDir, dormant: true });
+        await client.refresh().then(client.flush).then(client.close);
+        if (isSharedLater) await (await share().then(() => open({ network, stateDir, dormant: true }))).close();
+        const { stdout } = await run("getfacl", ["-cn", join(stateDir, "guards")]);
+        assert.equal(stdout.trim().replaceAll("\n", " "), expected);
+      }
+    }
+  });
+
   it("runs the manual's example", async () => {
     const cwd = newFolder();
     writeFileSync(join(cwd, "network.toml"), network);

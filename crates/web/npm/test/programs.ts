@@ -161,12 +161,30 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.ok(site.ports.length > 0 && site.ports.every((it) => proxy.ports.includes(it)), "one went direct");
   });
 
-  // A known issue: no trace of the dispatcher is left, and the program's own requests go direct too.
-  it("is expected to fail to use one that Node 26 has removed by then", async () => {
+  it("refuses to open if Node 26 has removed it by then, until it is set again", async () => {
     const [site, proxy] = [await startSite(".", { cache }), await startProxy()];
-    const flags = [preload(`${setAgent(`ProxyAgent("${proxy.url}")`)} new Headers();`)];
-    assert.equal(await runScript(opening(site.url) + refresh, { flags, node: NEW_NODE }), "snapshot\n");
-    assert.deepEqual(proxy.ports, []);
+    const set = setAgent(`ProxyAgent("${proxy.url}")`);
+    const given = { flags: [preload(`${set} new Headers();`)], node: NEW_NODE };
+    await assert.rejects(runScript(opening(site.url), given), /Node has removed .* import lanternway before undici/);
+    assert.equal(
+      await runScript(`import undici from "undici"; ${set} ${opening(site.url)} ${refresh}`, given),
+      "snapshot\n",
+    );
+    assert.ok(site.ports.length > 0 && site.ports.every((it) => proxy.ports.includes(it)), "one went direct");
+  });
+
+  it("works on Node 26 in a program that has lost no dispatcher", async () => {
+    for (const code of [
+      'import "undici"; import "node:http";',
+      'import "undici7"; new Headers();',
+      'new Headers(); await import("undici");',
+      'import "lanternway"; import "undici"; new Headers();',
+    ]) {
+      const file = join(newFolder(), "first.mjs");
+      writeFileSync(file, code);
+      const said = await runScript(opening(cache) + refresh, { flags: [`--import=${file}`], node: NEW_NODE });
+      assert.equal(said, "snapshot\n", code);
+    }
   });
 
   for (const undici of ["undici", "undici7"]) {
@@ -206,21 +224,65 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.deepEqual([await runScript(script, given), site.ports], ["refused\n", []]);
   });
 
-  // A known issue: it looks like an agent that only sets timeouts, which must not displace the environment's proxy.
-  it("is expected to fail to use a proxy inside a plain agent beside the environment's", async () => {
-    assert.ok(!(await isProxied("HTTPS_PROXY", (it) => `Agent({ factory: () => new undici.ProxyAgent("${it}") })`)));
+  it("uses undici 6's own agent for the environment beside that of Node 26", async () => {
+    assert.ok(await isProxied("HTTPS_PROXY", (proxy) => `EnvHttpProxyAgent({ httpProxy: "${proxy}" })`));
   });
 
-  // A known issue: the agent tells nobody of a socket until its handshake has ended.
-  it("is expected to fail to let the program end while a handshake gets no answer", async () => {
-    const script = `import undici from "undici";
+  it("uses the environment's proxy on Node 26 beside an agent that only has timeouts", async () => {
+    const proxy = await startSite(".", { cache });
+    const script = `import undici from "undici"; ${setAgent("Agent({ connect: { timeout: 5000 } })")}
+      ${opening("http://127.0.0.1:2")} ${refresh}`;
+    assert.equal(await runScript(script, { env: withProxyIn("HTTP_PROXY", proxy.url), node: NEW_NODE }), "snapshot\n");
+  });
+
+  for (const agent of [
+    "Agent({ factory: () => proxy })",
+    "Agent({ connect: (_, done) => done(new Error()) })",
+    "Agent({ interceptors: { Agent: [() => proxy.dispatch.bind(proxy)] } })",
+    'Agent({ connect: { socketPath: "proxy.sock" } })',
+    "RetryAgent(proxy)",
+  ]) {
+    it(`refuses to choose between the environment's proxy and undici 6's ${agent}`, async () => {
+      const site = await startSite(".", { cache });
+      const given = { env: withProxyIn("HTTPS_PROXY", "http://127.0.0.1:2"), node: NEW_NODE };
+      const set = `import undici from "undici"; const proxy = new undici.ProxyAgent("http://127.0.0.1:2");
+        ${setAgent(agent)}`;
+      for (const script of [set + opening(site.url), opening(site.url) + set + refresh])
+        await assert.rejects(runScript(script, given), /may each hold a proxy/);
+      assert.deepEqual(site.ports, []);
+    });
+  }
+
+  for (const [name, node] of [["20"], ["26", NEW_NODE]])
+    it(`lets the program end while its proxy answers no TLS handshake, on Node ${name}`, async () => {
+      for (const closing of ["", "await client.close();"]) {
+        const script = `import undici from "undici";
       import { once } from "node:events";
       import { createServer } from "node:net";
       const proxy = createServer((it) => it.unref()).listen(0, "127.0.0.1");
       await once(proxy, "listening");
-      ${setAgent('ProxyAgent("https://127.0.0.1:" + proxy.address().port)')}
+      ${setAgent('ProxyAgent({ uri: "https://127.0.0.1:" + proxy.address().port, proxyTls: { servername: "proxy", timeout: 60_000 } })')}
       const asked = once(proxy, "connection");
-      ${opening(cache, false)} await asked; proxy.unref(); await client.close();
+      ${opening(cache, false)} await asked; proxy.unref(); ${closing}
+      setTimeout(() => process.exit(console.log("still alive")), 30_000).unref();`;
+        assert.equal(await runScript(script, { node }), "");
+      }
+    });
+
+  // A known issue: Node waits for a connection that is being made, even if its socket is unreferenced.
+  it("is expected to fail to let the program end while a TCP handshake gets no answer", async () => {
+    const script = `import { once } from "node:events";
+      import { connect } from "node:net";
+      import { subscribe } from "node:diagnostics_channel";
+      import { Worker } from "node:worker_threads";
+      const deaf = new Worker(\`require("node:net").createServer().listen({ port: 9031, backlog: 1 }, () => {
+        require("node:worker_threads").parentPort.postMessage(null);
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+      })\`, { eval: true, execArgv: [] });
+      await once(deaf, "message");
+      for (const _ of "12") await once(connect(9031, "127.0.0.1").unref(), "connect");
+      const asked = new Promise((tell) => subscribe("net.client.socket", tell));
+      ${opening("http://127.0.0.1:9031", false)} await asked; deaf.unref(); await client.close();
       setTimeout(() => process.exit(console.log("still alive")), 1000).unref();`;
     assert.equal(await runScript(script), "still alive\n");
   });

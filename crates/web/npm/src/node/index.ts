@@ -3,6 +3,7 @@ import { openOn } from "../client.js";
 import type { Answer } from "../messages.js";
 import { type Client, LanternwayError, type Options } from "../types.js";
 import type { DiskLine } from "./disk.js";
+import { chosenOlderAgent } from "./older-agent.js";
 import { type Errand, runErrand } from "./requests.js";
 
 export * from "../types.js";
@@ -17,6 +18,8 @@ export async function open(options: Options & { network: string }): Promise<Clie
       "give `stateDir`, a folder in which the guards outlast a restart, or null to draw new ones each time";
     throw new LanternwayError("input", advice);
   }
+  // Each request would be refused too, but only after this had seemed to succeed.
+  chosenOlderAgent();
   return openOn((hear) => {
     const [{ port1, port2 }, bell] = [new MessageChannel(), new Int32Array(new SharedArrayBuffer(4))];
     const worker = startThread(new URL("./worker.js", import.meta.url), { port: port1, bell }, hear);

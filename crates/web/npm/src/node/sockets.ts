@@ -12,10 +12,13 @@ const underWay = new Set<URL>();
 const mirrors = new Set<unknown>();
 const unreferenced = new WeakSet<Socket>();
 let isSubscribed = false;
+let isWatchingTls = false;
 /** The client's request from which the running code comes. The program may want a tunnel to the same server. */
 export const onBehalfOf = new AsyncLocalStorage<URL>();
 /** The requests for tunnels that those have caused. No abort reaches one, and a silent proxy holds it for minutes. */
 const tunnels = new WeakSet<Request>();
+/** The client's requests whose next TLS connection is for such a tunnel. A later one may be the program's own. */
+const awaitingProxy = new WeakSet<URL>();
 
 type Request = { method: string; origin: string; path: string };
 
@@ -27,20 +30,27 @@ export function adopt(url: URL): () => void {
   }
   isSubscribed = true;
   if (url.protocol === "https:") {
-    if (mirrors.size === 0) resumeNoSessionWithMirrors();
+    watchTls();
     mirrors.add(urlToHttpOptions(url).hostname);
   }
   underWay.add(url);
   return () => underWay.delete(url);
 }
 
-/** A resumed session would link two visits. Connections to other hosts stay as they are. */
-function resumeNoSessionWithMirrors(): void {
+/**
+ * A resumed session with a mirror would link two visits. And the agent tells nobody of a socket until its handshake has
+ * ended, so a silent proxy would keep the program alive. Other connections stay as they are.
+ */
+function watchTls(): void {
+  if (isWatchingTls) return;
+  isWatchingTls = true;
   tls.connect = new Proxy(tls.connect, {
     apply(connect, self, args) {
       const isMirror = args.flatMap((it) => [it, it?.host, it?.servername]).some((it) => mirrors.has(it));
       const afresh = args.map((it) => (isMirror && it?.session ? { ...it, session: undefined } : it));
-      return Reflect.apply(connect, self, afresh);
+      const [socket, url] = [Reflect.apply(connect, self, afresh) as Socket, onBehalfOf.getStore()];
+      if (url && underWay.has(url) && awaitingProxy.delete(url)) unreferenced.add(socket.unref());
+      return socket;
     },
   });
   syncBuiltinESMExports();
@@ -48,8 +58,10 @@ function resumeNoSessionWithMirrors(): void {
 
 function noteTunnel(message: unknown): void {
   const [{ request }, url] = [message as { request: Request }, onBehalfOf.getStore()];
-  if (request.method === "CONNECT" && url && underWay.has(url) && request.path.startsWith(url.host))
-    tunnels.add(request);
+  if (request.method !== "CONNECT" || !url || !underWay.has(url) || !request.path.startsWith(url.host)) return;
+  tunnels.add(request);
+  awaitingProxy.add(url);
+  watchTls();
 }
 
 /** Only a call keeps the program alive. The agent may use the same connection for the program's own request next. */
