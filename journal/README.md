@@ -808,7 +808,9 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A second import confirmed an unsaved list](a-second-import-confirmed-an-unsaved-list.md).
 - [A second mirror's newer list was ignored](a-second-mirrors-newer-list.md).
 - [A server could flood an operator's terminal](a-server-could-flood-a-terminal.md).
+- [A shared state folder shut its second user out of the guards](a-shared-folder-shut-out-its-second-user.md).
 - [A short drop of an authority's link cost live relays its vote](a-short-drop-cost-relays-a-vote.md).
+- [A silent HTTPS proxy kept Node alive](a-silent-https-proxy-kept-node-alive.md).
 - [A silent proxy kept a program in Node alive](a-silent-proxy-kept-node-alive.md).
 - [A silent server held up each list of an audit](a-silent-server-held-up-each-list-of-an-audit.md).
 - [A sleep in a download was blamed on the clock](a-sleep-was-blamed-on-the-clock.md).
@@ -890,6 +892,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Node resumed TLS sessions](node-resumed-tls-sessions.md).
 - [Nothing said that a voted parameter never appeared](a-voted-parameter-never-appeared.md).
 - [Nothing said that most relays were unusable](most-relays-unusable-went-unsaid.md).
+- [On a stalled disk, an app gets a list before it is stored](a-stalled-disk-gives-a-list-before-it-is-stored.md).
 - [On Node 26, the client bypassed a proxy that undici 6 had set](node-26-bypassed-undici-6s-proxy.md).
 - [One address held up all calls](one-address-held-up-all-calls.md).
 - [One handler's panic would have ended the listener](one-handlers-panic-ended-the-listener.md).
@@ -928,6 +931,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [The client panicked on a Tokio runtime without timers or I/O](a-runtime-without-timers-panicked.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
 - [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
+- [The network of the store tests stopped publishing under load](the-network-of-the-store-tests-was-starved.md).
 - [The only line on offer was never joined](the-only-line-was-never-joined.md).
 - [The outside check of the deadlines, traced](the-outside-check-traced.md).
 - [The package's tests were loose on guards, and never met a disk](the-packages-tests-of-guards-and-disks.md).
@@ -944,6 +948,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Two kinds of line in a bandwidth file were misread](two-lines-of-the-bandwidth-file.md).
 - [Two liars chose the alerts that `status` showed](liars-chose-the-alerts-of-status.md).
 - [Two proxies gave a false time](two-proxies-gave-a-false-time.md).
+- [Two proxies were still bypassed in silence on Node 26](two-proxies-were-bypassed-in-silence.md).
 - [Two tests that drew lots](two-tests-that-drew-lots.md).
 - [Two without their documents waited for each other](two-without-documents-waited-for-each-other.md).
 - [Unfinished lists crowded out the votes of published ones](unfinished-lists-crowded-out-votes.md).
