@@ -106,7 +106,7 @@ fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
 
 #[test]
 fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
-    for deleted in ["", ".lanternway", "v1"] {
+    for deleted in ["", ".lanternway", "v1", "v1/list", "v1/base", "v1/list/8/list-new.bin"] {
         let site = Site::new(HOUR);
         let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists"));
         publish(&site, 5..=8);
@@ -119,7 +119,7 @@ fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
         eventually("the files", || has("v1/newest.txt") && has_history(8));
         fs::rename(root.join(deleted), folder.join("gone")).unwrap();
         eventually("the repair", || {
-            has("v1/list/8/list-new.bin") && has(".lanternway/history")
+            has("v1/list/8/list-new.bin") && has("v1/base") && has(".lanternway/history")
         });
         fail(
             folder,

@@ -48,6 +48,19 @@ async fn a_slow_clock_has_a_usable_list_before_the_next_is_out() {
     }
 }
 
+/// The second mirror has no delta from the first one's list, and its snapshot takes most of a minute.
+#[tokio::test(start_paused = true)]
+async fn the_search_for_a_later_list_cuts_off_no_slow_mirror() {
+    let scene = Scene::new(&[]);
+    scene.net.b.publish(&scene.history, 92, 92);
+    scene.net.a.publish(&[scene.list(100)], 100, 100);
+    let kb = refresh(scene.from(&[A])).await.report.wire_bytes / 1000;
+    scene.net.a.state().time_per_kb = Duration::from_secs(45) / kb as u32;
+    let client = slow_by(8, &scene, &[B, A]).build().unwrap();
+    client.refresh().await.unwrap();
+    assert_eq!(client.newest_period(), Some(Period(100)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_clock_goes_past_a_mirror_that_is_no_longer_kept() {
     let scene = late_in_period_100().await;

@@ -116,9 +116,30 @@ async fn a_late_list_is_polled_for_though_a_second_mirror_stays_silent() {
     assert_eq!(client.directory().unwrap().period(), Period(101));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_late_list_comes_from_a_mirror_while_silent_servers_are_waited_for() {
+    for late_s in (1..40).step_by(3) {
+        let scene = Scene::new(&[]);
+        scene.publish(100);
+        scene.world.sleep_until(scene.world.top_of(101)).await;
+        let client = scene.client().mirrors(mirror(A)).holding(scene.list(100));
+        let client = client.build().unwrap();
+        tokio::spawn(client.clone().follow_with(|result| {
+            let report = result.unwrap().report;
+            assert_eq!(report.times.len(), 1, "a mirror has one word on the time");
+        }));
+        tokio::time::sleep(Duration::from_secs(late_s)).await;
+        let polls = scene.net.a.take_paths().len() as u64 / 2;
+        assert!(polls <= 1 + late_s / 3, "{polls} in {late_s} s");
+        scene.publish(101);
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        assert_eq!(client.newest_period(), Some(Period(101)), "{late_s}");
+        scene.check_following(&client, 102..=102).await;
+    }
+}
+
 /// The servers are silent until the client has turned to the mirror, which then gets no more lists.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "they were cut off")]
 async fn a_lagging_mirror_cuts_off_no_far_servers_that_are_back() {
     let mut scene = Scene::new(&[A]);
     scene.net.cache_delay = Duration::from_secs(2);

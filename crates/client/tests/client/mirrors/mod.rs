@@ -3,6 +3,7 @@
 mod clock_table;
 mod clocks;
 mod faults;
+mod guesses;
 mod hiding;
 mod hosts;
 mod imports;

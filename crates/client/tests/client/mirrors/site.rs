@@ -17,6 +17,9 @@ use tokio::time::sleep;
 
 use crate::mock::{Links, ROUND_TRIP};
 
+/// Where a list can name a cache that is the site `a.test`.
+pub const A_BY_ADDRESS: &str = "127.0.0.1:80";
+
 #[derive(Clone, Default)]
 pub struct Site(Arc<Mutex<State>>);
 
@@ -35,6 +38,8 @@ pub struct State {
     pub ignores_ranges: bool,
     /// How much longer than a round trip each reply takes.
     pub delay: Duration,
+    /// How long each kilobyte of a reply takes.
+    pub time_per_kb: Duration,
     /// If set, every URL is answered for ever as it was at first, as by a proxy.
     pub remembered: Option<HashMap<String, Option<Vec<u8>>>>,
     /// The status, headers and body that stand for a missing file, in place of a 404.
@@ -112,7 +117,13 @@ impl Site {
             let (reply, is_whole) = self.state().reply(&head);
             let delay = self.state().delay;
             sleep(ROUND_TRIP + delay).await;
-            stream.write_all(&reply).await?;
+            let time_per_kb = self.state().time_per_kb;
+            for kb in reply.chunks(1000) {
+                stream.write_all(kb).await?;
+                if !time_per_kb.is_zero() {
+                    sleep(time_per_kb).await;
+                }
+            }
             if !is_whole {
                 return Ok(());
             }
@@ -183,7 +194,7 @@ pub struct Censored {
 impl Transport for Censored {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         let site = match &*server.to_string() {
-            "a.test:80" => self.a.clone(),
+            "a.test:80" | A_BY_ADDRESS => self.a.clone(),
             "b.test:80" => self.b.clone(),
             _ if self.refuses || self.links.caches.lock().unwrap().contains_key(server) => {
                 return Box::pin(async {
