@@ -172,3 +172,24 @@ async fn a_fast_date_makes_nobody_wait_out_every_blocked_server() {
     let took = scene.world.now().since(began);
     assert!(took < Duration::from_secs(16), "{took:?}");
 }
+
+/// The mirror gives a true list under a fast `Date`, and then trickles one that doesn't exist.
+#[tokio::test(start_paused = true)]
+async fn a_fast_date_and_a_trickle_keep_nobody_from_a_sound_source() {
+    for (other, has_date) in [(B, true), (B, false), ("127.0.0.1:1000", false)] {
+        let scene = Scene::new(&[]);
+        scene.publish(100);
+        scene.net.b.publish(&scene.history, 90, 100);
+        scene.net.b.state().headers.take_if(|_| !has_date);
+        (scene.net.links).put(0, Cache::new(&scene.world.up_to(100), Honest));
+        let (world, began) = (scene.world.clone(), scene.world.now());
+        scene.net.a.tell_time(move || world.now() + PERIOD * 2, 0);
+        scene.net.a.state().for_missing = Some((200, "", "x".repeat(1 << 20).leak()));
+        scene.net.a.state().time_per_kb = Duration::from_secs(1);
+        let client = scene.from(&[A, other]).holding(scene.list(99));
+        let result = client.build().unwrap().refresh().await;
+        let took = scene.world.now().since(began);
+        assert!(took < Duration::from_secs(16), "{other}: {took:?}");
+        assert_eq!(outcome(&result.unwrap()).0, 100);
+    }
+}
