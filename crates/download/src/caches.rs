@@ -134,7 +134,7 @@ impl Caches {
 
     /// A fallback's or an authority's key comes first: a cache listed at its address can't change it.
     /// Without one the list's will do, since a cache is listed as running only if it answers at its address.
-    pub(super) fn describe(&self, endpoint: &Endpoint) -> Server {
+    pub fn describe(&self, endpoint: &Endpoint) -> Server {
         let tables = [&self.fallbacks, &self.authorities, &self.listed];
         let known = || tables.iter().filter_map(|table| table.get(endpoint));
         Server {

@@ -71,6 +71,7 @@ impl Client {
             return Err(AnnexError::of(fault));
         }
         let mut faults = Vec::new();
+        self.forget_sealed_guesses();
         let [first, last] = self.held().mirrors.for_annex();
         let whole = match self
             .annex_from_mirrors(&first, document, base, &mut faults)

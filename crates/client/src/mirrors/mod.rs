@@ -1,6 +1,7 @@
 //! Mirrors: which ones a client knows, and in what order it asks them.
 
 mod bucket;
+mod guess;
 mod race;
 mod slow_clock;
 mod visit;
@@ -42,6 +43,8 @@ pub enum SourceError {
 pub(crate) struct Mirrors {
     /// The program's, which are asked before any server.
     pub named: Vec<Mirror>,
+    /// Those of them that were named as servers, and [turned out to be mirrors](guess).
+    guessed: Vec<Mirror>,
     /// The network file's, which are asked when no server is reached.
     spare: Vec<Mirror>,
     /// Whether no server has answered since a mirror last had to stand in.

@@ -67,6 +67,7 @@ impl Client {
         spent: Option<&[Mirror]>,
     ) -> Haul {
         let (had_base, began) = (self.held().base().is_some(), Instant::now());
+        self.forget_sealed_guesses();
         let mut haul = self.race(attempt, watches, spent).await;
         if haul.visited.is_empty() {
             return haul;
@@ -184,6 +185,8 @@ impl Client {
         match party {
             Party::Guessed(mirror) => {
                 earlier.faults.retain(|it| it.cache != (&mirror).into());
+                mirrors.guessed.retain(|it| *it != mirror);
+                mirrors.guessed.push(mirror.clone());
                 mirrors.named = distinct([&[mirror], &mirrors.named[..]].concat());
             }
             Party::Named(mirror) | Party::Spare(mirror) if brought.via != Via::Unchanged => {
@@ -251,13 +254,7 @@ impl Client {
             self.held().mirrors.are_servers_blocked = false;
             waiting.retain(|it| !matches!(it, Party::Spare(_)));
         }
-        // A mirror at the root of a plain web server is written just like a cache.
-        for server in self.0.settings.only.iter().flatten() {
-            let mut faults = report.faults.iter().filter(|it| it.cache == *server);
-            if faults.any(|it| matches!(it.offence, Offence::Status(403 | 404))) {
-                waiting.extend(format!("http://{server}").parse().map(Party::Guessed));
-            }
-        }
+        waiting.extend(self.guess_mirrors(report).into_iter().map(Party::Guessed));
     }
 
     /// The next list settles nothing while the one in use is still sought.
