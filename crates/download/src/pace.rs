@@ -201,7 +201,7 @@ impl Retries {
 }
 
 /// How often a late list is asked for.
-pub(crate) fn poll_interval(schedule: &Schedule) -> Duration {
+pub fn poll_interval(schedule: &Schedule) -> Duration {
     (schedule.length / 15).clamp(MIN_PAUSE, MAX_POLL_INTERVAL)
 }
 

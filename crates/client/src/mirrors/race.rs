@@ -7,11 +7,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
-use lanternway_download::pace::Try;
+use lanternway_download::pace::{Try, poll_interval};
 use lanternway_download::{Fault, Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{LeanDocument, Period};
 use lanternway_net::Endpoint;
-use lanternway_net::time::{Instant, sleep_until};
+use lanternway_net::time::{Instant, sleep, sleep_until};
 
 use super::distinct;
 use crate::annex::{SILENT_PATIENCES, next_to_end};
@@ -41,6 +41,14 @@ enum Party {
     /// One at the address of a server that the user named.
     Guessed(Mirror),
     Spare(Mirror),
+}
+
+/// A party that has been asked.
+struct Started {
+    party: Party,
+    at: Instant,
+    /// It is gone once the party has ended.
+    lease: Weak<Lease>,
 }
 
 /// What one party, or all of them, brought.
@@ -106,23 +114,23 @@ impl Client {
         let (mut waiting, mut haul) = (self.parties(), Haul::default());
         waiting
             .retain(|it| !matches!(it, Party::Named(it) | Party::Spare(it) if spent.unwrap_or_default().contains(it)));
-        let (mut running, mut started) = (Vec::new(), Vec::<(Party, Weak<Lease>)>::new());
-        let (mut has_news, mut last_start) = (false, Instant::now());
+        let (mut running, mut started, mut polls) = (Vec::new(), Vec::<Started>::new(), Vec::new());
+        let (mut has_news, mut is_denied) = (false, false);
         loop {
             // The program may have removed one meanwhile.
             let named = self.held().mirrors.named.clone();
             waiting.retain(|party| !matches!(party, Party::Named(it) if !named.contains(it)));
-            let lease = started
-                .iter()
-                .filter_map(|(_, it)| it.upgrade()?.end())
-                .max();
+            let lease = (started.iter().filter_map(|it| it.lease.upgrade()?.end())).max();
             if (std::mem::take(&mut has_news) || lease.is_none())
                 && let Some(party) = waiting.pop_front()
             {
                 let lease = Arc::new(Lease::default());
                 lease.renew(self.head_start(&party));
-                last_start = Instant::now();
-                started.push((party.clone(), Arc::downgrade(&lease)));
+                started.push(Started {
+                    party: party.clone(),
+                    at: Instant::now(),
+                    lease: Arc::downgrade(&lease),
+                });
                 running.push(Box::pin(async move {
                     (
                         self.ask_party(&party, attempt, watches, &lease).await,
@@ -131,38 +139,45 @@ impl Client {
                 }));
                 continue;
             }
-            // Waiting for those who are blocked would cost the next polls of a source that answers. But each poll
-            // would cut off a mirror that is merely slow, so one has its time to answer. In the search for a later
-            // list, which isn't repeated, the servers have that time too, and no mirror is cut off.
-            let is_visiting = (started.iter())
-                .any(|(party, it)| *party != Party::Servers && it.strong_count() > 0);
-            let is_poll = spent.is_some() && !is_visiting
-                || watches.is_some() && self.seems_late(attempt, &haul.report);
-            let has_grace = is_poll && is_visiting || spent.is_some();
-            let grace = Some(last_start + self.0.settings.policy.silence_limit);
-            let lease = lease.or(grace.filter(|it| has_grace && *it > Instant::now()));
-            if lease.is_none() && is_poll {
-                let is_running = |(party, lease): &(Party, Weak<Lease>)| {
-                    *party == Party::Servers && lease.strong_count() > 0
-                };
-                self.held().mirrors.are_servers_blocked |= started.iter().any(is_running);
+            let open = || started.iter().filter(|it| it.lease.strong_count() > 0);
+            let deadline = open().try_fold(Instant::now(), |last, it| {
+                Some(last.max(it.at + self.allowance(&it.party, spent.is_some(), is_denied)?))
+            });
+            if lease.is_none() && deadline.is_some_and(|it| it <= Instant::now()) {
+                self.held().mirrors.are_servers_blocked |=
+                    open().any(|it| it.party == Party::Servers);
                 return haul;
             }
+            let wakeup = lease.or(deadline);
             let ended = tokio::select! {
                 biased;
                 () = self.0.new_sources.notified() => {
-                    let is_new = |it: &Party| !waiting.contains(it) && started.iter().all(|(old, _)| old != it);
+                    let is_new = |it: &Party| !waiting.contains(it) && started.iter().all(|old| old.party != *it);
                     let new = Vec::from_iter(self.parties().into_iter().filter(|it| matches!(it, Party::Named(_))).filter(is_new));
                     has_news = !new.is_empty();
                     waiting = new.into_iter().chain(waiting).collect();
                     continue;
                 }
                 ended = next_to_end(&mut running) => ended,
-                () = sleep_until(lease.unwrap_or_else(Instant::now)), if lease.is_some() => continue,
+                ended = next_to_end(&mut polls), if !polls.is_empty() => ended,
+                () = sleep_until(wakeup.unwrap_or_else(Instant::now)), if wakeup.is_some() => continue,
             };
             let Some((brought, party)) = ended else {
                 return haul;
             };
+            if self.seems_late(attempt, &brought.report) {
+                // One whose own time says that there is a later list has merely fallen behind.
+                is_denied |= watches.is_some()
+                    || spent.is_some()
+                        && !self.all_say_begun(attempt.wanted, &brought.report.times);
+                if let (Some(_), Some(mirror)) = (watches, brought.visited.first()) {
+                    polls.push(Box::pin(self.poll(
+                        party.clone(),
+                        mirror.clone(),
+                        attempt.wanted,
+                    )));
+                }
+            }
             match party {
                 Party::Servers => self.handle_servers(&brought.report, &mut waiting),
                 mirror => self.handle_mirror(mirror, &brought, &mut haul.report),
@@ -171,6 +186,41 @@ impl Client {
             haul.add(brought);
             if is_settled || self.period_reached() >= Some(attempt.wanted) {
                 return haul;
+            }
+        }
+    }
+
+    /// How long a party that shows no progress is waited for, unless that is until it ends.
+    ///
+    /// Once the list is denied it may not exist, and those who are blocked or lie must not hold up the next download.
+    /// A search needn't wait out blocked servers either, as it has a list to deliver.
+    fn allowance(&self, party: &Party, is_search: bool, is_denied: bool) -> Option<Duration> {
+        let silence_limit = self.0.settings.policy.silence_limit;
+        match party {
+            Party::Servers if is_search => Some(silence_limit),
+            Party::Servers => is_denied.then(|| self.time_to_hear_witnesses()),
+            _ => is_denied.then_some(silence_limit),
+        }
+    }
+
+    /// Silent guards are waited for before any witness is asked.
+    fn time_to_hear_witnesses(&self) -> Duration {
+        let policy = &self.0.settings.policy;
+        let has_guards = self.held().lists.newest().is_some();
+        policy.silence_limit * u32::from(has_guards) + 2 * policy.patience * SILENT_PATIENCES
+    }
+
+    /// Goes on asking a mirror for a late list, so that the wait for other parties costs no polls.
+    async fn poll(&self, party: Party, mirror: Mirror, wanted: Period) -> (Haul, Party) {
+        loop {
+            sleep(poll_interval(self.schedule())).await;
+            // The program may have removed it meanwhile.
+            if !self.parties().contains(&party) {
+                continue;
+            }
+            let brought = self.ask_mirror(&mirror, wanted, &Lease::default()).await;
+            if brought.via != Via::Unchanged {
+                return (brought, party);
             }
         }
     }
@@ -208,13 +258,11 @@ impl Client {
     }
 
     fn head_start(&self, party: &Party) -> Duration {
-        let (policy, held) = (&self.0.settings.policy, self.held());
-        let silence = policy.patience * SILENT_PATIENCES;
+        let silence = self.0.settings.policy.patience * SILENT_PATIENCES;
+        let are_servers_blocked = self.held().mirrors.are_servers_blocked;
         match party {
-            Party::Servers if held.mirrors.are_servers_blocked => silence / 2,
-            // Silent guards are waited for before any witness is asked.
-            Party::Servers if held.lists.newest().is_some() => policy.silence_limit + 2 * silence,
-            Party::Servers => 2 * silence,
+            Party::Servers if are_servers_blocked => silence / 2,
+            Party::Servers => self.time_to_hear_witnesses(),
             _ => silence,
         }
     }
@@ -286,6 +334,10 @@ impl Client {
 impl Haul {
     fn add(&mut self, mut later: Self) {
         let mut earlier = std::mem::take(&mut self.report);
+        // A mirror that was polled again has still only one visit, and one word on the time.
+        for polled in self.visited.extract_if(.., |it| later.visited.contains(it)) {
+            earlier.times.retain(|it| it.server != (&polled).into());
+        }
         later.report.times.append(&mut earlier.times);
         later.report.failed_witnesses += earlier.failed_witnesses;
         later.report.corroborated |= earlier.corroborated && later.via == Via::Unchanged;

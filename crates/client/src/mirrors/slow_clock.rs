@@ -49,12 +49,22 @@ impl Client {
 
     /// Whether to look for a later list than the one `held`, though that is the one that the clock asked for.
     fn may_lack_later(&self, held: Period, haul: &Haul) -> bool {
-        let (schedule, machine) = (self.schedule(), self.0.settings.clock.machine_time());
-        let date = self.possible_times(&haul.report.times).max();
-        let late_date = date.filter(|it| *it > machine + DATE_TOLERANCE);
-        let is_over = late_date >= Some(schedule.valid_until(held));
+        let is_over = self
+            .possible_times(&haul.report.times)
+            .any(|it| self.says_begun(held.next(), it));
         let is_named = (haul.newest_named).is_some_and(|it| it > held && self.proves_slow(it));
         is_over || is_named || self.proves_slow(held) && haul.report.times.is_empty()
+    }
+
+    /// Whether this period has begun by a `date` that is later than the machine's.
+    fn says_begun(&self, period: Period, date: Timestamp) -> bool {
+        date > self.0.settings.clock.machine_time() + DATE_TOLERANCE
+            && date >= self.schedule().valid_after(period)
+    }
+
+    /// Whether somebody has told the time, and each says so.
+    pub(super) fn all_say_begun(&self, period: Period, said: &[ServerTime]) -> bool {
+        (self.possible_times(said).min()).is_some_and(|it| self.says_begun(period, it))
     }
 
     /// The time goes no further than the newest list's top, so no `Date` can take a list away.
