@@ -752,6 +752,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A file of roots with a byte-order mark was refused](roots-with-a-byte-order-mark.md).
 - [A first choice stayed after the app had dropped it](a-first-choice-stayed.md).
 - [A folder's name that isn't UTF-8 was blamed on JSON](a-folders-name-was-blamed-on-json.md).
+- [A forged 404 turned a sealed server into a plain mirror](a-forged-404-unsealed-a-server.md).
 - [A forked child crashed in its parent's table of threads](a-forked-child-crashed-in-its-parents-table.md).
 - [A full quota made a browser save for ever](a-full-quota-made-a-browser-save-for-ever.md).
 - [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
@@ -902,6 +903,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [One port on two families did not start](one-port-on-two-families-did-not-start.md).
 - [One reply of votes exhausted memory](one-reply-of-votes-exhausted-memory.md).
 - [One rule deletes a stamped upload](one-rule-deletes-a-stamped-upload.md).
+- [One mirror held a client in the search for a later list](a-mirror-held-the-search.md).
 - [One run by root stopped a mirror](one-run-by-root-stopped-a-mirror.md).
 - [One source kept a client from a mirror that had the list](one-source-hid-a-mirror.md).
 - [One stalled sync hung a relay's agent](a-stalled-sync-hung-the-agent.md).

@@ -4,8 +4,10 @@
 
 **Cause.** Both were made only at the start, and the folder was looked at only when a list came.
 
-**Fix.** Every 2 s the mirror checks that its lock is still the folder's, and that the index is there. If not, it takes the lock anew and publishes. The follower fetches the history again as the next two lists come.
+**Fix.** Every 2 s the mirror checks that its lock is still the folder's, and that each file which it last published is there. If not, it takes the lock anew and publishes. The follower fetches the history again as the next two lists come.
 
-**Cost.** Three `stat` calls in 2 s.
+The first fix looked only at the index. On real processes, a deleted `v1/list` or `v1/base` then still left new clients without a list until the next one came.
+
+**Cost.** A `stat` call in 2 s for each file of the list in use and the next.
 
 **Test.** `a_running_mirror_makes_anew_what_is_deleted_under_it`, which failed before.

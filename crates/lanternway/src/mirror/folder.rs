@@ -30,6 +30,8 @@ pub struct Folder {
     network: Network,
     publisher: Publisher,
     lock: File,
+    /// The files that were last published, but for the index.
+    paths: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -48,6 +50,7 @@ impl Folder {
             network: network.clone(),
             publisher: Publisher::default(),
             lock: claim(root, network)?,
+            paths: Vec::new(),
         };
         folder.create_history()?;
         folder.withdraw_void()?;
@@ -74,9 +77,10 @@ impl Folder {
         create_folder(&self.history()).with_context(|| self.history().display().to_string())
     }
 
-    /// Whether the folder, or one of its two parts, was deleted since it was published.
+    /// Whether the folder, or any file that clients need, was deleted since it was published.
     pub fn was_deleted(&self) -> bool {
-        !(self.is_locked() && self.root.join(INDEX_PATH).exists())
+        let mut paths = self.paths.iter().map(String::as_str).chain([INDEX_PATH]);
+        !(self.is_locked() && paths.all(|it| self.root.join(it).exists()))
     }
 
     /// The lock of a deleted file keeps nobody out.
@@ -106,6 +110,7 @@ impl Folder {
             tracing::warn!("can't remove an old file of the mirror: {error:#}");
         }
         let (mut published, mut periods) = (None, Vec::new());
+        self.paths.clear();
         for target in kept
             .iter()
             .filter(|it| **it >= in_use)
@@ -122,6 +127,7 @@ impl Folder {
             let start = starts.find_map(load).unwrap_or_else(|| target.clone());
             for file in self.publisher.files(&target, &start, load) {
                 self.write(&file.path, &file.bytes)?;
+                self.paths.push(file.path);
             }
             periods.push(period);
             published = Some(Published {

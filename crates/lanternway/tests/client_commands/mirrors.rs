@@ -106,7 +106,14 @@ fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
 
 #[test]
 fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
-    for deleted in ["", ".lanternway", "v1", "v1/list", "v1/base", "v1/list/8/list-new.bin"] {
+    for deleted in [
+        "",
+        ".lanternway",
+        "v1",
+        "v1/list",
+        "v1/base",
+        "v1/list/8/list-new.bin",
+    ] {
         let site = Site::new(HOUR);
         let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists"));
         publish(&site, 5..=8);
