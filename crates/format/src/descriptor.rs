@@ -65,7 +65,7 @@ impl Descriptor {
             descriptor: self,
             bytes: [&content[..], &signature.0].concat().into(),
             digest,
-            signature,
+            signature: Some(signature),
         }
     }
 
@@ -80,7 +80,7 @@ pub struct SignedDescriptor {
     descriptor: Descriptor,
     bytes: Bytes,
     digest: Digest,
-    signature: Signature,
+    signature: Option<Signature>,
 }
 
 impl SignedDescriptor {
@@ -96,7 +96,7 @@ impl SignedDescriptor {
         Ok(Self {
             descriptor,
             digest: Digest::of(content),
-            signature: Signature(*signature),
+            signature: Some(Signature(*signature)),
             bytes,
         })
     }
@@ -104,13 +104,17 @@ impl SignedDescriptor {
     /// Reads all but the signature of a descriptor with this digest, as a certificate carries it.
     /// Those who accepted it have checked its signature and its spelling. Its signature is left blank.
     pub fn from_certificate(content: &[u8], digest: Digest) -> Result<Self, DescriptorError> {
-        let signature = Signature([0; 64]);
         Ok(Self {
             descriptor: decode(content, Spelling::Checked, content.len())?,
-            bytes: [content, &signature.0].concat().into(),
+            bytes: [content, &[0; size_of::<Signature>()]].concat().into(),
             digest,
-            signature,
+            signature: None,
         })
+    }
+
+    /// Whether it has a signature, as one [from a certificate](Self::from_certificate) hasn't.
+    pub fn has_signature(&self) -> bool {
+        self.signature.is_some()
     }
 
     /// Checks its signature and its family's consent.
@@ -154,7 +158,7 @@ impl SignedDescriptor {
             return None;
         }
         let statement = network.statement(Purpose::Descriptor, Period(0), self.digest);
-        let own = (profile.identity, statement, self.signature);
+        let own = (profile.identity, statement, self.signature?);
         match (profile.family, family_proof) {
             (None, None) => Some(vec![own]),
             (Some(family), Some(proof)) => Some(vec![

@@ -15,6 +15,8 @@ pub(crate) struct Known<'a> {
     pub identity: PublicKey,
     /// Its folder's last descriptor, which may be from an old backup.
     pub last: Option<Descriptor>,
+    /// When that was acknowledged, if its receipt can be read. Its own date is only as right as the relay's clock.
+    pub acknowledged: Option<Timestamp>,
     /// The highest revision that was sent from its folder.
     pub sent: Option<u32>,
     pub listed: Option<&'a Entry>,
@@ -30,7 +32,8 @@ impl Known<'_> {
     pub fn farewell(self, standing: Standing) -> Option<Descriptor> {
         let is_newer = |entry: &&Entry| {
             (self.last.as_ref()).is_none_or(|last| {
-                last.profile.revision <= entry.profile.revision || last.published < self.recent
+                last.profile.revision <= entry.profile.revision
+                    || self.acknowledged.unwrap_or(last.published) < self.recent
             })
         };
         let listed = self
@@ -114,9 +117,19 @@ mod tests {
     const HOUR: Duration = Duration::from_secs(3600);
 
     fn farewell(last: Option<Descriptor>, entry: &Entry, addresses: &[SocketAddr]) -> Descriptor {
+        farewell_after(None, last, entry, addresses)
+    }
+
+    fn farewell_after(
+        acknowledged: Option<Timestamp>,
+        last: Option<Descriptor>,
+        entry: &Entry,
+        addresses: &[SocketAddr],
+    ) -> Descriptor {
         let known = Known {
             identity: entry.profile.identity,
             last,
+            acknowledged,
             sent: None,
             listed: Some(entry),
             recent: system_time() - HOUR,
@@ -179,15 +192,28 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it signs its former address")]
     fn a_slow_relay_that_has_just_moved_leaves_from_its_new_address() {
         let mut moved = testing::descriptor(1, system_time() - 90 * HOUR / 60);
         (moved.profile.revision, moved.profile.ipv4) = (2, testing::entry(9).profile.ipv4);
-        let said = farewell(Some(moved.clone()), &testing::entry(1), &[]);
+        let said = farewell_after(
+            Some(system_time()),
+            Some(moved.clone()),
+            &testing::entry(1),
+            &[],
+        );
         assert_eq!(
             said.profile.ipv4, moved.profile.ipv4,
             "it signs its former address"
         );
+    }
+
+    #[test]
+    fn a_fast_clock_makes_no_descriptor_from_before_a_drop_recent() {
+        let mut last = testing::descriptor(1, system_time());
+        (last.profile.revision, last.profile.ipv4) = (3, testing::entry(9).profile.ipv4);
+        let entry = testing::entry(1);
+        let said = farewell_after(Some(system_time() - 2 * HOUR), Some(last), &entry, &[]);
+        assert_eq!(said.profile, leaving(&entry.profile));
     }
 
     #[test]
@@ -215,6 +241,7 @@ mod tests {
         let known = Known {
             identity: entry.profile.identity,
             last: None,
+            acknowledged: None,
             sent: None,
             listed: Some(&entry),
             recent: system_time() - HOUR,
@@ -239,6 +266,7 @@ mod tests {
             let known = Known {
                 identity: entry.profile.identity,
                 last: None,
+                acknowledged: None,
                 sent: Some(3),
                 listed: Some(&entry),
                 recent: system_time() - HOUR,

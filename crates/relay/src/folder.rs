@@ -8,7 +8,9 @@ use lanternway_announce::Acknowledgement;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::create_private_dir;
 use lanternway_files::{Draft, checked, lock_dir};
-use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
+use lanternway_format::{
+    Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor, Timestamp,
+};
 
 use crate::evidence;
 
@@ -77,6 +79,14 @@ impl Folder {
                 Ok(None)
             }
         }
+    }
+
+    /// When the [last](Self::last) descriptor was acknowledged, by its receipt. A void period shows no time.
+    pub fn acknowledged(&self, network: &Network) -> Option<Timestamp> {
+        let (descriptor, receipt) = evidence::read_evidence(&self.dir).ok()?;
+        let period = receipt.batch.period;
+        (receipt.covers(descriptor.digest()) && !network.is_void(period))
+            .then(|| network.schedule().valid_after(period))
     }
 
     /// The highest revision of this key that was sent, with a receipt or without. The authorities know

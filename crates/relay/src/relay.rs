@@ -224,9 +224,10 @@ impl Relay {
         let known = Known {
             identity,
             last,
+            acknowledged: self.folder.acknowledged(&self.network),
             sent: self.folder.highest_sent(identity),
             listed,
-            // Half of that leaves room for a wrong clock.
+            // Half of that leaves room for a wrong clock, if the receipt is gone.
             recent: (document.as_ref()).map_or_else(Timestamp::default, |it| {
                 it.body().valid_after - until_dropped / 2
             }),

@@ -201,6 +201,15 @@ impl World<'_> {
                 ) {
                     self.log(host, || format!("{event:?}"));
                 }
+                // A real host asks the fallbacks at every start. One that started with a document hears from them
+                // only now, so that they hide no fault in its catch-up with its peers.
+                if let lanternway_protocol::Event::Awaits {
+                    or_fallbacks: true, ..
+                } = event
+                    && self.facts.hosts[host].fallbacks_answer <= self.facts.now
+                {
+                    self.ask_fallbacks(host);
+                }
                 if self.facts.is_honest(host) {
                     self.gauges.event(&self.facts, host, &event);
                 }

@@ -38,6 +38,8 @@ impl World<'_> {
         {
             machine.booted = now;
         }
+        // An answer to its last run won't come any more.
+        machine.fallbacks_answer = machine.fallbacks_answer.min(now);
         let image = machine.storage.synced.clone();
         let lacks_document = image.document.is_none();
         let start = Start {
@@ -99,23 +101,28 @@ impl World<'_> {
         self.facts.hosts[host].process = Some(process);
         self.checks.started(&self.facts, host, restart);
         if lacks_document {
-            let mut delay = Duration::from_millis(self.rng.random_range(1..1000));
-            if let Some(cached) = self
-                .checks
-                .documents
-                .newest()
-                .filter(|_| plan.has_caches)
-                .cloned()
-            {
-                if plan.has_slow_caches {
-                    delay *= 100;
-                }
-                self.give(host, delay, Input::Document(cached));
-            }
-            self.facts.hosts[host].fallbacks_answer = now + delay;
-            self.give(host, delay, Input::FallbacksChecked);
+            self.ask_fallbacks(host);
         }
         self.step(host)
+    }
+
+    pub fn ask_fallbacks(&mut self, host: usize) {
+        let (now, plan) = (self.facts.now, self.facts.plan);
+        let mut delay = Duration::from_millis(self.rng.random_range(1..1000));
+        if let Some(cached) = self
+            .checks
+            .documents
+            .newest()
+            .filter(|_| plan.has_caches)
+            .cloned()
+        {
+            if plan.has_slow_caches {
+                delay *= 100;
+            }
+            self.give(host, delay, Input::Document(cached));
+        }
+        self.facts.hosts[host].fallbacks_answer = now + delay;
+        self.give(host, delay, Input::FallbacksChecked);
     }
 
     fn plot(&self, host: usize) -> Plot {

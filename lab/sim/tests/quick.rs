@@ -217,14 +217,11 @@ fn liars_and_restarts_neither_pass_a_budget_nor_keep_an_operator_out() {
 }
 
 #[test]
-#[should_panic(expected = "votes on no parent, though a cache had a document")]
 fn nine_that_lose_their_disks_before_the_second_round_build_on_the_first_list() {
     run(Family::Restarts, [103]);
 }
 
-/// The simulator reports on the fallbacks only to hosts that start without a document. Real ones always ask.
 #[test]
-#[should_panic(expected = "stays lost beside all eight")]
 fn a_lost_host_that_starts_with_a_document_hears_from_the_fallbacks() {
     run(Family::Restarts, [111]);
 }

@@ -33,13 +33,13 @@ impl Authority {
                 .is_some_and(|at| cx.now.monotonic <= at + patience)
     }
 
-    /// Whether a fallback may have a document that it hasn't shown. Before the second round, no document can list
-    /// anything that the first wouldn't.
+    /// Whether a fallback may have a document that it hasn't shown. There is none before the first round, so founders
+    /// that start in time need no fallback.
     pub(super) fn awaits_fallbacks(&self) -> bool {
         // A pause of the machine counts as a later start here, since it may have slept through documents.
         let started = self.cx.now.wall - (self.cx.now.monotonic - self.started);
         let first_round = self.cx.network().schedule().round_at(started);
-        !self.fallbacks_checked && first_round > Period(1)
+        !self.fallbacks_checked && first_round > Period(0)
     }
 
     pub(super) fn recover(&mut self) {
@@ -312,11 +312,9 @@ impl Authority {
         // A newcomer's question doesn't say whether it has caught up before.
         let is_newcomer = (cx.trust.handovers().iter()).any(|it| it.member.identity == from);
         let accepted = match is_lost || is_newcomer {
-            true => {
-                let (accepted, is_whole) = self.ledger.to_hand_on(cx, &self.held);
-                Some(accepted)
-                    .filter(|it| is_whole && binary::encode(it).len() <= MAX_ACCEPTED_BYTES)
-            }
+            true => (self.ledger.to_hand_on(cx, &self.held)).filter(|it| {
+                self.ledger.is_whole() && binary::encode(it).len() <= MAX_ACCEPTED_BYTES
+            }),
             false => Some(Vec::new()),
         };
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
@@ -361,10 +359,13 @@ impl Authority {
         let next = &mut self.peers.entry(to).or_default().next_accepted;
         if self.phase.ready().is_ok() && cx.committee.seat_of(&to).is_some() && may_answer(cx, next)
         {
-            let (accepted, is_whole) = self.ledger.to_hand_on(cx, &self.held);
             if is_lost {
                 self.memory.note_loss(cx, effects);
             }
+            // An heir goes on once all have answered, so we mustn't answer with a part of what we have.
+            let Some(accepted) = self.ledger.to_hand_on(cx, &self.held) else {
+                return;
+            };
             *next += Rate::of_a_connection(cx).time_for(binary::encode(&accepted).len());
             let newest = cx.newest_period();
             effects.send(
@@ -373,7 +374,7 @@ impl Authority {
                     asked,
                     newest,
                     accepted,
-                    is_whole,
+                    is_whole: self.ledger.is_whole(),
                 },
             );
         }

@@ -97,7 +97,7 @@ impl Choices {
         let before = choice.clone();
         choice.height = choice.height.max(height);
         date(choice);
-        if has_signature(descriptor) && choice.signed.as_ref().is_none_or(|it| it.0 < published) {
+        if descriptor.has_signature() && choice.signed.as_ref().is_none_or(|it| it.0 < published) {
             choice.signed = Some((published, Bytes::copy_from_slice(descriptor.bytes())));
         }
         if *choice != before {
@@ -168,11 +168,6 @@ impl Choices {
 fn key(descriptor: &SignedDescriptor) -> Key {
     let (relay, revision, _) = revisions::key(descriptor);
     (relay, revision, Digest::of_value(descriptor.profile()))
-}
-
-/// One [from a certificate](SignedDescriptor::from_certificate) has a blank.
-fn has_signature(descriptor: &SignedDescriptor) -> bool {
-    !descriptor.bytes().ends_with(&[0; 64])
 }
 
 fn record(key: &Key) -> Record {

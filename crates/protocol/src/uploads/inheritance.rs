@@ -3,6 +3,7 @@
 //! It may be the only honest one that two quorums of acceptances share. So its peers give it each descriptor that they
 //! have accepted and that may yet be listed, and it refuses what it would have refused had it accepted them all.
 //! Each comes with its relay's signature, so a liar can't claim a revision that the relay never chose.
+//! A renewal has only a certificate, whose keys may no longer count. Such an *unproven* one only makes its relay wait.
 //!
 //! What a peer accepts after it has answered is [held back](super::seconding).
 
@@ -19,25 +20,54 @@ use super::{
     revisions::{self, Key},
 };
 use crate::{
-    CertificateError, Certified, Stored,
+    CertificateError, Certified, Stored, UploadError,
     context::Context,
     effects::Effects,
     message::{Accepted, Authorship},
     records::{self, AUTHORSHIP, StartError},
 };
 
-/// The most that is handed on a second time for keys that aren't listed. No budget has paid for those, so liars can
-/// sign any number. That is 5,000 ordinary descriptors.
+/// The most that is handed on a second time for keys that aren't listed, or unproven. No budget has paid for those,
+/// so liars can make any number. That is 5,000 ordinary descriptors.
 const MAX_UNPAID_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Inheritance(BTreeMap<Key, Kept>);
 
 #[derive(Serialize, Deserialize)]
-struct Kept {
-    accepted: Accepted,
-    /// Its earliest place in a peer's answer, if we were handed it.
-    inherited: Option<usize>,
+pub(super) struct Kept {
+    pub accepted: Accepted,
+    /// Whether a peer handed it to us.
+    is_inherited: bool,
+    /// Whether we know that its relay signed it.
+    pub is_proven: bool,
+}
+
+impl Kept {
+    pub fn own(height: Height, authorship: Authorship) -> Self {
+        Self {
+            accepted: Accepted { height, authorship },
+            is_inherited: false,
+            is_proven: true,
+        }
+    }
+
+    fn inherited(accepted: &Accepted, is_proven: bool) -> Self {
+        Self {
+            accepted: accepted.clone(),
+            is_inherited: true,
+            is_proven,
+        }
+    }
+
+    fn joined(mut self, known: &Self) -> Self {
+        if known.is_proven && !self.is_proven {
+            (self.accepted.authorship, self.is_proven) = (known.accepted.authorship.clone(), true);
+        }
+        self.accepted.height = self.accepted.height.max(known.accepted.height);
+        self.is_inherited |= known.is_inherited;
+        self
+    }
 }
 
 impl Inheritance {
@@ -47,7 +77,8 @@ impl Inheritance {
     }
 
     pub fn heights(&self) -> impl Iterator<Item = (Key, Height)> {
-        (self.0.iter()).map(|(key, kept)| (*key, kept.accepted.height))
+        let proven = self.0.iter().filter(|(_, kept)| kept.is_proven);
+        proven.map(|(key, kept)| (*key, kept.accepted.height))
     }
 
     pub fn signed(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
@@ -57,70 +88,61 @@ impl Inheritance {
         })
     }
 
-    /// Keeps what we accept, or what we are handed in this place of an answer.
-    pub fn keep(
-        &mut self,
-        effects: &mut Effects,
-        key: Key,
-        mut accepted: Accepted,
-        mut inherited: Option<usize>,
-    ) {
+    pub fn keep(&mut self, effects: &mut Effects, key: Key, mut kept: Kept) {
         if let Some(known) = self.0.get(&key) {
-            accepted.height = accepted.height.max(known.accepted.height);
-            inherited = inherited.into_iter().chain(known.inherited).min();
-            if (accepted.height, inherited) == (known.accepted.height, known.inherited) {
+            kept = kept.joined(known);
+            let state = |it: &Kept| (it.accepted.height, it.is_inherited, it.is_proven);
+            if state(&kept) == state(known) {
                 return;
             }
         }
-        let kept = Kept {
-            accepted,
-            inherited,
-        };
         effects.store(AUTHORSHIP.of(key.2), &(key, &kept));
         self.0.insert(key, kept);
     }
 
-    /// The highest revision, from this one's on, of another descriptor that we were handed. Our seat may have
+    /// The refusal of a descriptor if we were handed another of its revision, or of a higher one. Our seat may have
     /// accepted a twin of this one, for which that stood in.
-    pub fn rival_of(&self, key: &Key) -> Option<u32> {
+    pub fn rival_of(&self, key: &Key) -> Option<UploadError> {
         let mut later = self.0.range(revisions::span(key.0, key.1, u32::MAX));
-        let (rival, _) = later.rfind(|(other, kept)| *other != key && kept.inherited.is_some())?;
-        Some(rival.1)
+        let (rival, kept) = later.rfind(|(other, kept)| *other != key && kept.is_inherited)?;
+        Some(match kept.is_proven {
+            true => UploadError::Revision { known: rival.1 },
+            // If we named it beside two liars, the relay would sign above it, and could run out of revisions.
+            false => UploadError::NotReady,
+        })
     }
 
-    /// What a peer needs beside the uploads that we have stamped, and whether none of it had to be left out.
+    /// What a peer needs beside the uploads that we have stamped, unless that is too much.
     ///
     /// Liars can have us accept many revisions of one key. The highest bars the others, and two of those bar each other.
-    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> (Vec<Accepted>, bool) {
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Option<Vec<Accepted>> {
         let is_renewal = |kept: &Kept| matches!(kept.accepted.authorship, Authorship::Certified(_));
+        // A certificate's keys may no longer count, so it stands in for no signature, nor for one whose keys do.
+        let kind = |kept: &Kept| (is_renewal(kept), kept.is_proven);
         let mut open = Vec::from_iter(self.0.iter().rev());
         open.retain(|(key, kept)| !held.hands_on(cx, &key.2, kept.accepted.height));
-        // A certificate's keys may no longer count, so it stands in for no signature.
-        open.sort_by_key(|(_, kept)| is_renewal(kept));
-        let mut chosen = Vec::new();
-        for of_relay in open.chunk_by(|a, b| (a.0.0, is_renewal(a.1)) == (b.0.0, is_renewal(b.1))) {
+        open.sort_by_key(|(_, kept)| kind(kept));
+        let (mut chosen, mut unpaid_bytes) = (Vec::new(), 0);
+        for of_relay in open.chunk_by(|a, b| (a.0.0, kind(a.1)) == (b.0.0, kind(b.1))) {
             let (relay, highest, _) = *of_relay[0].0;
             let is_listed = cx.newest_body().is_some_and(|it| it.find(relay).is_some());
             let height =
                 (of_relay.iter().map(|it| it.1.accepted.height)).fold(Height::ZERO, Height::max);
-            let place = of_relay.iter().map(|it| it.1.inherited).min().flatten();
+            let is_paid =
+                (of_relay.iter()).any(|(_, it)| !it.is_inherited || is_listed && it.is_proven);
             for (_, kept) in of_relay.iter().take(2).filter(|it| it.0.1 == highest) {
                 let authorship = kept.accepted.authorship.clone();
-                chosen.push((
-                    place.filter(|_| !is_listed),
-                    Accepted { height, authorship },
-                ));
+                let accepted = Accepted { height, authorship };
+                if !is_paid {
+                    unpaid_bytes += binary::encode(&accepted).len();
+                }
+                if unpaid_bytes > MAX_UNPAID_BYTES {
+                    return None;
+                }
+                chosen.push(accepted);
             }
         }
-        // In this order the peers take turns, so a liar's long answer pushes out only its own end.
-        chosen.sort_by_key(|(unpaid_place, _)| *unpaid_place);
-        let mut unpaid_bytes = 0;
-        chosen.retain(|(unpaid_place, accepted)| {
-            unpaid_bytes += unpaid_place.map_or(0, |_| binary::encode(accepted).len());
-            unpaid_bytes <= MAX_UNPAID_BYTES
-        });
-        let chosen = chosen.into_iter().map(|(_, accepted)| accepted);
-        (chosen.collect(), unpaid_bytes <= MAX_UNPAID_BYTES)
+        Some(chosen)
     }
 
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects) {
@@ -133,13 +155,13 @@ impl Inheritance {
         }
     }
 
-    /// Those that take a revision, and that their relays are known to have signed.
+    /// Those that take a revision.
     pub fn checked(
         &self,
         cx: &Context,
         some: &[Accepted],
-    ) -> Result<Vec<(SignedDescriptor, Accepted)>, CertificateError> {
-        let (mut signed, mut proven) = (Vec::new(), Vec::new());
+    ) -> Result<Vec<(SignedDescriptor, Kept)>, CertificateError> {
+        let (mut signed, mut all) = (Vec::new(), Vec::new());
         for accepted in some {
             match &accepted.authorship {
                 Authorship::Signed(bytes) => {
@@ -149,15 +171,18 @@ impl Inheritance {
                     let is_checked =
                         kept.is_some_and(|it| it.accepted.authorship == accepted.authorship);
                     signed.extend((!is_checked).then(|| descriptor.clone()));
-                    proven.push((descriptor, accepted.clone()));
+                    all.push((descriptor, Kept::inherited(accepted, true)));
                 }
                 Authorship::Certified(certificate) => {
                     let old = Certified::unchecked(certificate, cx.committee.quorum())?;
                     let descriptor = old.descriptors[0].clone();
                     // Keys that no longer count may be in the liars' hands.
-                    if old.proves(cx, descriptor.digest()) {
-                        old.verify_as_seated(&cx.trust, Revoked::Ignored)?;
-                        proven.push((descriptor, accepted.clone()));
+                    let is_proven = old.proves(cx, descriptor.digest());
+                    match old.verify_as_seated(&cx.trust, Revoked::Ignored) {
+                        Ok(()) => all.push((descriptor, Kept::inherited(accepted, is_proven))),
+                        Err(error) if is_proven => return Err(error),
+                        // Its committee may be one that a voiding has undone, and that we never knew.
+                        Err(_) => {}
                     }
                 }
             }
@@ -166,7 +191,7 @@ impl Inheritance {
         for verdict in SignedDescriptor::verify_each(&descriptors, cx.network()) {
             verdict?;
         }
-        proven.retain(|(it, _)| it.profile().standing != Standing::Retired);
-        Ok(proven)
+        all.retain(|(it, _)| it.profile().standing != Standing::Retired);
+        Ok(all)
     }
 }

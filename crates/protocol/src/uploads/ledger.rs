@@ -22,7 +22,7 @@ use lanternway_merge::{
 use super::{
     Heir, Holdings, Target,
     choices::Choices,
-    inheritance::Inheritance,
+    inheritance::{Inheritance, Kept},
     probes::{Probes, needs_probe},
     repeats::MAX_ASKED_KEYS,
     retirements::Retirements,
@@ -35,7 +35,7 @@ use crate::{
     certified::Basis,
     context::Context,
     effects::Effects,
-    message::{Accepted, Authorship},
+    message::Authorship,
     phase::Permit,
     records::{self, HEIR, StartError},
 };
@@ -231,8 +231,8 @@ impl Ledger {
             if self.heir.is_some() {
                 return Err(UploadError::NotReady);
             }
-            if let Some(known) = self.inherited_rival(&key) {
-                return Err(UploadError::Revision { known });
+            if let Some(refusal) = self.inherited_rival(&key) {
+                return Err(refusal);
             }
             self.choices.check(cx, descriptor)?;
             // Those of unlisted keys come with the catch-up.
@@ -257,7 +257,7 @@ impl Ledger {
             self.choices.note(cx, effects, descriptor, height);
             if !source.is_renewal() {
                 let authorship = Authorship::Signed(Bytes::copy_from_slice(descriptor.bytes()));
-                (self.inheritance).keep(effects, key, Accepted { height, authorship }, None);
+                (self.inheritance).keep(effects, key, Kept::own(height, authorship));
             }
             if part == Part::Peer {
                 self.handle_left(descriptor);

@@ -131,6 +131,11 @@ impl Revisions {
         from_it.filter_map(move |(key, _)| (key.1 > revision).then_some(&key.2))
     }
 
+    pub fn has_twin(&self, id: Fingerprint, digest: &Digest) -> bool {
+        let own = self.of(id, 0, u32::MAX).find(|(key, _)| key.2 == *digest);
+        own.is_some_and(|(key, _)| self.of(id, key.1, key.1).count() > 1)
+    }
+
     /// The one descriptor of this revision that we may accept again. A certified one goes before the one
     /// that we accepted, and of several the merge lists the smallest digest.
     pub fn holder(&self, id: Fingerprint, revision: u32) -> Option<Digest> {

@@ -9,7 +9,7 @@ use crate::{
     rig::{twins::Nine, *},
 };
 
-fn start_on_a_new_host(nine: &mut Nine, host: usize) {
+pub fn start_on_a_new_host(nine: &mut Nine, host: usize) {
     nine.hosts[host].stored.clear();
     nine.wipe(host);
 }

@@ -1,5 +1,7 @@
 //! Once an upload has a receipt, no other descriptor of its revision is listed, though acceptors lose disks or seats.
 
+use std::ops::RangeInclusive;
+
 use lanternway_format::{Epoch, Handover, Seat, SignedDescriptor, Standing, testing};
 use lanternway_protocol::{
     Action, Event, Input, Message, PeerVersion, StoragePlace, UploadError,
@@ -7,6 +9,7 @@ use lanternway_protocol::{
 };
 
 use crate::{
+    founders::start_on_a_new_host,
     relays::*,
     rig::{twins::Nine, *},
     rounds::secs,
@@ -281,6 +284,37 @@ fn a_forgotten_acceptance_that_a_liar_keeps_makes_no_certificate_after_the_recov
     assert!(nine.hosts[5].accepted.contains(&batch.header.digest()));
 }
 
+/// The liars hide from seat 0 that it has run before. Seat 4 is the seventh holder that a first receipt needs.
+#[test]
+fn a_founder_on_a_new_host_helps_no_twin_to_a_receipt() {
+    let mut nine = crate::memory::nine();
+    nine.split(&[]);
+    nine.wait(RESEND);
+    (0..9).for_each(|host| start_on_a_new_host(&mut nine, host));
+    nine.split(&[&[0, 4, 5, 6, 7, 8]]);
+    nine.wait(secs(5));
+    let [change, farewell] = twins(&nine);
+    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. });
+    nine.post(7, &change);
+    nine.wait(secs(2));
+    assert!(
+        [0, 4, 5, 6]
+            .iter()
+            .all(|it| !nine.hosts[*it].accepted.is_empty())
+    );
+    nine.is_lost = |_, _, _| false;
+    nine.split(&[NEAR]);
+    for host in [0, 7, 8] {
+        start_on_a_new_host(&mut nine, host);
+    }
+    nine.wait(secs(5));
+    nine.post(1, &farewell);
+    nine.wait(secs(2));
+    nine.split(&[NEAR, &[1, 2, 3, 4, 5, 7, 8]]);
+    let replies = nine.upload_to(&[1], &farewell);
+    assert!(replies.iter().all(|it| it.is_err()), "a twin has a receipt");
+}
+
 /// Returns the host that takes seat 0 in the third period after the start.
 fn announce_a_newcomer(nine: &mut Nine) -> usize {
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
@@ -316,22 +350,26 @@ fn a_newcomer_refuses_the_twin_of_what_its_leaver_accepted() {
 
 /// It loses its disk, and seat 8 says that it has accepted these.
 fn recover_beside(rig: &mut Rig, height: u64, all: impl IntoIterator<Item = Authorship>) {
-    rig.script([8], |peer| peer.helps_catch_up = false);
-    rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
-    let nonce = find!(rig.sent(8).iter().rev(), Message::CatchUp { nonce, .. } => *nonce);
     let height = lanternway_format::Height(height);
-    let answer = Message::HoldingsAndAccepted {
-        nonce: nonce.unwrap(),
-        newest: None,
-        uploads: Vec::new(),
-        past: Default::default(),
-        accepted: Some(
-            all.into_iter()
-                .map(|authorship| Accepted { height, authorship })
-                .collect(),
-        ),
-    };
-    _ = rig.hear(8, answer);
+    let all = all.into_iter();
+    let accepted = all.map(|authorship| Accepted { height, authorship });
+    recover_from(rig, 8..=8, Some(accepted.collect()));
+}
+
+fn recover_from(rig: &mut Rig, seats: RangeInclusive<u8>, accepted: Option<Vec<Accepted>>) {
+    rig.script(seats.clone(), |peer| peer.helps_catch_up = false);
+    rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
+    for seat in seats {
+        let nonce = find!(rig.sent(seat).iter().rev(), Message::CatchUp { nonce, .. } => *nonce);
+        let answer = Message::HoldingsAndAccepted {
+            nonce: nonce.unwrap(),
+            newest: None,
+            uploads: Vec::new(),
+            past: Default::default(),
+            accepted: accepted.clone(),
+        };
+        _ = rig.hear(seat, answer);
+    }
     rig.wait(3 * PING);
 }
 
@@ -369,8 +407,8 @@ fn what_is_handed_on_expires_whatever_height_it_claims() {
     }
 }
 
-/// How many of so many inherited keys that aren't listed it hands on, and whether it says that those are all.
-fn handed_on_of(keys: u32) -> (usize, bool) {
+/// What it answers an heir, once it has inherited so many keys that aren't listed.
+fn answer_after_inheriting(keys: u32, question: &Message) -> Option<Message> {
     let mut rig = Rig::new();
     let all = rig.relays(0..keys).into_iter();
     recover_beside(
@@ -378,39 +416,92 @@ fn handed_on_of(keys: u32) -> (usize, bool) {
         START,
         all.map(|it| Authorship::Signed(it.bytes().clone())),
     );
-    let (asked, is_lost) = (rig.time(), true);
-    rig.hear(2, Message::AskAccepted { asked, is_lost })
-        .unwrap();
-    find!(rig.sent(2), Message::AllAccepted { accepted, is_whole, .. } => (accepted.len(), is_whole)).unwrap()
+    rig.hear(2, question.clone()).unwrap();
+    find!(rig.sent(2), it @ Message::AllAccepted { .. } => it)
 }
 
-#[test]
-fn one_that_leaves_inherited_acceptances_out_does_not_count_among_the_six() {
-    assert_eq!(handed_on_of(100), (100, true));
-    assert!(!handed_on_of(7000).1);
-}
-
-/// A known issue: liars can sign any number of keys, so an heir must leave some out, and can't tell which are theirs.
-#[test]
-#[should_panic(expected = "some are forgotten")]
-fn an_heir_hands_on_every_new_key_though_liars_hand_it_thousands() {
-    assert_eq!(handed_on_of(7000).0, 7000, "some are forgotten");
-}
-
-/// A known issue: this is what a peer hands on of a renewal that rested on holders' words, and liars could make it too.
-#[test]
-#[should_panic(expected = "it accepts a twin")]
-fn an_heir_refuses_the_twin_of_a_renewal_whose_accepting_keys_have_expired() {
+/// It has lost its disk, and no peer's acceptances came with the catch-up. Returns its question for them too.
+fn awaiting_acceptances() -> (Rig, Message) {
     let mut rig = Rig::new();
+    recover_from(&mut rig, 1..=8, None);
+    rig.wait_for_cut();
+    rig.pass(1);
+    rig.wait(RESEND);
+    let question = find!(rig.sent(1), it @ Message::AskAccepted { .. } => it);
+    (rig, question.unwrap())
+}
+
+/// Three of the last key's four honest acceptors have lost their disks, and now the fourth does.
+#[test]
+fn an_heir_refuses_the_twin_of_every_new_key_though_liars_handed_its_peers_thousands() {
+    for (keys, waits) in [(100, false), (7000, true)] {
+        let (mut rig, question) = awaiting_acceptances();
+        let answers = [keys, 0].map(|it| answer_after_inheriting(it, &question));
+        for seat in 1..=8 {
+            if let Some(answer) = &answers[usize::from(seat > 3)] {
+                rig.hear(seat, answer.clone()).unwrap();
+            }
+        }
+        rig.wait(RESEND);
+        assert!(!rig.accepts(&rig.relay(keys - 1)), "it accepts a twin");
+        assert_eq!(rig.accepts(&rig.relay(keys)), !waits);
+        rig.pass(15);
+        assert!(rig.accepts(&rig.relay(keys + 1)));
+    }
+}
+
+#[test]
+fn one_that_has_inherited_too_much_to_hand_on_does_not_count_among_the_six() {
+    let (_, question) = awaiting_acceptances();
+    let handed_on = [100, 7000].map(|keys| {
+        let answer = answer_after_inheriting(keys, &question);
+        find!(answer, Message::AllAccepted { accepted, is_whole: true, .. } => accepted.len())
+    });
+    assert_eq!(handed_on, [Some(100), None]);
+}
+
+/// What a peer hands on of a renewal that rested on holders' words. Liars with the expired keys could make it too.
+fn under_expired_keys(rig: &mut Rig, upload: SignedDescriptor) -> Authorship {
     let (signers, until) = (rig.net.signers.clone(), rig.time() + 3 * PERIOD);
     for seat in 1..=6 {
         rig.net.signers[seat] = testing::expiring_signer(&rig.net.identities[seat], until);
     }
-    let old = rig.certificate(rig.revision(1, 2));
+    let old = rig.certificate(upload);
     rig.net.signers = signers;
     rig.pass(13);
-    recover_beside(&mut rig, u64::MAX, [Authorship::Certified(old.into())]);
+    Authorship::Certified(old.into())
+}
+
+#[test]
+fn an_heir_refuses_the_twin_of_a_renewal_whose_accepting_keys_have_expired() {
+    let mut rig = Rig::new();
+    let upload = rig.revision(1, 2);
+    let renewed = under_expired_keys(&mut rig, upload);
+    recover_beside(&mut rig, u64::MAX, [renewed]);
     assert!(!rig.accepts(&rig.revision(1, 2)), "it accepts a twin");
+    rig.restart_without(&[]);
+    rig.wait(RESEND);
+    assert!(!rig.accepts(&rig.revision(1, 2)), "a restart forgets it");
+    answer_a_lost_peer(&mut rig);
+    let handed_on = find!(rig.sent(2), Message::HoldingsAndAccepted { accepted, .. } => accepted);
+    assert_eq!(handed_on.flatten().unwrap().len(), 1);
+}
+
+#[test]
+fn a_revision_under_expired_keys_only_delays_its_relay_and_is_never_named_to_it() {
+    let mut rig = Rig::new();
+    let upload = rig.revision(1, u32::MAX);
+    let forged = under_expired_keys(&mut rig, upload);
+    recover_beside(&mut rig, u64::MAX, [forged]);
+    for _ in 0..2 {
+        let refusal = rig.upload(&rig.revision(1, 2)).err();
+        assert_eq!(refusal, Some(UploadError::NotReady));
+        rig.restart_without(&[]);
+        rig.wait(RESEND);
+    }
+    assert!(rig.accepts(&rig.relay(2)));
+    rig.pass(16);
+    assert!(rig.accepts(&rig.revision(1, 2)));
 }
 
 #[test]

@@ -57,7 +57,8 @@ impl Choices {
             return None;
         }
         let rest = (self.all).range((wanted.after.map_or(Unbounded, Excluded), Unbounded));
-        let signed = rest.filter_map(|(key, it)| Some((*key, (it.signed_by, it.proof()?))));
+        let signed =
+            rest.filter_map(|(key, it)| Some((*key, (it.signed_by, it.height, it.proof()?))));
         let (keys, choices): (Vec<_>, _) = signed.take(MAX_BATCH_DESCRIPTORS).unzip();
         Some(Message::Choices(ChoicePage {
             wanted,
@@ -81,7 +82,7 @@ impl Choices {
         if !self.recollection.as_mut().is_some_and(turn) {
             return Ok(());
         }
-        for (signed_by, bytes) in page.choices.iter().take(MAX_BATCH_DESCRIPTORS) {
+        for (signed_by, height, bytes) in page.choices.iter().take(MAX_BATCH_DESCRIPTORS) {
             let descriptor = SignedDescriptor::parse(bytes.clone())?;
             let (profile, published) = (descriptor.profile(), descriptor.descriptor().published);
             let entry = (cx.newest_body()).and_then(|it| it.entry(&profile.identity));
@@ -96,7 +97,8 @@ impl Choices {
                 descriptor.verify(cx.network())?;
             }
             let signed_by = published.min(cx.now.wall).min(*signed_by);
-            let height = cx.height().after(MAX_BATCH_LEAD);
+            // By our own height it would seem to have come after a late upload that follows it.
+            let height = cx.height().after(MAX_BATCH_LEAD).min(*height);
             self.update(effects, &descriptor, height, |choice| {
                 choice.published = choice.published.max(published);
                 choice.signed_by = choice.signed_by.max(signed_by);

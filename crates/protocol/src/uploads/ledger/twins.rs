@@ -1,12 +1,12 @@
 //! What peers are told, and what is taken from them, so that no revision gets two certificates across a loss.
 
 use lanternway_format::{
-    Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, PublicKey, SignedDescriptor, Timestamp,
+    Digest, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, PublicKey, SignedDescriptor, Timestamp,
 };
 
 use super::Ledger;
 use crate::{
-    CertificateError, Event,
+    CertificateError, Event, UploadError,
     context::Context,
     effects::Effects,
     message::{Accepted, Authorship, Certificate, ChoicePage, Date},
@@ -14,15 +14,15 @@ use crate::{
     records::HEIR,
     uploads::{
         Heir, Holdings,
+        inheritance::Kept,
         revisions::{self, Key},
     },
 };
 
 impl Ledger {
-    /// Our acceptances, and whether those are all of our seat's.
-    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> (Vec<Accepted>, bool) {
-        let (accepted, are_all) = self.inheritance.to_hand_on(cx, held);
-        (accepted, are_all && self.is_whole())
+    /// Our acceptances, unless they are too many to hand on.
+    pub fn to_hand_on(&self, cx: &Context, held: &Holdings) -> Option<Vec<Accepted>> {
+        self.inheritance.to_hand_on(cx, held)
     }
 
     /// Whether we have all the acceptances of our seat.
@@ -101,15 +101,17 @@ impl Ledger {
         effects: &mut Effects,
         answer: &[Accepted],
     ) -> Result<(), CertificateError> {
-        let mut places = 0..;
         for some in answer.chunks(MAX_BATCH_DESCRIPTORS) {
-            for (descriptor, mut accepted) in self.inheritance.checked(cx, some)? {
+            for (descriptor, mut kept) in self.inheritance.checked(cx, some)? {
                 // A peer's answer counts only once we have its newest document.
-                accepted.height = accepted.height.min(cx.height().after(MAX_BATCH_LEAD));
+                let height = kept.accepted.height.min(cx.height().after(MAX_BATCH_LEAD));
+                kept.accepted.height = height;
                 let key = revisions::key(&descriptor);
-                self.revisions.recall(key, accepted.height);
-                self.choices.note(cx, effects, &descriptor, accepted.height);
-                self.inheritance.keep(effects, key, accepted, places.next());
+                if kept.is_proven {
+                    self.revisions.recall(key, height);
+                    self.choices.note(cx, effects, &descriptor, height);
+                }
+                self.inheritance.keep(effects, key, kept);
             }
         }
         Ok(())
@@ -138,14 +140,19 @@ impl Ledger {
     ) {
         let authorship =
             Authorship::Certified(old.clone().carrying([descriptor.digest()].into()).into());
-        let accepted = Accepted { height, authorship };
-        (self.inheritance).keep(effects, revisions::key(descriptor), accepted, None);
+        let kept = Kept::own(height, authorship);
+        (self.inheritance).keep(effects, revisions::key(descriptor), kept);
     }
 
-    /// The revision that bars a descriptor because our seat may have accepted its twin. One that has a certificate
+    /// The refusal of a descriptor whose twin our seat may have accepted. One that has a certificate
     /// has no twin that could get one.
-    pub(super) fn inherited_rival(&self, key: &Key) -> Option<u32> {
+    pub(super) fn inherited_rival(&self, key: &Key) -> Option<UploadError> {
         (self.inheritance.rival_of(key)).filter(|_| !self.revisions.is_certified(key))
+    }
+
+    /// Whether we know another descriptor of the same revision as this one, which we hold.
+    pub fn knows_twin_of(&self, held: &Holdings, digest: &Digest) -> bool {
+        (held.get(digest)).is_some_and(|it| self.revisions.has_twin(it.relay, digest))
     }
 
     /// A bit for each of these whose twins we refuse for as long as a batch of this height lasts, and have never accepted.

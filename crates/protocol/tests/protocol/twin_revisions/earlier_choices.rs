@@ -217,3 +217,40 @@ fn a_refused_upload_from_a_fast_clock_displaces_no_later_one() {
     rig.wait(secs(1));
     assert!(!rig.accepts(&refused), "it is displaced");
 }
+
+/// A known issue: an agent of release 0.5 whose fast clock was set back would sign the same bytes.
+#[test]
+#[should_panic(expected = "it is displaced")]
+fn a_refused_upload_that_is_posted_again_displaces_no_later_one_if_both_clocks_are_fast() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let fast = |rig: &Rig, revision| {
+        rig.descriptor(1, |it| {
+            (it.profile.revision, it.published) = (revision, it.published + secs(3600))
+        })
+    };
+    let refused = fast(&rig, 5);
+    rig.wait(secs(1));
+    rig.upload(&fast(&rig, 2)).unwrap();
+    assert!(!rig.accepts(&refused), "it is displaced");
+}
+
+/// A slow relay signs revision 3 with the date of its listed revision 2. Only seat 0 holds the certificate until that
+/// has expired. Meanwhile five others lose their disks in turn.
+#[test]
+fn a_late_upload_with_its_predecessors_date_is_renewed_after_lost_disks() {
+    for losses in [0, 5] {
+        let mut nine = after_a_document();
+        let [listed, late] = [2, 3].map(|it| revision(&nine, it));
+        nine.receipt(1, &listed).unwrap();
+        nine.pass(2);
+        nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
+        assert_eq!(nine.receipt(0, &late), None);
+        nine.split(&[&ALL[1..]]);
+        nine.is_lost = |_, _, _| false;
+        nine.pass(16);
+        (1..=losses).for_each(|host| lose_disk(&mut nine, host, &ALL[1..]));
+        nine.split(&[ALL]);
+        nine.pass(4);
+        assert_eq!(listed_revision(&nine), 3, "after {losses} lost disks");
+    }
+}

@@ -1,6 +1,6 @@
 //! A seat that has lost its disk, or has changed hands, learns from its peers when each relay signed what is listed.
 
-use lanternway_format::Timestamp;
+use lanternway_format::{Height, Timestamp};
 use lanternway_protocol::message::{ChoicePage, ChoicesWanted};
 
 use super::*;
@@ -29,7 +29,7 @@ fn last_page(
         wanted,
         choices: choices
             .iter()
-            .map(|it| (it.0, it.1.bytes().clone()))
+            .map(|it| (it.0, Height(u64::MAX), it.1.bytes().clone()))
             .collect(),
         next: None,
         is_whole,
