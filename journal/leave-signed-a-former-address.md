@@ -6,8 +6,11 @@ A relay reached revision 3, was dropped, and returned at another address as revi
 
 The command took the folder's descriptor for the newer one because its revision was higher, though revisions begin again after a drop. It now prefers the listed entry if the folder's descriptor is more than 12 periods older than the list. A drop takes 24 documents.
 
-The test is `a_higher_revision_from_before_a_drop_does_not_replace_the_listed_address`, which failed before the fix. There is no cost that I know of.
+The test is `a_higher_revision_from_before_a_drop_does_not_replace_the_listed_address`, which failed before the fix.
 
 ## What a tester then found
 
-The fix takes a descriptor's date for its age. A relay whose clock is over 12 periods slow, and that leaves just after a move, now signs its old address and is refused. The period of the stored receipt would be a better measure. This is open, and the fix stays, since the old fault needed no wrong clock.
+The fix took a descriptor's date for its age. A relay whose clock was over 12 periods slow, and that left just after a move, signed its old address and was refused.
+The age now comes from the period of the stored receipt, which no relay's clock affects. The date counts only if the receipt is gone or its period is void.
+
+The test is `a_slow_relay_that_has_just_moved_leaves_from_its_new_address`, which failed before.

@@ -64,7 +64,5 @@ This is from reading each signature and each answer that an authority gives.
 ## What remains
 
 - A descriptor that is certified and never stamped may still be listed. If another machine later signs a *lower* revision with the same key, and gets a receipt, the higher one displaces it. [A later fix](a-refused-upload-displaced-a-later-one.md) refuses it.
-- A renewal that rests only on holders' words has no proof to hand on, so its acceptance is still forgotten. Taking it unproven would let liars with expired keys bar any relay. `an_heir_refuses_the_twin_of_a_renewal_whose_accepting_keys_have_expired` is expected to fail.
-- Liars can hand on any number of throwaway keys. An heir passes on 1 MiB of unlisted keys, taking its peers in turn. At first it still counted among the next heir's six, so by counting two losses could push out a true newcomer's. It no longer does: `one_that_leaves_inherited_acceptances_out_does_not_count_among_the_six` failed before that.
-  The cost is that the next heir may wait for up to 16 documents while the liars are silent. An acceptance can still be forgotten if all four honest acceptors lose their disks within 15 documents. `an_heir_hands_on_every_new_key_though_liars_hand_it_thousands` is expected to fail.
-- A founder that loses its key folder too, before any document, doesn't know that it is lost. A leaver's key in the liars' hands is a third liar for the old committee's batches.
+- Three narrow cases were fixed later: [a renewal under expired keys](an-heir-forgot-a-renewal-under-expired-keys.md), [thousands of throwaway keys](a-truncated-inheritance-counted-as-an-answer.md), and [a founder on a new host](a-founder-on-a-new-host-accepted-a-twin.md).
+- A leaver's key in the liars' hands is a third liar for the old committee's batches.

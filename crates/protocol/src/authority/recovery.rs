@@ -294,7 +294,11 @@ impl Authority {
         *next = cx.after(cx.timing.grace);
         if let Some(tenure) = tenure {
             require(tenure.identity == from, Offence::Tenure(tenure.identity))?;
+            let known = self.witness.tenure_of(cx, &from).map(|it| it.number);
             self.witness.handle_tenure(cx, effects, tenure)?;
+            if is_lost && known < Some(tenure.number) {
+                self.memory.witnessed(cx, effects);
+            }
         }
         if is_lost {
             self.memory.note_loss(cx, effects);

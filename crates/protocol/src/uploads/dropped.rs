@@ -27,6 +27,8 @@ const MAX_NOTES: usize = 100_000;
 
 pub(crate) struct Dropped {
     notes: BTreeSet<Note>,
+    /// Those of void documents. Their entries are back in the list, and will be dropped a second time.
+    voided: BTreeSet<Note>,
     pub(super) history: History,
     watch: Watch,
     /// The period of the document to read back next, and when to ask for it.
@@ -58,7 +60,7 @@ struct Watch {
 }
 
 impl Dropped {
-    /// Forgets what void documents have shown.
+    /// Sets aside what void documents have shown.
     pub fn restore(
         cx: &Context,
         effects: &mut Effects,
@@ -74,16 +76,19 @@ impl Dropped {
         if known != Some(watch) {
             effects.store(WATCH, &watch);
         }
-        let mut notes = BTreeSet::new();
+        let (mut notes, mut voided) = (BTreeSet::new(), BTreeSet::new());
         for (record, note) in records::read_all::<Note>(stored, DROPPED)? {
             if is_true(&note.by) {
                 notes.insert(note);
+            } else if cx.height() <= note.by.height.after(DOCUMENTS_KEPT) {
+                voided.insert(note);
             } else {
                 effects.forget(record);
             }
         }
         let mut dropped = Self {
             notes,
+            voided,
             history: History::restore(cx, stored)?,
             watch,
             unread: watch.whole_since.period,
@@ -195,13 +200,20 @@ impl Dropped {
 
     /// Whether we know that a relay was listed with this rank or a higher one, after a batch of this date.
     pub fn has(&self, cx: &Context, relay: Fingerprint, rank: u64, date: Date) -> bool {
-        let by = Place::default();
-        let from_rank = self.notes.range(Note { relay, rank, by }..);
+        let is_void = date.may_follow_void(cx.network());
         // A key that was dropped before the batch may have begun its revisions again.
-        (from_rank.take_while(|it| it.relay == relay)).any(|it| {
-            date.period <= it.by.period
-                || date.may_follow_void(cx.network()) && cx.counted_height(date) <= it.by.height
-        })
+        let mut later = Note::from_rank(&self.notes, relay, rank).filter(|it| {
+            date.period <= it.by.period || is_void && cx.counted_height(date) <= it.by.height
+        });
+        // If that drop was voided, the first one since is still that of the former entry. One drop may have several notes.
+        let first = later.clone().map(|it| it.by.height).min();
+        let is_former = |note: &Note| {
+            is_void
+                && first.is_some_and(|it| note.by.height.since(it) < Entry::IDLE_DOCUMENTS / 2)
+                && Note::from_rank(&self.voided, relay, note.rank)
+                    .any(|it| it.by.period < date.period)
+        };
+        later.any(|it| !is_former(it))
     }
 
     /// Whether we would have a note, if our seat had helped to drop this upload.
@@ -243,6 +255,16 @@ impl Note {
             rank: entry.profile.rank(),
             by: Place::of(body),
         })
+    }
+
+    /// A relay's notes with this rank or a higher one.
+    fn from_rank(
+        all: &BTreeSet<Self>,
+        relay: Fingerprint,
+        rank: u64,
+    ) -> impl Iterator<Item = &Self> + Clone {
+        let by = Place::default();
+        (all.range(Self { relay, rank, by }..)).take_while(move |it| it.relay == relay)
     }
 
     fn record(&self) -> Record {

@@ -20,12 +20,12 @@ mod words;
 
 const IDLE: u64 = Entry::IDLE_DOCUMENTS;
 
-struct Old {
+pub struct Old {
     descriptor: SignedDescriptor,
     certificate: Certificate,
 }
 
-fn certified(rig: &Rig, descriptor: SignedDescriptor) -> Old {
+pub fn certified(rig: &Rig, descriptor: SignedDescriptor) -> Old {
     Old {
         certificate: rig.certificate(descriptor.clone()),
         descriptor,
@@ -71,7 +71,7 @@ fn ask(rig: &mut Rig, old: &Old) -> Result<bool, Offence> {
     ask_as(rig, 1, old)
 }
 
-fn renews(rig: &mut Rig, old: &Old) -> bool {
+pub fn renews(rig: &mut Rig, old: &Old) -> bool {
     ask(rig, old).unwrap()
 }
 

@@ -95,7 +95,12 @@ fn three_acceptors_that_lose_their_disks_in_turn_still_refuse_a_twin() {
 
 /// Puts back a data folder from before something happens. Returns whether the authority finds that it is lost.
 fn misses(reboots: bool, happening: fn(&mut Rig)) -> bool {
+    misses_after(|_| {}, reboots, happening)
+}
+
+fn misses_after(earlier: fn(&mut Rig), reboots: bool, happening: fn(&mut Rig)) -> bool {
     let mut rig = Rig::with(|body| list(body, [1]));
+    earlier(&mut rig);
     let mut backup = rig.stored.clone();
     backup.retain(|(place, _), _| *place == StoragePlace::Disk);
     happening(&mut rig);
@@ -116,6 +121,21 @@ fn a_backup_that_lacks_only_an_acceptance_or_word_of_a_loss_is_noticed() {
         assert!(misses(reboots, |rig| assert!(rig.accepts(&rig.relay(1)))));
         assert!(misses(reboots, |rig| assert!(rig.accepts(&rig.relay(2)))));
         assert!(misses(reboots, answer_a_lost_peer));
+    }
+}
+
+#[test]
+fn a_backup_that_lacks_only_the_number_of_a_peers_new_host_is_noticed() {
+    let answer_a_new_host = |rig: &mut Rig| {
+        let question = Message::CatchUp {
+            nonce: 7,
+            tenure: Some(crate::hosts::tenure(rig, &rig.net.signers[3], rig.time())),
+            is_lost: true,
+        };
+        rig.hear(3, question).unwrap();
+    };
+    for reboots in [false, true] {
+        assert!(misses_after(answer_a_lost_peer, reboots, answer_a_new_host));
     }
 }
 

@@ -4,6 +4,7 @@ use lanternway_format::{Height, Timestamp};
 use lanternway_protocol::message::{ChoicePage, ChoicesWanted};
 
 use super::*;
+use crate::renewals::{certified, renews};
 
 /// It has recovered from a lost disk, and no peer has given its dates. Returns an upload from before that too.
 fn awaiting_dates() -> (Rig, SignedDescriptor) {
@@ -236,4 +237,33 @@ fn it_seconds_a_restatement_for_as_long_as_peers_accept_its_batch() {
             Some(seconded)
         );
     }
+}
+
+/// Whether it renews revision 2, once seat 1 has said that a revision 1 of the same date came at this height.
+fn renews_after_word_of(height: u64) -> bool {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let (listed, late) = (rig.relay(1), certified(&rig, rig.revision(1, 2)));
+    rig.pass(6);
+    rig.script(1..=8, |peer| peer.gives_dates = false);
+    rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
+    rig.wait(RESEND);
+    let told = [(listed.descriptor().published, &listed)];
+    let mut page = last_page(wanted(&rig, 1), true, &told);
+    find!([&mut page], Message::Choices(it) => it.choices[0].1 = Height(height)).unwrap();
+    rig.hear(1, page).unwrap();
+    answer(&mut rig, 2..=6, true);
+    rig.pass(7);
+    renews(&mut rig, &late)
+}
+
+#[test]
+fn a_date_that_is_handed_on_keeps_the_height_at_which_it_came() {
+    assert_eq!([START, START + 6].map(renews_after_word_of), [true, false]);
+}
+
+/// A proven limit: the only honest acceptor in reach would say the same of a later upload that has a receipt.
+#[test]
+#[should_panic(expected = "it is barred")]
+fn a_late_upload_with_its_predecessors_date_is_renewed_though_a_liar_says_that_this_came_later() {
+    assert!(renews_after_word_of(u64::MAX), "it is barred");
 }
