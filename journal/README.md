@@ -886,6 +886,12 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Lost disks forgot when uploads were signed](lost-disks-forgot-dates.md).
 - [New folders weren't synced](new-folders-were-not-synced.md).
 - [Nine lost disks in the first period](nine-lost-disks-in-the-first-period.md).
+- [A truncated inheritance counted as an answer](a-truncated-inheritance-counted-as-an-answer.md).
+- [An heir forgot a renewal under expired keys](an-heir-forgot-a-renewal-under-expired-keys.md).
+- [A founder on a new host accepted a twin](a-founder-on-a-new-host-accepted-a-twin.md).
+- [A recovery barred a late upload](a-recovery-barred-a-late-upload.md).
+- [A backup forgot a peer's new host](a-backup-forgot-a-peers-new-host.md).
+- [A voided drop lost the relay's return](a-voided-drop-lost-the-return.md).
 - [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
 - [No poll kept its place in a long line](no-poll-kept-its-place.md).
 - [Nobody was told of a log that is shorter than its checkpoint](a-log-shorter-than-its-checkpoint.md).
