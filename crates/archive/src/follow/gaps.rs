@@ -35,17 +35,25 @@ async fn ask_for_all(shared: &Shared, server: &Endpoint, is_named: bool) -> bool
         if !shared.progress().begin(gap, server, Instant::now()) {
             continue;
         }
+        let met = |is_whole| shared.progress().note_met(server, is_whole, Instant::now());
         let mut fetched = tokio::select! {
-            fetched = fetch(shared, server, want) => fetched,
-            () = until_met(shared, want) => Ok(Some(true)),
-        };
+                    fetched = fetch(shared, server, want) => fetched,
+                    () = until_met(shared, want) => {
+         met(false);
+         Ok(Some(true))
+        }
+                };
         if matches!((&fetched, want), (Ok(None), Want::ParentOf(_))) && is_named {
             fetched = fetch_across_hole(shared, server, want.period()).await;
+        }
+        if matches!(fetched, Ok(Some(_))) {
+            met(true);
         }
         let miss =
             |is_denial| (shared.progress()).note_miss(want, server, is_denial, Instant::now());
         match fetched {
-            Ok(Some(true)) if matches!(want, Want::VotesOf(_)) => {}
+            Ok(Some(true))
+                if matches!(want, Want::VotesOf(_)) && start.elapsed() < shared.tick() => {}
             Ok(Some(true)) => return true,
             // The disk is full, so nothing else is worth fetching either.
             Ok(Some(false)) => sleep(shared.store.network().schedule().length / 2).await,
@@ -94,7 +102,11 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
     let (store, network) = (&shared.store, shared.store.network());
     let held = |list| store.list(list).context("the archive has lost a list");
     let keep = |list| anyhow::Ok(keep(shared, &Trust::new(network.clone()).verify(list)?));
-    let bytes_came = || shared.progress().note_bytes(want, server, Instant::now());
+    let bytes_came = |bytes| {
+        shared
+            .progress()
+            .note_bytes(want, server, bytes, Instant::now())
+    };
     match want {
         Want::VotesOf(id) => {
             let path = format!("{EVIDENCE_PREFIX}{}", id.period);
@@ -131,7 +143,7 @@ pub async fn fetch_list(
     shared: &Shared,
     server: &Endpoint,
     period: Period,
-    bytes_came: impl Fn() + Copy,
+    bytes_came: impl Fn(usize) -> bool + Copy,
 ) -> anyhow::Result<Option<bool>> {
     let path = wire::document_path(period.0);
     let text = download(shared, server, &path, MAX_DOCUMENT_BYTES, bytes_came).await?;

@@ -4,6 +4,7 @@ mod gaps;
 mod newest;
 mod progress;
 mod requests;
+mod turns;
 mod twins;
 mod wants;
 

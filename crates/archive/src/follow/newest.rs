@@ -64,7 +64,7 @@ async fn fetch_after(
     loop {
         let path = wire::next_path(base.map_or(0, |base| base.period.0));
         let path = format!("{path}?{NOW_QUERY}");
-        let Some(delta) = download(shared, server, &path, MAX_UPDATE_BYTES, || {}).await? else {
+        let Some(delta) = download(shared, server, &path, MAX_UPDATE_BYTES, |_| true).await? else {
             return Ok(None);
         };
         let decoded = block_in_place(|| {

@@ -9,6 +9,7 @@ use lanternway_net::{Backoff, Endpoint, system_time};
 use lanternway_server::HISTORY_DOCUMENTS;
 use tokio::time::Instant;
 
+use super::turns::{Turns, Waits};
 use super::wants::{Gap, Want, gaps};
 use crate::Catalog;
 
@@ -22,16 +23,13 @@ pub struct Progress {
     /// Those of `catalog`.
     gaps: Vec<Gap>,
     searches: HashMap<Want, Search>,
+    turns: Turns,
     /// The period of each source's newest list, whose signatures are good.
     offered: HashMap<Endpoint, Period>,
 }
 
 struct Search {
-    first: Endpoint,
-    /// Until then the `first` source has it to itself, so that it isn't downloaded from all at once.
-    head_start: Instant,
-    /// How far its bytes can put that off. The others keep three quarters of the time until it expires.
-    longest_head_start: Instant,
+    waits: Waits,
     misses: HashMap<Endpoint, Miss>,
 }
 
@@ -51,6 +49,7 @@ impl Progress {
             catalog: Arc::default(),
             gaps: Vec::new(),
             searches: HashMap::new(),
+            turns: Turns::default(),
             offered: HashMap::new(),
         }
     }
@@ -86,39 +85,61 @@ impl Progress {
         due
     }
 
-    /// Whether a source may be asked now. Only the first gets a head start, so slow ones can't take turns at it.
+    /// Whether a source may be asked now. If so, it counts as asked until a miss is noted, or the want is met.
     pub fn begin(&mut self, gap: Gap, source: &Endpoint, now: Instant) -> bool {
         let want = gap.want;
         if want.is_met(&self.catalog) {
             return false;
         }
-        if let Some(search) = self.searches.get(&want) {
-            return search.head_start <= now;
-        }
         let period = self.trust.network().schedule().length;
-        let search = Search {
-            first: source.clone(),
-            head_start: now + self.tick / 4,
-            longest_head_start: now + period * gap.lists_left.unwrap_or(0) as u32 / 4,
+        let lists_left = gap.lists_left.unwrap_or(0) as u32;
+        let counts = self.holds_up(source);
+        let search = self.searches.entry(want).or_insert_with(|| Search {
+            waits: Waits::new(want, now, self.tick, period, lists_left),
             misses: HashMap::new(),
-        };
-        self.searches.insert(want, search);
-        true
+        });
+        let has_waited = self.turns.has_waited(search.waits, source, now, counts);
+        if has_waited {
+            self.turns.begin(want, source, now);
+        }
+        has_waited
     }
 
-    /// A head start lasts while bytes come. On a slow link, more downloads would only divide it.
-    pub fn note_bytes(&mut self, want: Want, source: &Endpoint, now: Instant) {
-        if let Some(search) = self.searches.get_mut(&want)
-            && search.first == *source
-            && !search.misses.contains_key(source)
-        {
-            let until = search.longest_head_start.min(now + self.tick);
-            search.head_start = search.head_start.max(until);
-        }
+    /// Returns whether the reply may go on. On a full link all may have been asked before the first bytes of any come.
+    pub fn note_bytes(
+        &mut self,
+        want: Want,
+        source: &Endpoint,
+        bytes: usize,
+        now: Instant,
+    ) -> bool {
+        let counts = self.holds_up(source);
+        (self.searches.get_mut(&want)).is_none_or(|it| {
+            self.turns
+                .note_bytes(&mut it.waits, source, bytes, now, counts)
+        })
+    }
+
+    /// Tells whether this source waits for another. Any number of fallbacks may lie, so they hold up only each other.
+    fn holds_up(&self, source: &Endpoint) -> impl Fn(&Endpoint) -> bool + use<> {
+        let chosen = BTreeSet::from_iter(self.authorities().chain(self.named.iter().cloned()));
+        let is_fallback = !chosen.contains(source);
+        move |other| is_fallback || chosen.contains(other)
+    }
+
+    /// Notes that a source has sent the whole of what it was asked for, or else that another was quicker.
+    pub fn note_met(&mut self, source: &Endpoint, is_whole: bool, now: Instant) {
+        self.turns.end(source, is_whole, now);
+    }
+
+    /// How long a reply may take on this link, going by the source's last ones.
+    pub fn usual_time(&self, source: &Endpoint) -> Duration {
+        self.turns.usual_time(source)
     }
 
     /// Notes that a source has denied having it, or else has failed.
     pub fn note_miss(&mut self, want: Want, source: &Endpoint, is_denial: bool, at: Instant) {
+        self.turns.end(source, false, at);
         let before = self.miss(want, source).map_or(0, |miss| miss.denials);
         let denials = if is_denial { before + 1 } else { 0 };
         if let Some(search) = self.searches.get_mut(&want) {

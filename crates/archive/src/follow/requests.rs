@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ::http::{Request, Response, header::IF_NONE_MATCH};
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{Endpoint, Tcp};
@@ -20,14 +20,14 @@ const BUSY_PAUSE: Duration = Duration::from_millis(100);
 /// What every source may make it hold at once. The votes of 8,000 relays have a fiftieth of this.
 const USUAL_REPLY_BYTES: usize = 16 << 20;
 
-/// As [`get`], but it waits for a slow link, and says when `bytes_came`. Only one reply at a time may be longer than
-/// usual, or each lying source could fill the limit.
+/// As [`get`], but it waits for a slow link, and goes on while `bytes_came` agrees. Only one reply at a time may be
+/// longer than usual, or each lying source could fill the limit.
 pub async fn download(
     shared: &Shared,
     server: &Endpoint,
     path: &str,
     limit_bytes: usize,
-    bytes_came: impl Fn(),
+    bytes_came: impl Fn(usize) -> bool,
 ) -> anyhow::Result<Option<Bytes>> {
     struct Long {
         body: Bytes,
@@ -38,19 +38,23 @@ pub async fn download(
             &self.body
         }
     }
+    // The sources divide a slow link. With a fixed limit they could all fail, again and again.
+    let time = BODY_TIMEOUT + shared.progress().usual_time(server).min(USUAL_REPLY_TIME);
     match get_slowly(
         server,
         path,
         USUAL_REPLY_BYTES,
+        time,
         USUAL_REPLY_TIME,
-        bytes_came,
+        &bytes_came,
     )
     .await
     {
         Err(error) if matches!(error.downcast_ref(), Some(HttpError::TooLarge { .. })) => {
             let _turn = shared.long_reply.clone().lock_owned().await;
             let period = shared.store.network().schedule().length;
-            let body = get_slowly(server, path, limit_bytes, period, || {}).await?;
+            let body =
+                get_slowly(server, path, limit_bytes, BODY_TIMEOUT, period, bytes_came).await?;
             Ok(body.map(|body| Bytes::from_owner(Long { body, _turn })))
         }
         usual => usual,
@@ -63,16 +67,25 @@ pub async fn get(
     path: &str,
     limit_bytes: usize,
 ) -> anyhow::Result<Option<Bytes>> {
-    get_slowly(server, path, limit_bytes, Duration::ZERO, || {}).await
+    get_slowly(
+        server,
+        path,
+        limit_bytes,
+        BODY_TIMEOUT,
+        Duration::ZERO,
+        |_| true,
+    )
+    .await
 }
 
-/// The body earns `more_time` as it comes, and all of it at the limit.
+/// The body has `time`. It earns `more_time` as it comes, and all of it at the limit.
 async fn get_slowly(
     server: &Endpoint,
     path: &str,
     limit_bytes: usize,
+    time: Duration,
     more_time: Duration,
-    bytes_came: impl Fn(),
+    bytes_came: impl Fn(usize) -> bool,
 ) -> anyhow::Result<Option<Bytes>> {
     let reply = ask(server, || http::get(path)).await?;
     let mut body = match reply.status() {
@@ -81,9 +94,9 @@ async fn get_slowly(
         status => bail!("it answered {status}"),
     };
     let (start, mut whole) = (Instant::now(), BytesMut::new());
-    let due = |bytes| start + BODY_TIMEOUT + more_time.mul_f64(bytes as f64 / limit_bytes as f64);
+    let due = |bytes| start + time + more_time.mul_f64(bytes as f64 / limit_bytes as f64);
     while timeout_at(due(whole.len()), body.read_into(&mut whole, limit_bytes)).await?? {
-        bytes_came();
+        ensure!(bytes_came(whole.len()), "another source answered first");
     }
     Ok(Some(whole.freeze()))
 }
@@ -145,7 +158,10 @@ mod tests {
             }
             std::future::pending().await
         };
-        let got = get_slowly(&server, "/", 10_000, USUAL_REPLY_TIME, || came.notify_one());
+        let got = get_slowly(&server, "/", 10_000, BODY_TIMEOUT, USUAL_REPLY_TIME, |_| {
+            came.notify_one();
+            true
+        });
         tokio::select! { failed = send => failed, got = got => got }
     }
 

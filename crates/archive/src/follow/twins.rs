@@ -47,7 +47,7 @@ async fn compare(shared: &Shared, server: &Endpoint, list: DocumentId) -> anyhow
     if !has_other(server, &path, &etag_of(shared, list).await?).await? {
         return Ok(true);
     }
-    Ok(fetch_list(shared, server, list.period, || {}).await? != Some(false))
+    Ok(fetch_list(shared, server, list.period, |_| true).await? != Some(false))
 }
 
 async fn etag_of(shared: &Shared, list: DocumentId) -> anyhow::Result<String> {

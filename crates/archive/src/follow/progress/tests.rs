@@ -3,16 +3,22 @@ use lanternway_format::testing::TestNetwork;
 use super::*;
 use crate::Store;
 
+mod link;
+
 const PERIOD: Duration = Duration::from_secs(60);
 const TICK: Duration = Duration::from_secs(8);
 
-/// An archive with the lists of periods 1 to 60 and no votes, and its sources.
-fn without_votes() -> (Progress, Vec<Endpoint>) {
-    let net = TestNetwork::with(system_time() - PERIOD * 60, PERIOD, |file| {
+fn network() -> TestNetwork {
+    TestNetwork::with(system_time() - PERIOD * 60, PERIOD, |file| {
         for (member, port) in file.authorities.iter_mut().zip(1..) {
             member.url = format!("http://127.0.0.1:{port}");
         }
-    });
+    })
+}
+
+/// An archive with the lists of periods 1 to 60 and no votes, and its sources.
+fn without_votes() -> (Progress, Vec<Endpoint>) {
+    let net = network();
     let folder = tempfile::tempdir().unwrap();
     let (store, mut parent) = (
         Store::open(folder.path(), net.network.clone()).unwrap(),
@@ -57,8 +63,8 @@ fn votes_that_expire_first_are_asked_for_first_however_often_that_has_failed() {
 fn slow_sources_hold_up_others_once_and_briefly() {
     let ((mut progress, sources), now) = (without_votes(), Instant::now());
     let gap = progress.gaps[0];
-    let begun =
-        [0, 0, 1, 1].map(|quarters| progress.begin(gap, &sources[0], now + TICK / 4 * quarters));
+    let begun = [(0, 0), (1, 0), (1, 1), (2, 1)]
+        .map(|(source, quarters)| progress.begin(gap, &sources[source], now + TICK / 4 * quarters));
     assert_eq!(begun, [true, false, true, true]);
 }
 
@@ -76,13 +82,55 @@ fn votes_are_overdue_until_a_quorum_has_denied_having_them() {
 }
 
 #[test]
-fn a_head_start_lasts_while_bytes_come_and_for_a_quarter_of_the_time_left_at_most() {
+fn sources_join_a_sender_one_at_a_time_and_the_sixth_before_the_votes_expire() {
     let ((mut progress, sources), start) = (without_votes(), Instant::now());
     let gap = progress.gaps[8];
-    assert!(gap.lists_left == Some(8) && progress.begin(gap, &sources[0], start));
-    let joined = (0..999).map(Duration::from_secs).find(|after| {
-        progress.note_bytes(gap.want, &sources[0], start + *after);
-        progress.begin(gap, &sources[1], start + *after)
+    assert_eq!(gap.lists_left, Some(8));
+    let joined = sources[..6].iter().map(|source| {
+        (0..8 * PERIOD.as_secs()).find(|after| {
+            let now = start + Duration::from_secs(*after);
+            progress.begin(gap, source, now) && progress.note_bytes(gap.want, source, 1, now)
+        })
     });
-    assert_eq!(joined, Some(2 * PERIOD));
+    assert_eq!(Vec::from_iter(joined), [0, 15, 45, 105, 225, 465].map(Some));
+}
+
+#[test]
+fn a_fallback_that_sends_holds_up_only_fallbacks() {
+    let ((mut progress, sources), now) = (without_votes(), Instant::now());
+    let [one, other] = [21, 22].map(|port| format!("http://127.0.0.1:{port}").parse().unwrap());
+    let gap = progress.gaps[8];
+    let sends = [&one, &other, &sources[0]]
+        .map(|it| progress.begin(gap, it, now) && progress.note_bytes(gap.want, it, 1, now));
+    assert_eq!(sends, [true, false, true]);
+}
+
+#[test]
+fn of_all_that_were_asked_only_the_first_to_answer_goes_on() {
+    let ((mut progress, sources), start) = (without_votes(), Instant::now());
+    progress.begin(progress.gaps[0], &sources[0], start);
+    let (gap, asked) = (progress.gaps[40], start + PERIOD);
+    progress.note_met(&sources[0], true, asked);
+    assert!(progress.begin(gap, &sources[0], asked));
+    assert!((sources[1..].iter()).all(|it| progress.begin(gap, it, asked + TICK)));
+    let going_on = (sources.iter()).filter(|it| progress.note_bytes(gap.want, it, 1, asked + TICK));
+    assert!(going_on.eq(&sources[..1]));
+}
+
+#[test]
+fn a_liar_that_sends_as_fast_as_anyone_keeps_nobody_out_for_half_the_time_left() {
+    let ((mut progress, sources), start) = (without_votes(), Instant::now());
+    let (gap, liar, honest) = (progress.gaps[32], &sources[0], &sources[1]);
+    assert!(gap.lists_left == Some(32) && progress.begin(gap, liar, start));
+    let mut joined = None;
+    for second in 0..32 * 60 {
+        let now = start + Duration::from_secs(second as u64);
+        assert!(progress.note_bytes(gap.want, liar, second, now));
+        joined = joined.or_else(|| progress.begin(gap, honest, now).then_some(second));
+        if joined.is_some_and(|it| !progress.note_bytes(gap.want, honest, second - it, now)) {
+            progress.note_miss(gap.want, honest, false, now);
+            joined = None;
+        }
+    }
+    assert!(joined.is_some_and(|it| it <= 15 * 60), "{joined:?}");
 }

@@ -1,0 +1,124 @@
+//! Nine sources behind one simulated link, which their replies share evenly.
+
+use super::*;
+
+const STEP: Duration = Duration::from_secs(1);
+const STEPS_PER_PERIOD: u32 = 60;
+/// A full link's queue and its lost packets put off a reply's first bytes.
+const FIRST_BYTES: Duration = Duration::from_secs(3);
+
+struct Download {
+    want: Want,
+    since: Instant,
+    /// For how many periods it still needs the whole link.
+    left: f64,
+    bytes: usize,
+}
+
+/// An archive starts with `backlog` lists and no votes, and runs until period 100. `size` gives for how many periods
+/// a list's votes fill the link. The `liars` are always asked first, answer at once, and trickle for ever.
+///
+/// Returns how many periods after their list, or after the start, the votes came, for the first 90 lists.
+fn delays(backlog: u32, liars: usize, size: impl Fn(u64) -> f64) -> Vec<Option<u32>> {
+    let net = network();
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), net.network.clone()).unwrap();
+    let mut progress = Progress::new(net.trust(), Vec::new(), TICK);
+    let sources = Vec::from_iter(progress.sources());
+    let mut downloads = Vec::from_iter(sources.iter().map(|_| None::<Download>));
+    let (start, mut parent, mut delays) = (Instant::now(), None, vec![None; 100]);
+    for period in 1..=100 {
+        let list = net.sign(net.body(Period(period.into()), parent.as_ref(), Vec::new()));
+        store.add(parent.insert(list)).unwrap();
+        for step in (0..STEPS_PER_PERIOD).filter(|_| period >= backlog) {
+            let now = start + PERIOD * period + STEP * step;
+            let is_flowing = |it: &Download| now - it.since >= FIRST_BYTES;
+            let honest = downloads[liars..].iter().flatten();
+            let flowing = honest.filter(|it| is_flowing(it)).count() as u32;
+            for (place, (source, slot)) in sources.iter().zip(&mut downloads).enumerate() {
+                progress.follow(store.catalog());
+                let Some(download) = slot else {
+                    let mut due = progress.due(source, now).into_iter();
+                    let gap =
+                        due.find(|it| it.lists_left.is_some() && progress.begin(*it, source, now));
+                    *slot = gap.map(|Gap { want, .. }| Download {
+                        want,
+                        since: now,
+                        left: size(want.period().0),
+                        bytes: 1,
+                    });
+                    continue;
+                };
+                let want @ Want::VotesOf(list) = download.want else {
+                    panic!("no list is lacking");
+                };
+                if want.is_met(&store.catalog()) {
+                    progress.note_met(source, false, now);
+                } else if place >= liars && !is_flowing(download) {
+                    continue;
+                } else if !progress.note_bytes(want, source, download.bytes, now) {
+                    progress.note_miss(want, source, false, now);
+                } else {
+                    if place >= liars {
+                        download.left -= 1.0 / f64::from(flowing * STEPS_PER_PERIOD);
+                        download.bytes += 250_000 / flowing as usize;
+                    }
+                    if download.left > 0.0 {
+                        continue;
+                    }
+                    store.add_votes(list, b"votes").unwrap();
+                    progress.note_met(source, true, now);
+                    let made = list.period.0 as u32;
+                    delays[made as usize - 1] = Some(period - made.max(backlog));
+                }
+                *slot = None;
+            }
+        }
+    }
+    delays[..90].to_vec()
+}
+
+#[track_caller]
+fn assert_within(periods: u32, delays: &[Option<u32>]) {
+    let is_in_time = |delay: &Option<u32>| delay.is_some_and(|it| it <= periods);
+    assert!(delays.iter().all(is_in_time), "{delays:?}");
+}
+
+#[test]
+fn a_link_with_a_tenth_to_spare_keeps_up() {
+    assert_within(1, &delays(1, 0, |_| 0.9));
+}
+
+#[test]
+fn votes_that_fill_the_link_for_five_periods_come_and_cost_no_others() {
+    let delays = delays(1, 0, |period| if period == 1 { 5.0 } else { 0.2 });
+    assert_within(12, &delays);
+    assert_within(1, &delays[1..]);
+    assert_within(0, &delays[20..]);
+}
+
+#[test]
+fn votes_that_fill_a_busy_link_for_twelve_periods_make_none_expire() {
+    let delays = delays(1, 0, |period| if period == 1 { 12.0 } else { 0.5 });
+    assert_within(47, &delays[1..]);
+    assert!(delays[0].is_some());
+}
+
+#[test]
+fn a_slow_link_catches_up_on_votes_that_are_about_to_expire() {
+    // The oldest are asked for at once, and a reply that has begun outlasts their end.
+    let delays = delays(46, 0, |_| 0.4);
+    assert_within(24, &delays);
+    assert_within(0, &delays[85..]);
+}
+
+#[test]
+fn two_liars_who_are_asked_first_delay_votes_by_under_five_periods() {
+    assert_within(4, &delays(1, 2, |_| 0.01));
+    assert_within(4, &delays(48, 2, |_| 0.01));
+}
+
+#[test]
+fn two_liars_make_no_votes_expire_on_a_link_with_a_tenth_to_spare() {
+    assert_within(24, &delays(1, 2, |_| 0.9)[..75]);
+}
