@@ -130,3 +130,13 @@ def log_verdict(leaves: dict[int, str], period: int, digest: str) -> str:
     if period in leaves:
         return "logged" if leaves[period] == digest else "contradicted"
     return "later" if period > max(leaves, default=0) else "earlier" if period < min(leaves) else "gap"
+
+
+def held_verdict(document: str, leaves: dict[int, str], period: int, digest: str) -> str:
+    """The same, unless the document calls that period void. Its list would look passed over."""
+    for first, last, _ in map(str.split, values("voided", document)):
+        if int(first) <= period <= int(last):
+            raise ValueError(
+                f"the document says that period {period} is void; get the new network file"
+            )
+    return log_verdict(leaves, period, digest)

@@ -1,11 +1,23 @@
 """The `parts` and `log` lines of the committed vectors, which the product wrote."""
 
+import subprocess
+import sys
 import tomllib
+from pathlib import Path
 
 import pytest
 
-from commitments import check_frontier, final_leaves, log_verdict, parts, spell, tree_root
-from test_verify import VECTORS, judge
+from commitments import (
+    check_frontier,
+    final_leaves,
+    held_verdict,
+    log_verdict,
+    parts,
+    spell,
+    tree_root,
+    values,
+)
+from test_verify import HERE, VECTORS, judge
 from verify import verify_annex, verify_parent
 
 AT = "2027-01-01T00:06:30Z"
@@ -57,3 +69,25 @@ def test_only_final_leaves_that_lead_to_the_root_give_a_verdict() -> None:
     assert final_leaves(f"period 9\n{header}final-height 11\n", log) == {3: "a"}
     with pytest.raises(ValueError, match="false leaves"):
         final_leaves(f"period 8\n{header}", log.replace("b", "a"))
+
+
+def test_a_list_that_the_newest_calls_void_gets_no_verdict_from_an_old_network_file() -> None:
+    log = "3 a\n7 c\n"
+    root = spell(tree_root(log.encode().splitlines(keepends=True)))
+    newest = f"period 8\nheight 14\nvoided 4 5 13\nlog 2 {root}\n"
+    leaves = final_leaves(newest, log)
+    assert [held_verdict(newest, leaves, period, "a") for period in (3, 6)] == ["logged", "gap"]
+    for period in 4, 5:
+        with pytest.raises(ValueError, match=f"period {period} is void"):
+            held_verdict(newest, leaves, period, "a")
+
+
+def test_a_void_parent_is_refused(tmp_path: Path) -> None:
+    period, network = values("period", PARENT.decode())[0], tmp_path / "network.toml"
+    void = f"\n[[void]]\nfirst = {period}\nlast = {period}\n"
+    network.write_text((VECTORS / "network.toml").read_text() + void)
+    options = ["--network", str(network), "--at", AT, "--parent", "parts-parent.txt", "parts.txt"]
+    run = subprocess.run(
+        [sys.executable, HERE / "verify.py", *options], cwd=VECTORS, capture_output=True, check=False
+    )
+    assert (run.returncode, run.stderr) == (1, b"refused: void parent\n")

@@ -15,7 +15,7 @@ from Crypto.Signature import eddsa
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from commitments import check_frontier, check_log, check_parts, final_leaves, log_verdict
+from commitments import check_frontier, check_log, check_parts, final_leaves, held_verdict, values
 from maps import FIRST_WORD, check_spelling, read_map
 
 UNITS = {
@@ -108,6 +108,10 @@ def check_network(network: dict[str, Any]) -> None:
         require(len({member[column] for member in members}) == len(members), "two seats")
 
 
+def is_void(network: dict[str, Any], period: int) -> bool:
+    return any(run["first"] <= period <= run["last"] for run in network.get("void", []))
+
+
 def verify(network: dict[str, Any], document: bytes, now: float | None) -> tuple[int, str]:
     """Returns the document's period and digest, or raises ValueError or LookupError.
 
@@ -140,9 +144,7 @@ def verify(network: dict[str, Any], document: bytes, now: float | None) -> tuple
     start, end = genesis + (period - 1) * length, genesis + period * length
     stamps = [f"{datetime.fromtimestamp(time, UTC):%Y-%m-%dT%H:%M:%SZ}" for time in (start, end)]
     require(header["valid-after"] + header["valid-until"] == stamps, "wrong times")
-    require(
-        all(not run["first"] <= period <= run["last"] for run in network.get("void", [])), "void period"
-    )
+    require(not is_void(network, period), "void period")
 
     last = 0
     for epoch, words in enumerate((line[1:] for line in lines if line[0] == "handover"), 1):
@@ -236,6 +238,7 @@ if __name__ == "__main__":
                 annex_beside(options.parent).read_bytes(),
             )
             verify_parent(document, parent, parent_annex)
+            require(not is_void(trusted, int(values("period", parent.decode())[0])), "void parent")
         if options.parent and options.annex:
             # Nothing else needs libsodium.
             from randomness import check_random
@@ -258,7 +261,9 @@ if __name__ == "__main__":
         if options.parent and options.annex:
             print("random value:", "drawn" if is_drawn else "not drawn")
         if options.held:
-            found = log_verdict(leaves, *verify(trusted, options.held.read_bytes(), None))
+            found = held_verdict(
+                document.decode(), leaves, *verify(trusted, options.held.read_bytes(), None)
+            )
             print("held:", found)
             require(found != "contradicted", "two lists for one period")
     except (ValueError, LookupError, OverflowError, OSError) as error:
