@@ -1,6 +1,6 @@
 # The Python verifier called a void list passed over
 
-**Found by** models, by looking for a mistake of `audit log` elsewhere.
+**Found by** a model, after `audit log` had shown the same mistake.
 
 **How it showed.** With the network file from before a voiding, `--held` gave `gap` and exited with 0 for a void list. With the new file, `--parent` accepted a void parent.
 

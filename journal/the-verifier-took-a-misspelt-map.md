@@ -1,6 +1,6 @@
 # The Python verifier accepted a map with a misspelt first line
 
-**Found by** a model. This entry was written later, from the commit.
+**Found by** a tester, a model, on the unchanged programs.
 
 **How it showed.** A map with a stray character in its first line's root, such as a leading `.`, passed with the digest of the true list. The product refuses it.
 

@@ -37,6 +37,9 @@ impl Summary {
         if newest.is_none_or(|period| schedule.usable_until(period) < system_time()) {
             problems.push("it has no current list".into());
         }
+        if shared.store.was_removed() {
+            problems.push("its folder or archive.toml was removed while it ran; copy a backup into the folder, and restart it".into());
+        }
         if let Some(period) = splits.last() {
             problems.push(format!("two lists were signed for period {period}"));
         }

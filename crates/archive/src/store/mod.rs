@@ -5,14 +5,16 @@
 
 mod catalog;
 mod folder;
+mod losses;
 mod parity;
 mod record;
 mod recovery;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::Read as _;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use lanternway_files::checked;
@@ -35,19 +37,23 @@ const VOTES_ZSTD_LEVEL: i32 = 9;
 
 /// The lists, annexes and votes in a folder.
 pub struct Store {
+    folder: PathBuf,
     shelves: PathBuf,
     network: Arc<Network>,
     catalog: Mutex<Arc<Catalog>>,
     /// The latest used comes first.
     at_hand: Mutex<VecDeque<UnverifiedDocument>>,
-    /// Held while files are added or listed, so that the catalog misses none.
-    turn: Mutex<()>,
+    /// Held while files are added or listed, so that the catalog misses none. It has the writer's lock file.
+    turn: Mutex<Option<File>>,
     /// Those on which a file was found unreadable since they were last checked.
     harmed: Mutex<BTreeSet<Shelf>>,
     /// Those that have got a file since then which is too old to wait for its parity.
     bare: Mutex<BTreeSet<Shelf>>,
-    /// A reader has none, and changes nothing.
-    lock: Option<File>,
+    /// A reader changes nothing.
+    is_writer: bool,
+    /// What a reader has made again from parity, by the file that should have it.
+    restored: Mutex<BTreeMap<PathBuf, (Record, Vec<u8>)>>,
+    was_removed: AtomicBool,
 }
 
 impl Store {
@@ -65,19 +71,24 @@ impl Store {
     /// Opens a folder only to read it. An archive may be running there.
     pub fn read(folder: &Path, network: Arc<Network>) -> Result<Self, FileError> {
         folder::check(folder, &network)?;
-        Self::scan(folder, network, None)
+        let store = Self::scan(folder, network, None)?;
+        store.mend_in_memory();
+        Ok(store)
     }
 
     fn scan(folder: &Path, network: Arc<Network>, lock: Option<File>) -> Result<Self, FileError> {
         let store = Self {
+            folder: folder.into(),
             shelves: folder.join(folder::SHELVES),
             network,
             catalog: Mutex::default(),
             at_hand: Mutex::default(),
-            turn: Mutex::default(),
+            is_writer: lock.is_some(),
+            turn: Mutex::new(lock),
             harmed: Mutex::default(),
             bare: Mutex::default(),
-            lock,
+            restored: Mutex::default(),
+            was_removed: AtomicBool::default(),
         };
         let mut found = BTreeSet::new();
         for shelf in store.shelves_on_disk()? {
@@ -135,16 +146,19 @@ impl Store {
 
     /// The votes and uploads behind a list, as an authority serves them.
     pub fn votes(&self, id: DocumentId) -> Option<Vec<u8>> {
-        self.decode(Record::Votes(id), |packed| {
-            let (unpacked, mut votes) = (zstd::Decoder::new(packed).ok()?, Vec::new());
-            let read = (unpacked.take(MAX_VOTES_BYTES as u64)).read_to_end(&mut votes);
-            read.ok().map(|_| votes)
-        })
+        let read = || {
+            self.decode(Record::Votes(id), |packed| {
+                let (unpacked, mut votes) = (zstd::Decoder::new(packed).ok()?, Vec::new());
+                let read = (unpacked.take(MAX_VOTES_BYTES as u64)).read_to_end(&mut votes);
+                read.ok().map(|_| votes)
+            })
+        };
+        read().or_else(|| self.mend_in_memory().then(read)?)
     }
 
     /// Stores a list durably, as a delta from the nearest that its shelf has.
     pub fn add(&self, document: &Document) -> Result<(), FileError> {
-        let (_turn, catalog, list) = (locked(&self.turn), self.catalog(), document.id());
+        let (_turn, catalog, list) = (self.take_turn()?, self.catalog(), document.id());
         if catalog.holds(list) {
             return Ok(());
         }
@@ -157,7 +171,7 @@ impl Store {
     pub fn add_votes(&self, list: DocumentId, votes: &[u8]) -> Result<(), FileError> {
         let packed = zstd::bulk::compress(votes, VOTES_ZSTD_LEVEL);
         let packed = packed.map_err(|error| FileError::new(&self.shelves, error))?;
-        let _turn = locked(&self.turn);
+        let _turn = self.take_turn()?;
         self.write(Record::Votes(list), &packed)
     }
 
@@ -181,7 +195,7 @@ impl Store {
         if base.is_some() == link.base.is_some()
             && let Some(list) = self.rebuild(link.list)
         {
-            let _turn = locked(&self.turn);
+            let _turn = self.take_turn()?;
             self.write_link(base.as_ref(), &list)?;
         }
         Ok(true)
@@ -210,13 +224,13 @@ impl Store {
 
     /// Reads every file of a shelf, takes note of those that are damaged, gone or put back, and sees to their parity.
     fn check(&self, shelf: Shelf) -> Result<(), FileError> {
-        let _turn = locked(&self.turn);
+        let _turn = self.take_turn()?;
         let read = (self.files(shelf)?.into_iter()).filter_map(|path| self.read_file(shelf, &path));
         let mut sound = Files::from_iter(read.map(|(record, it)| (record, Content::of(&it))));
         locked(&self.harmed).remove(&shelf);
         let catalog = self.catalog();
         let may_wait = |record| may_wait(&catalog, record);
-        let mended = parity::mend_and_cover(&self.shelves, shelf, &mut sound, may_wait);
+        let mended = parity::mend_and_cover(self, shelf, &mut sound, may_wait);
         if mended.is_ok() {
             locked(&self.bare).remove(&shelf);
         }
@@ -288,7 +302,7 @@ impl Store {
     }
 
     fn write(&self, record: Record, payload: &[u8]) -> Result<(), FileError> {
-        assert!(self.lock.is_some(), "a reader writes nothing");
+        assert!(self.is_writer, "a reader writes nothing");
         record.write(&self.shelves, payload)?;
         self.edit(|records| records.extend([record]));
         if !may_wait(&self.catalog(), record) {
@@ -314,7 +328,7 @@ impl Store {
 
     /// A file that can't be read now stays where it is, for a later check.
     fn read_file(&self, shelf: Shelf, path: &Path) -> Option<(Record, Vec<u8>)> {
-        match Record::read(&self.shelves, path) {
+        match self.read_record(path) {
             Ok(Some(read)) => return Some(read),
             Ok(None) => self.set_aside(path),
             Err(error) => tracing::warn!("{error}"),
@@ -324,7 +338,7 @@ impl Store {
     }
 
     fn set_aside(&self, path: &Path) {
-        match self.lock.as_ref().map(|_| checked::set_aside(path)) {
+        match self.is_writer.then(|| checked::set_aside(path)) {
             Some(Ok(aside)) => tracing::error!("a damaged file is now {}", aside.display()),
             Some(Err(error)) => tracing::error!("{error}"),
             None => tracing::warn!("{} is damaged", path.display()),

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use lanternway_files::checked;
-use lanternway_files::config::FileError;
+use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, binary};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Store;
 use super::record::{MAX_FILE_BYTES, Record, Shelf};
 use super::recovery::Recovery;
 
@@ -52,38 +53,40 @@ impl Content {
     }
 }
 
-/// Makes again what a shelf has lost, and adds it to the `sound` files. Then it gives parity to those that lack it,
-/// but for the last few, if they all `may_wait`.
+/// Makes again what a shelf has lost, and adds it to the `sound` files. Then a writer gives parity to those that
+/// lack it, but for the last few, if they all `may_wait`.
 pub fn mend_and_cover(
-    shelves: &Path,
+    store: &Store,
     shelf: Shelf,
     sound: &mut Files,
     may_wait: impl Fn(Record) -> bool,
 ) -> Result<(), FileError> {
-    let folder = shelf.path(shelves);
+    let folder = shelf.path(&store.shelves);
     // Groups may overlap, so each file that comes back may bring back others.
     let (by_sum, by_recovery) = loop {
         let before = sound.len();
-        let by_sum = mend_all::<Sum>(shelves, &folder, sound)?;
-        let by_recovery = mend_all::<Recovery>(shelves, &folder, sound)?;
+        let by_sum = mend_all::<Sum>(store, &folder, sound)?;
+        let by_recovery = mend_all::<Recovery>(store, &folder, sound)?;
         if sound.len() == before {
             break (by_sum, by_recovery);
         }
     };
-    cover::<Sum>(shelves, &folder, sound, &by_sum, &may_wait)?;
-    cover::<Recovery>(shelves, &folder, sound, &by_recovery, &may_wait)
+    if !store.is_writer {
+        return Ok(());
+    }
+    cover::<Sum>(store, &folder, sound, &by_sum, &may_wait)?;
+    cover::<Recovery>(store, &folder, sound, &by_recovery, &may_wait)
 }
 
 /// Returns the members of the groups that are whole.
 fn mend_all<C: Code>(
-    shelves: &Path,
+    store: &Store,
     folder: &Path,
     sound: &mut Files,
 ) -> Result<BTreeSet<Record>, FileError> {
-    let (mut paths, mut covered) = (super::paths_in(folder)?, BTreeSet::new());
-    paths.retain(|path| path.extension().is_some_and(|kind| kind == C::KIND));
-    for (members, code) in paths.iter().filter_map(|path| read::<C>(path)) {
-        mend(shelves, &members, &code, sound)?;
+    let mut covered = BTreeSet::new();
+    for (members, code) in groups::<C>(store, folder)? {
+        mend(store, &members, &code, sound)?;
         if members.iter().all(|member| is_sound(sound, member)) {
             covered.extend(members.iter().map(|(record, _)| *record));
         }
@@ -92,7 +95,7 @@ fn mend_all<C: Code>(
 }
 
 fn cover<C: Code>(
-    shelves: &Path,
+    store: &Store,
     folder: &Path,
     sound: &Files,
     covered: &BTreeSet<Record>,
@@ -103,22 +106,41 @@ fn cover<C: Code>(
     bare.sort_by_key(|(record, _)| record.list());
     let is_due = |it: &&Members| it.len() == MEMBERS || !it.iter().all(|(it, _)| may_wait(*it));
     for members in bare.chunks(MEMBERS).filter(is_due) {
-        let payloads: Result<Vec<_>, _> = members.iter().map(|it| payload(shelves, it)).collect();
+        let payloads: Result<Vec<_>, _> = members.iter().map(|it| payload(store, it)).collect();
         let path = folder.join(format!("{}.{}", Digest::of_value(&members), C::KIND));
         checked::write(&path, &binary::encode(&(members, C::of(&payloads?))))?;
     }
     Ok(())
 }
 
-fn read<C: Code>(path: &Path) -> Option<(Vec<(Record, Content)>, C)> {
-    let content = checked::read(path, MAX_FILE_BYTES);
-    let content = content.inspect_err(|error| tracing::error!("{error}"));
-    binary::decode(&content.ok()?).ok()
+/// The files that a shelf has had, as far as its parity shows.
+pub fn members(store: &Store, folder: &Path) -> Result<Vec<Record>, FileError> {
+    let members = groups::<Sum>(store, folder)?.flat_map(|(members, _)| members);
+    Ok(members.map(|(record, _)| record).collect())
+}
+
+fn groups<C: Code>(
+    store: &Store,
+    folder: &Path,
+) -> Result<impl Iterator<Item = (Vec<(Record, Content)>, C)>, FileError> {
+    let mut paths = super::paths_in(folder)?;
+    paths.retain(|path| path.extension().is_some_and(|kind| kind == C::KIND));
+    Ok(paths.into_iter().filter_map(move |path| read(store, &path)))
+}
+
+fn read<C: Code>(store: &Store, path: &Path) -> Option<(Vec<(Record, Content)>, C)> {
+    let bytes = config::read_bytes(path, MAX_FILE_BYTES);
+    let bytes = bytes.inspect_err(|error| tracing::error!("{error}")).ok()?;
+    let Some(content) = checked::content(&bytes) else {
+        store.set_aside(path);
+        return None;
+    };
+    binary::decode(content).ok()
 }
 
 /// Makes the missing members again, if it can. One that has come back with other bytes stays, and is of no use here.
 fn mend<C: Code>(
-    shelves: &Path,
+    store: &Store,
     members: &Members,
     code: &C,
     sound: &mut Files,
@@ -127,15 +149,14 @@ fn mend<C: Code>(
     if lost.len() > C::LOSSES || lost.iter().all(|(record, _)| sound.contains_key(record)) {
         return Ok(());
     }
-    let kept = |member| is_sound(sound, member).then(|| payload(shelves, member));
+    let kept = |member| is_sound(sound, member).then(|| payload(store, member));
     let payloads: Result<Vec<_>, _> = members.iter().map(|it| kept(it).transpose()).collect();
     let restored = code.restore(&payloads?).unwrap_or_default();
     for (&(record, content), mut payload) in lost.into_iter().zip(restored) {
         payload.truncate(content.bytes);
         if !sound.contains_key(&record) && Content::of(&payload) == content {
-            record.write(shelves, &payload)?;
+            store.restore(record, payload)?;
             sound.insert(record, content);
-            tracing::warn!("{} is made again", record.path(shelves).display());
         }
     }
     Ok(())
@@ -145,9 +166,11 @@ fn is_sound(sound: &Files, (record, content): &(Record, Content)) -> bool {
     sound.get(record) == Some(content)
 }
 
-fn payload(shelves: &Path, (record, content): &(Record, Content)) -> Result<Vec<u8>, FileError> {
-    let path = record.path(shelves);
-    let read = Record::read(shelves, &path)?.filter(|(_, it)| Content::of(it) == *content);
+fn payload(store: &Store, (record, content): &(Record, Content)) -> Result<Vec<u8>, FileError> {
+    let path = record.path(&store.shelves);
+    let read = store
+        .read_record(&path)?
+        .filter(|(_, it)| Content::of(it) == *content);
     let (_, payload) = read.ok_or_else(|| FileError::new(&path, "it has just changed"))?;
     Ok(payload)
 }

@@ -68,12 +68,18 @@ impl Record {
 
     /// The record of votes that a file's name promises.
     pub fn of_votes_at(path: &Path) -> Option<Self> {
-        let name = path.file_name()?.to_str()?.strip_suffix(".votes")?;
-        let (period, digest) = name.split_once('-')?;
-        Some(Self::Votes(DocumentId {
+        Self::list_at(path)
+            .filter(|_| path.extension().is_some_and(|it| it == "votes"))
+            .map(Self::Votes)
+    }
+
+    /// The list that a file's name begins with.
+    pub fn list_at(path: &Path) -> Option<DocumentId> {
+        let (period, digest) = path.file_stem()?.to_str()?.split_once('-')?;
+        Some(DocumentId {
             period: Period(period.parse().ok()?),
             digest: digest.parse().ok()?,
-        }))
+        })
     }
 
     /// Whether this is a record's name, and not that of a draft or of a file that was set aside.

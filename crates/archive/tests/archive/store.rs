@@ -290,3 +290,35 @@ fn a_final_list_before_a_hole_is_on_the_chain() {
     let places = [0, 1, 3].map(|it| store.catalog().is_on_chain(chain[it].id()));
     assert_eq!(places, [Some(true), None, Some(true)]);
 }
+
+#[test]
+fn a_reader_makes_up_for_lost_files_from_parity_and_writes_nothing() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(505..=512));
+    add_all(&store, &chain);
+    store.add_votes(chain[1].id(), b"votes").unwrap();
+    store.scrub(2).unwrap();
+    let read = || Store::read(scene.folder.path(), scene.net.network.clone()).unwrap();
+    let file = |part| (scene.files().into_iter()).find(|it| it.to_str().unwrap().contains(part));
+    let votes = file(".votes").unwrap();
+    fs::write(&votes, "").unwrap();
+    assert_eq!(read().votes(chain[1].id()).unwrap(), b"votes");
+    fs::remove_file(file("/509-").unwrap()).unwrap();
+    fs::write(file(".parity").unwrap(), "").unwrap();
+    let files = scene.files();
+    assert_eq!(lost(&read(), &chain), 0);
+    assert!(scene.files() == files && fs::read(votes).unwrap().is_empty());
+}
+
+#[test]
+fn a_folder_that_is_removed_under_its_writer_becomes_a_whole_archive_again() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(1..=3));
+    add_all(&store, &chain[..2]);
+    let (folder, network) = (scene.folder.path(), || scene.net.network.clone());
+    fs::remove_dir_all(folder).unwrap();
+    store.add(&chain[2]).unwrap();
+    assert_eq!(lost(&Store::read(folder, network()).unwrap(), &chain), 2);
+    assert_eq!(store.catalog().chain(), [chain[2].id()]);
+    assert!(Store::open(folder, network()).is_err());
+}

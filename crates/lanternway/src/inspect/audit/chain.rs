@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use lanternway_archive::check_votes;
 use lanternway_files::config::FileError;
 use lanternway_format::{Document, DocumentId, Period};
+use lanternway_net::system_time;
 use serde_json::json;
 
 use crate::inspect::source::{self, Source};
@@ -77,6 +78,10 @@ pub async fn run(
         votes_saved += u64::from(save_votes(&source, &oldest, None).await?);
     }
     let (is_first, oldest) = (unseen.is_none(), oldest.period());
+    // A repeated audit must cover what the saved one did.
+    let to = to.or(source
+        .replace_oldest(oldest)
+        .filter(|saved| *saved < oldest));
     let is_cut_short = to.is_none_or(|to| oldest > to);
     let unseen = unseen.filter(|_| is_cut_short);
     // Servers set a void document aside, so it would pass for one that they no longer keep.
@@ -90,13 +95,25 @@ pub async fn run(
         unseen.is_none() || to.is_none(),
         "the chain holds back to period {oldest}, whose parent is not to be had"
     );
+    if let Some(period) = source.latest_loss()?.filter(|it| Some(*it) >= to) {
+        bail!(
+            "the archive has lost files, the latest of period {period}; `lanternway archive` makes them again if it can"
+        );
+    }
     save()?;
     let mut text =
         format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
     if is_first {
         text += "\nThe oldest is the network's first";
     } else if let Some(parent) = unseen {
-        text += &format!("\nThe oldest's parent, of period {parent}, is no longer kept");
+        text += &format!(
+            "\nThe oldest's parent, of period {parent}, is no longer kept, so nothing before period {oldest} was checked"
+        );
+    }
+    let present = source.network.schedule().period_at(system_time());
+    if newest < present {
+        text +=
+            &format!("\nIt is now period {present}, and nothing after period {newest} was checked");
     }
     for (first, last) in &gaps {
         text += &format!("\nNo document from period {first} to {last}");

@@ -18,6 +18,8 @@ const POINTERS: &str = "archived";
 pub struct Pointers {
     off_chain: Vec<Period>,
     accounts: BTreeMap<u64, Account>,
+    /// How far back it came.
+    oldest: Option<Period>,
 }
 
 impl Pointers {
@@ -83,6 +85,16 @@ impl Source<'_> {
     pub fn has_damaged_votes(&self, list: DocumentId) -> bool {
         (self.archive.as_ref())
             .is_some_and(|it| it.catalog().has_votes(list) && it.votes(list).is_none())
+    }
+
+    /// The latest period of which an archive's folder shows that it has lost a file.
+    pub fn latest_loss(&self) -> Result<Option<Period>, FileError> {
+        (self.archive.as_ref()).map_or(Ok(None), |it| Ok(it.losses()?.pop_last()))
+    }
+
+    /// Notes how far back the audit has come, and returns how far the saved one came.
+    pub fn replace_oldest(&self, oldest: Period) -> Option<Period> {
+        self.pointers.borrow_mut().oldest.replace(oldest)
     }
 
     async fn account(&self, period: Period) -> anyhow::Result<Account> {

@@ -125,3 +125,67 @@ fn behind_a_hole_only_a_final_list_honours_a_receipt() {
         );
     });
 }
+
+const OF_FOLDER: &str = "audit chain --network network.toml --saved archive";
+
+/// Removes the files of a period's list.
+fn remove(folder: &TempDir, period: u64) {
+    for file in fs::read_dir(folder.path().join("archive/lists/0"))
+        .unwrap()
+        .flatten()
+    {
+        let name = file.file_name().into_string().unwrap();
+        if name.starts_with(&format!("{period}-")) && !name.ends_with(".votes") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+}
+
+/// An archive of periods 1 to 4 and 512, with parity for the first four.
+fn backup() -> TempDir {
+    let net = TestNetwork::new(system_time() - PERIOD * 600, PERIOD);
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(
+        folder.path().join("network.toml"),
+        net.network.file().to_toml(),
+    )
+    .unwrap();
+    let store = Store::open(&folder.path().join("archive"), net.network.clone()).unwrap();
+    let mut parent = None;
+    for period in [1, 2, 3, 4, 512] {
+        let list = net.sign(net.body(Period(period), parent.as_ref(), Vec::new()));
+        store.add(parent.insert(list)).unwrap();
+    }
+    while store.reinforce().unwrap() {}
+    store.scrub(2).unwrap();
+    succeed(folder.path(), OF_FOLDER);
+    folder
+}
+
+#[test]
+fn a_backup_that_lost_its_oldest_or_newest_lists_fails_the_chain() {
+    for (lost, cause) in [
+        (1..=1, "period 1;"),
+        (4..=4, "period 4;"),
+        (2..=4, "period 4;"),
+    ] {
+        let folder = backup();
+        fs::remove_dir_all(folder.path().join("archive/lists/1")).unwrap();
+        lost.for_each(|period| remove(&folder, period));
+        fail(folder.path(), OF_FOLDER, 1, cause);
+    }
+    let folder = backup();
+    fs::remove_dir_all(folder.path().join("archive/lists/0")).unwrap();
+    fail(folder.path(), OF_FOLDER, 1, "period 4;");
+    succeed(folder.path(), &format!("{OF_FOLDER} --to 512"));
+}
+
+#[test]
+fn a_saved_chain_that_lost_its_oldest_list_does_not_pass_again() {
+    let folder = backup();
+    succeed(folder.path(), &format!("{OF_FOLDER} --save kept"));
+    fs::remove_file(folder.path().join("kept/1.txt")).unwrap();
+    let again = "audit chain --network network.toml --saved kept";
+    fail(folder.path(), again, 1, "back to period 2,");
+    succeed(folder.path(), &format!("{again} --to 2"));
+}
