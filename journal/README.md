@@ -836,6 +836,12 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An archive gave its guess about the chain as a fact](an-archive-guessed-its-chain.md).
 - [An archive missed a split from while it was stopped](an-archive-missed-twins-while-stopped.md).
 - [An archive on a slow link never got large votes](an-archive-on-a-slow-link-got-no-votes.md).
+- [Nine sources sent an archive the same votes](nine-sources-sent-the-same-votes.md).
+- [A backup without its oldest or newest lists passed its audit](a-backup-without-its-ends-passed.md).
+- [A running archive made its removed folder again, without `archive.toml`](a-removed-archive-came-back-unmarked.md).
+- [Audits of an archive's folder didn't use its parity](readers-ignored-parity.md).
+- [The Python verifier called a void list passed over](the-verifier-passed-over-a-void-list.md).
+- [The Python verifier accepted a map with a misspelt first line](the-verifier-took-a-misspelt-map.md).
 - [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).
 - [An authority on a slow link never caught up](a-slow-link-never-caught-up.md).
 - [An authority with a full disk counted as a spare](a-full-disk-counted-as-a-spare.md).

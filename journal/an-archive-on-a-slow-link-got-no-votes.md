@@ -14,4 +14,4 @@
 
 ## What a tester then found
 
-The fix is partial. At 2 Mbit/s and periods of 10 s, three of five archives still ran seven to nine large downloads at once. One had no votes after 240 s, where release 0.5 had all after about 90 s. No lasting loss was shown. The head start probably lapses on a full link. This is open.
+The fix is partial. At 2 Mbit/s and periods of 10 s, three of five archives still ran seven to nine large downloads at once. One had no votes after 240 s, where release 0.5 had all after about 90 s. No lasting loss was shown. The head start probably lapses on a full link. [Another rule](nine-sources-sent-the-same-votes.md) has replaced it, and its test.

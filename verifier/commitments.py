@@ -136,7 +136,5 @@ def held_verdict(document: str, leaves: dict[int, str], period: int, digest: str
     """The same, unless the document calls that period void. Its list would look passed over."""
     for first, last, _ in map(str.split, values("voided", document)):
         if int(first) <= period <= int(last):
-            raise ValueError(
-                f"the document says that period {period} is void; get the new network file"
-            )
+            raise ValueError(f"period {period} is void by the document; get the new network file")
     return log_verdict(leaves, period, digest)
