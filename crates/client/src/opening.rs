@@ -13,7 +13,7 @@ use crate::memory::{Base, Memory};
 use crate::mirrors::Bucket;
 use crate::split::Splits;
 use crate::store::Store;
-use crate::waiting::{LIMIT, stall_of};
+use crate::waiting::{LIMIT, stall_of, waits_to_the_limit};
 
 /// What a client starts from.
 #[derive(Default)]
@@ -44,13 +44,16 @@ impl Found {
         {
             return read();
         }
-        match told.recv_timeout(LIMIT) {
-            Ok(found) => found,
-            Err(RecvTimeoutError::Timeout) => Err(stall),
-            Err(RecvTimeoutError::Disconnected) => {
-                Err(FileError::new(&stall.path, "its reading was cut short"))
+        for wait in waits_to_the_limit() {
+            match told.recv_timeout(wait) {
+                Ok(found) => return found,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => {
+                    return Err(FileError::new(&stall.path, "its reading was cut short"));
+                }
             }
         }
+        Err(stall)
     }
 
     fn read(folder: PathBuf, trust: &Trust, now: Timestamp) -> Result<Self, FileError> {

@@ -26,6 +26,11 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
 /// The longest that any call waits for the folder. It is well above two waits for the lock and one for a slow save.
 pub(crate) const LIMIT: Duration = Duration::from_secs(20);
 
+/// [`LIMIT`] in parts, so that a pause of the whole program uses up only one, and isn't blamed on the disk.
+pub(crate) fn waits_to_the_limit() -> impl Iterator<Item = Duration> {
+    (0..LIMIT.as_secs() / PATIENCE.as_secs()).map(|_| PATIENCE)
+}
+
 /// For the switch to a list that is stored already, which takes neither the lock nor a sync. All clients should
 /// switch at once, and a switch that isn't stored is undone only by a kill together with a clock that is set back.
 pub(crate) const SWITCH_PATIENCE: Duration = Duration::from_millis(500);
@@ -87,8 +92,16 @@ impl Client {
     /// Stores what is held. If that takes over 20 s the call fails, and the save goes on. A program that is about to
     /// end needs it only if something is [`unsaved`](Self::unsaved).
     pub async fn flush(&self) -> Result<(), FileError> {
-        let save = async { timeout(LIMIT, self.result_of(&self.ask_to_save(on_runtime))).await };
-        (self.driven(save).await).unwrap_or_else(|_| Err(stall_of(self.folder(), LIMIT)))
+        let save = async {
+            let ticket = self.ask_to_save(on_runtime);
+            for wait in waits_to_the_limit() {
+                if let Ok(result) = timeout(wait, self.result_of(&ticket)).await {
+                    return result;
+                }
+            }
+            Err(stall_of(self.folder(), LIMIT))
+        };
+        self.driven(save).await
     }
 
     /// Stores what is held, and then brings it into use.

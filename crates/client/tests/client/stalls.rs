@@ -157,6 +157,22 @@ async fn a_client_with_no_list_and_no_guard_waits_for_the_limit_and_then_draws_n
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pause_of_the_program_fails_no_flush() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let client = stage.client().state_dir(state.path());
+    let client = client.holding(stage.list(99, &[], 0..9)).build().unwrap();
+    let guards = stall(state.path());
+    let flush = tokio::spawn(async move { client.flush().await });
+    pass(1).await;
+    tokio::time::advance(60 * SECOND).await;
+    pass(1).await;
+    let gave_up = flush.is_finished();
+    fs::write(guards, "").unwrap();
+    assert!(!gave_up);
+    flush.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_switch_is_stored_without_waiting_for_the_lock() {
     let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
     let start = || stage.client().state_dir(state.path());

@@ -37,6 +37,17 @@ export const PATIENCE_S = 4;
 /** The same for a call that can't do without the storage. */
 export const STORAGE_LIMIT_S = 20;
 
+/** Whoever waits for the storage reads `awakeMs` at least this often. */
+export const GLANCE_MS = 250;
+let [lastRead, awake] = [0, 0];
+
+/** A clock that leaves out all but a second of any pause, sleep or frozen tab, since those aren't the storage's fault. */
+export function awakeMs(): number {
+  const now = performance.now();
+  [lastRead, awake] = [now, awake + Math.min(now - lastRead, 1000)];
+  return awake;
+}
+
 export function stallOf(seconds: number): string {
   return `the storage has taken over ${seconds} s`;
 }

@@ -1,6 +1,6 @@
 /** The worker's side, which runs the WebAssembly. */
 
-import { type Backlog, type Files, PATIENCE_S, STORAGE_LIMIT_S, stallOf } from "./files.js";
+import { awakeMs, type Backlog, type Files, GLANCE_MS, PATIENCE_S, STORAGE_LIMIT_S, stallOf } from "./files.js";
 import type { Answer, Call, Failure } from "./messages.js";
 import load, { type Core, type InitInput, type Options, open, reportPanics } from "./wasm/lanternway.js";
 
@@ -17,13 +17,12 @@ export interface Host {
 /** For what can't do without the storage. `work` may also block this thread, and so keep any timer from firing. */
 function inTime<T>(work: () => Promise<T>): Promise<T> {
   const failure: Failure = { kind: "storage", message: stallOf(STORAGE_LIMIT_S) };
-  const deadline = performance.now() + 1000 * STORAGE_LIMIT_S;
-  return new Promise((resolve, reject) => {
-    const timer = setTimeout(reject, 1000 * STORAGE_LIMIT_S, failure);
-    work()
-      .then((value) => (performance.now() < deadline ? resolve(value) : reject(failure)), reject)
-      .finally(() => clearTimeout(timer));
-  });
+  const deadline = awakeMs() + 1000 * STORAGE_LIMIT_S;
+  let timer: ReturnType<typeof setInterval>;
+  return new Promise<T>((resolve, reject) => {
+    timer = setInterval(() => awakeMs() < deadline || reject(failure), GLANCE_MS);
+    work().then((value) => (awakeMs() < deadline ? resolve(value) : reject(failure)), reject);
+  }).finally(() => clearInterval(timer));
 }
 
 export function serve(host: Host): (call: Call) => Promise<void> {

@@ -24,6 +24,7 @@ int open64(const char *path, int flags, ...) {
     int mode = va_arg(rest, int);
     va_end(rest);
     if (strstr(path, getenv("FAULTY"))) {
+        if (!unlink("pause") && !kill(getpid(), SIGSTOP)) usleep(300000);
         while (has("hung")) usleep(10000);
         if (flags & O_CREAT && has("read-only")) return fail(EROFS);
     }

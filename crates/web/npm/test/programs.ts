@@ -1,10 +1,12 @@
 /** The client as a guest in a program of Node's, whose proxy, flags and life it must respect. */
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { existsSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { it } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 import {
   LANTERNWAY,
   listen,
@@ -235,6 +237,19 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.equal(await runScript(script, { env: withProxyIn("HTTP_PROXY", proxy.url), node: NEW_NODE }), "snapshot\n");
   });
 
+  it("lets no agent of undici 6 displace a proxy inside an agent of Node 26", async () => {
+    const [site, proxy] = [await startSite(".", { cache }), await startSite(".", { cache })];
+    const script = (older: string): string => `import undici from "undici"; import net from "node:net";
+      const place = Symbol.for("undici.globalDispatcher.2");
+      const connect = (_, done) => net.connect(${new URL(proxy.url).port}, "127.0.0.1", function () { done(null, this); });
+      globalThis[place] = new globalThis[place].constructor({ connect });
+      ${older} ${opening(site.url)} ${refresh}`;
+    for (const older of ["", setAgent("Agent({ bodyTimeout: 9000 })")])
+      assert.equal(await runScript(script(older), { node: NEW_NODE }), "snapshot\n");
+    assert.deepEqual(site.ports, []);
+    await assert.rejects(runScript(script(byEnvironment("")), { node: NEW_NODE }), /may each hold a proxy/);
+  });
+
   for (const agent of [
     "Agent({ factory: () => proxy })",
     "Agent({ connect: (_, done) => done(new Error()) })",
@@ -286,6 +301,26 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       setTimeout(() => process.exit(console.log("still alive")), 1000).unref();`;
     assert.equal(await runScript(script), "still alive\n");
   });
+
+  const starts: Record<string, (stateDir: string) => [string, string[]]> = {
+    "the command": (stateDir) => [LANTERNWAY, ["fetch", "--network", file, "--state", stateDir]],
+    Node: (stateDir) => [
+      process.execPath,
+      ["--eval", `import("lanternway").then((it) => it.open(${JSON.stringify({ network, stateDir })}))`],
+    ],
+  };
+  for (const [name, command] of Object.entries(starts)) {
+    it(`doesn't blame the disk if ${name} is paused while it reads its folder`, async () => {
+      const [cwd, stateDir, run] = [newFolder(), newFolder(), promisify(execFile)];
+      await run(LANTERNWAY, ["fetch", "--network", file, "--state", stateDir]);
+      writeFileSync(join(cwd, "pause"), "");
+      const ended = run(...command(stateDir), { cwd, env: withFaultyDisk(join(stateDir, "guards")) });
+      await until(() => !existsSync(join(cwd, "pause")));
+      await setTimeout(21_000);
+      ended.child.kill("SIGCONT");
+      await ended;
+    });
+  }
 
   // A known issue: at its end, Node waits for each of its threads.
   it("is expected to fail to let the program end while its disk hangs", async () => {

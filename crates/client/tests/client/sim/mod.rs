@@ -57,6 +57,8 @@ pub struct Net {
     pub downlink: u32,
     /// What its router lets through of pulled datagrams.
     pub datagram_bytes_per_s: u32,
+    /// How many pulled bytes of each flow its router passes before it drops the rest.
+    pub flow_bytes: usize,
     pub guards: Guards,
     /// From this time on, this cache has this conduct.
     pub change: Option<(Duration, usize, Conduct)>,
@@ -121,6 +123,7 @@ impl Net {
             witnesses: Witnesses::ALL,
             downlink: u32::MAX,
             datagram_bytes_per_s: u32::MAX,
+            flow_bytes: usize::MAX,
             guards: Guards::default(),
             change: None,
             wanted: WANTED,

@@ -39,6 +39,7 @@ pub(super) struct Wire<'a> {
     pub pumping: HashSet<LinkId>,
     downlink_free: Duration,
     throttle_free: Duration,
+    flowed_bytes: HashMap<LinkId, usize>,
     pub streamed_ranges: usize,
     pub seen_by: HashSet<usize>,
     pub requests: Vec<(Duration, usize, Request)>,
@@ -61,6 +62,7 @@ impl<'a> Wire<'a> {
             pumping: HashSet::new(),
             downlink_free: Duration::ZERO,
             throttle_free: Duration::ZERO,
+            flowed_bytes: HashMap::new(),
             streamed_ranges: 0,
             seen_by: HashSet::new(),
             requests: Vec::new(),
@@ -81,7 +83,15 @@ impl<'a> Wire<'a> {
                 .take()
                 .filter(|(id, _)| self.links.contains_key(id))
             {
-                Some((id, Step::Tell(event))) => return Some((id, event)),
+                Some((id, Step::Tell(event))) => {
+                    let flowed_bytes = self.flowed_bytes.entry(id).or_default();
+                    if let Event::Chunk { bytes, .. } = &event {
+                        *flowed_bytes += bytes.len();
+                    }
+                    if *flowed_bytes <= self.net.flow_bytes {
+                        return Some((id, event));
+                    }
+                }
                 Some((id, Step::Send(body, window, conduct))) => {
                     self.send_flight(id, body, window, conduct)
                 }

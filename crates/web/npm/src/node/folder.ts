@@ -1,7 +1,16 @@
 /** A real folder, as the worker sees it. It has the disk's thread make each call, and waits only so long for that. */
 
 import { receiveMessageOnPort } from "node:worker_threads";
-import { type Backlog, type Files, PATIENCE_S, STORAGE_LIMIT_S, stallOf, type Writer } from "../files.js";
+import {
+  awakeMs,
+  type Backlog,
+  type Files,
+  GLANCE_MS,
+  PATIENCE_S,
+  STORAGE_LIMIT_S,
+  stallOf,
+  type Writer,
+} from "../files.js";
 import type { DiskCall, DiskCalls, DiskLine, DiskReply } from "./disk.js";
 
 /** The calls whose outcome a save can do without, since the disk's thread makes none after one that has failed. */
@@ -49,9 +58,9 @@ export class Folder implements Files, Backlog {
     if (this.#deadline !== undefined) work();
     else if (this.isBusy) this.#turns.push(work);
     else {
-      this.#deadline = performance.now() + 1000 * PATIENCE_S;
+      this.#deadline = awakeMs() + 1000 * PATIENCE_S;
       this.#faultsInARow = this.#fault ? (this.#faultsInARow + 1) % 3 : 0;
-      this.#end = performance.now() + 1000 * STORAGE_LIMIT_S;
+      this.#end = awakeMs() + 1000 * STORAGE_LIMIT_S;
       if (this.#faultsInARow < 2) this.#fault = undefined;
       work();
       if (!this.#fault) this.wasCutShort = false;
@@ -90,7 +99,7 @@ export class Folder implements Files, Backlog {
     const isChange = CHANGES.includes(name);
     if (this.#fault && name !== "close") throw this.#fault;
     const id = this.#post(name, args);
-    const limit = Math.min(this.#end, performance.now() + 1000 * this.#limitS);
+    const limit = Math.min(this.#end, awakeMs() + 1000 * this.#limitS);
     const reply = this.#await(id, isChange ? (this.#deadline ?? 0) : limit);
     if (reply?.failure) throw errorOf(reply.failure);
     if (reply) return reply.value as Value;
@@ -107,7 +116,8 @@ export class Folder implements Files, Backlog {
       const reply: DiskReply | undefined = receiveMessageOnPort(port)?.message;
       if (reply?.id === id) return reply;
       if (reply) this.#hearLate(reply);
-      else if (Atomics.wait(bell, 0, rung, until - performance.now()) === "timed-out") return undefined;
+      else if (awakeMs() >= until) return undefined;
+      else Atomics.wait(bell, 0, rung, Math.min(until - awakeMs(), GLANCE_MS));
     }
   }
 

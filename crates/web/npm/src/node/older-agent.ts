@@ -54,11 +54,12 @@ export function chosenOlderAgent(): Dispatcher | undefined {
     throw new LanternwayError("input", `${cause}: import lanternway before undici, or set the dispatcher again`);
   }
   if (isWrapper(older)) return undefined;
-  // The newer one may hold a proxy unless it is plain. Then it gives way only to what is sure to be one.
-  if (newer.constructor.name === "Agent" || older.constructor.name.endsWith("ProxyAgent")) return older;
+  // One that may hold a proxy gives way only to what is sure to be one, or to what reads the same environment.
+  const readAlike = [older, newer].every((it) => it.constructor.name === "EnvHttpProxyAgent");
+  if (isBare(newer) || older.constructor.name === "ProxyAgent" || readAlike) return older;
   if (isBare(older)) return undefined;
   const cause = "the global dispatchers of Node and of an older undici may each hold a proxy";
-  throw new LanternwayError("input", `${cause}: do without NODE_USE_ENV_PROXY, or set the dispatcher with undici 8`);
+  throw new LanternwayError("input", `${cause}: set only one, with undici 8 or NODE_USE_ENV_PROXY`);
 }
 
 /** Calls `start`, in which Node's `fetch` uses the older dispatcher if that is the program's choice. */
