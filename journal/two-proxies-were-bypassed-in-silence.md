@@ -21,3 +21,7 @@
 **Cost.** The trace doesn't say whether there was a proxy. So on Node 26 a program without one is refused too, if it loads undici 6, then Node's `fetch`, and then this package. The error says to import the package first. Static imports of undici 6 and `node:http` don't cause that.
 
 **Tests.** "refuses to choose between the environment's proxy and undici 6's …" for five agents, "uses undici 6's own agent for the environment beside that of Node 26" and "refuses to open if Node 26 has removed it by then, until it is set again". All failed first. Two more check that ordinary programs aren't refused.
+
+## The same mistake the other way round
+
+A tester, a model, found that any agent of undici 6 displaced a SOCKS proxy inside an `Agent` of undici 8, which was taken for Node's default by its name. Only the client then connected directly. The newer agent's options are now read too. "lets no agent of undici 6 displace a proxy inside an agent of Node 26" failed first.
