@@ -785,6 +785,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A new host brought back an old policy](a-new-host-brought-back-an-old-policy.md).
 - [A passed-over list blocked a mirror's last list](a-passed-over-list-at-a-mirror.md).
 - [A passed-over list is left late](a-passed-over-list-is-left-late.md).
+- [A pause at a client's start was blamed on the disk](a-pause-was-blamed-on-the-disk.md).
 - [A paused host took its seat back](a-paused-host-took-its-seat-back.md).
 - [A paused removal took a later base of the same name](a-paused-removal-took-a-later-base.md).
 - [A pin was used before it was stored](a-pin-was-used-before-it-was-stored.md).
@@ -836,6 +837,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An archive gave its guess about the chain as a fact](an-archive-guessed-its-chain.md).
 - [An archive missed a split from while it was stopped](an-archive-missed-twins-while-stopped.md).
 - [An archive on a slow link never got large votes](an-archive-on-a-slow-link-got-no-votes.md).
+- [Flows of datagrams that die slow a first download](flows-of-datagrams-that-die.md).
 - [Nine sources sent an archive the same votes](nine-sources-sent-the-same-votes.md).
 - [A backup without its oldest or newest lists passed its audit](a-backup-without-its-ends-passed.md).
 - [A running archive made its removed folder again, without `archive.toml`](a-removed-archive-came-back-unmarked.md).
