@@ -977,4 +977,5 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Why three mutants survived](why-three-mutants-survived.md).
 - [With key proofs, over twelve servers saw a new client](two-downloads-followed-two-sets-of-hints.md).
 - [With key proofs, the map undid a cut download](the-map-undid-a-cut-download.md).
+- [Witnesses see slow or far clients, though nothing fails](witnesses-see-slow-clients.md).
 - [Wrong clocks at a mirror, as one kind](two-clocks-at-a-mirror.md).

@@ -41,6 +41,33 @@ fn no_path_that_can_bring_an_answer_is_so_long_that_a_witness_sees_the_client() 
     }
 }
 
+/// Four guards and eight fallbacks are alike, and none fails.
+fn assert_only_guards_see(conduct: sim::Conduct, held: u64, set_up: impl Fn(&mut Net)) {
+    let mut net = Net::of(&[conduct; 12]);
+    (net.listed, net.fallbacks) = ((0..4).collect(), (4..12).collect());
+    set_up(&mut net);
+    let run = net.download(Some(held), 0);
+    assert_eq!(run.report.held.map(|it| it.0), Some(100));
+    assert!(run.seen_by.iter().all(|it| *it < 4), "witnesses saw it");
+}
+
+/// A known issue, as is the next: see journal/witnesses-see-slow-clients.md.
+#[test]
+#[should_panic(expected = "witnesses saw it")]
+fn no_witness_sees_a_far_client_shortly_before_the_top() {
+    assert_only_guards_see(sim::Conduct::Honest, 99, |net| {
+        net.round_trip = Duration::from_millis(2500);
+        net.time_to_top = Some(Duration::from_secs(4));
+    });
+}
+
+#[test]
+#[should_panic(expected = "witnesses saw it")]
+fn no_witness_sees_a_slow_client_whose_guards_have_short_lines() {
+    let lined = sim::Conduct::Lined(Duration::from_secs(2));
+    assert_only_guards_see(lined, sim::LARGE_BASE, |net| net.downlink = 12_500);
+}
+
 /// The only fallback that answers gives a list that expired long ago, and names only its friends.
 #[tokio::test(start_paused = true)]
 async fn guards_from_an_expired_list_of_one_caches_choice_are_not_kept() {

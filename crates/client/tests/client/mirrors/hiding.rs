@@ -193,3 +193,21 @@ async fn a_fast_date_and_a_trickle_keep_nobody_from_a_sound_source() {
         assert_eq!(outcome(&result.unwrap()).0, 100);
     }
 }
+
+/// The other source is down for a moment, just as the mirror begins to trickle a list.
+#[tokio::test(start_paused = true)]
+async fn a_trickle_keeps_nobody_from_a_source_that_is_back() {
+    for other in [B, "127.0.0.1:1000"] {
+        let scene = blocked();
+        scene.net.a.state().for_missing = Some((200, "", "x".repeat(1 << 20).leak()));
+        scene.net.a.state().time_per_kb = Duration::from_secs(1);
+        let client = scene.from(&[A, other]).holding(scene.list(99));
+        let client = client.build().unwrap();
+        tokio::spawn(client.clone().follow());
+        tokio::time::sleep(PERIOD / 3).await;
+        scene.net.b.publish(&scene.history, 90, 100);
+        (scene.net.links).put(0, Cache::new(&scene.world.only(&scene.list(100)), Honest));
+        tokio::time::sleep(PERIOD).await;
+        assert_eq!(client.newest_period(), Some(Period(100)), "{other}");
+    }
+}

@@ -205,6 +205,17 @@ async fn an_annex_request_names_no_period_that_the_bucket_hides() {
     }
 }
 
+/// A known issue: see journal/an-annex-told-the-period.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it would learn how old the list is")]
+async fn a_mirror_gives_the_annex_of_a_stale_list() {
+    let scene = Scene::new(&[]);
+    scene.publish(98);
+    let client = scene.from(&[A]).holding(scene.list(98)).build().unwrap();
+    let directory = client.refresh().await.unwrap().directory;
+    client.with_annex(&directory, None).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the bucket fell apart")]
 async fn a_false_delta_draws_the_same_requests_from_the_whole_bucket() {

@@ -75,6 +75,8 @@ pub struct Net {
     pub prefix: Option<Prefix>,
     /// Whether caches lack the period held, and so answer as to a cold client.
     pub snapshots_only: bool,
+    /// How soon the wanted period starts, unless it has.
+    pub time_to_top: Option<Duration>,
 }
 
 pub struct Run {
@@ -134,6 +136,7 @@ impl Net {
             pulls: PULLS.get(),
             prefix: None,
             snapshots_only: false,
+            time_to_top: None,
         }
     }
 
@@ -174,6 +177,7 @@ impl Net {
             prefix: self.prefix.as_ref(),
             policy: &self.policy,
             witnesses: self.witnesses,
+            time_to_top: self.time_to_top,
             ..job
         };
         let mut download = Download::new(job, &mut guards);
