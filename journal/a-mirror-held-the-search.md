@@ -13,3 +13,9 @@ Ending the search when the client's own clock makes the next list due was consid
 **Cost.** An outdated mirror without a `Date`, or a liar, can have a slow mirror cut off after 32 s. The next download resumes its snapshot.
 
 **Tests.** `a_fast_date_and_a_trickle_keep_nobody_from_a_sound_source` failed before. `the_search_for_a_later_list_cuts_off_no_slow_mirror` fails under the first rule.
+
+## The same mistake elsewhere
+
+In any download, a source that had failed was not asked again until all others had ended. So a trickling mirror and a moment's outage kept a client from its servers for up to ten minutes. Each party that has ended is now asked again every 30 s, which a blocked client with a slow mirror pays for with more attempts to connect. `a_trickle_keeps_nobody_from_a_source_that_is_back` failed before.
+
+My first further polls paused from the end of a visit, which would have told a mirror how long its deltas took to apply. They now keep a fixed beat. `the_time_of_a_further_poll_does_not_show_how_long_the_last_took` failed before.

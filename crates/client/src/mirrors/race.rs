@@ -11,10 +11,10 @@ use lanternway_download::pace::{Try, poll_interval};
 use lanternway_download::{Fault, Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{LeanDocument, Period};
 use lanternway_net::Endpoint;
-use lanternway_net::time::{Instant, sleep, sleep_until};
+use lanternway_net::time::{Instant, sleep_until};
 
 use super::distinct;
-use crate::annex::{SILENT_PATIENCES, next_to_end};
+use crate::annex::{SILENT_PATIENCES, SLOW, next_to_end};
 use crate::refresh::joined;
 use crate::{Client, Mirror, Via};
 
@@ -44,6 +44,7 @@ enum Party {
 }
 
 /// A party that has been asked.
+#[derive(Clone)]
 struct Started {
     party: Party,
     at: Instant,
@@ -75,7 +76,6 @@ impl Client {
         spent: Option<&[Mirror]>,
     ) -> Haul {
         let (had_base, began) = (self.held().base().is_some(), Instant::now());
-        self.forget_sealed_guesses();
         let mut haul = self.race(attempt, watches, spent).await;
         if haul.visited.is_empty() {
             return haul;
@@ -165,19 +165,18 @@ impl Client {
             let Some((brought, party)) = ended else {
                 return haul;
             };
-            if self.seems_late(attempt, &brought.report) {
-                // One whose own time says that there is a later list has merely fallen behind.
-                is_denied |= watches.is_some()
+            let seems_late = self.seems_late(attempt, &brought.report);
+            // One whose own time says that there is a later list has merely fallen behind.
+            is_denied |= seems_late
+                && (watches.is_some()
                     || spent.is_some()
-                        && !self.all_say_begun(attempt.wanted, &brought.report.times);
-                if let (Some(_), Some(mirror)) = (watches, brought.visited.first()) {
-                    polls.push(Box::pin(self.poll(
-                        party.clone(),
-                        mirror.clone(),
-                        attempt.wanted,
-                    )));
-                }
-            }
+                        && !self.all_say_begun(attempt.wanted, &brought.report.times));
+            let interval = match seems_late && watches.is_some() && party != Party::Servers {
+                true => poll_interval(self.schedule()),
+                false => SLOW,
+            };
+            let first = started.iter().find(|it| it.party == party).cloned();
+            polls.extend(first.map(|it| Box::pin(self.poll(it, interval, attempt))));
             match party {
                 Party::Servers => self.handle_servers(&brought.report, &mut waiting),
                 mirror => self.handle_mirror(mirror, &brought, &mut haul.report),
@@ -210,15 +209,21 @@ impl Client {
         policy.silence_limit * u32::from(has_guards) + 2 * policy.patience * SILENT_PATIENCES
     }
 
-    /// Goes on asking a mirror for a late list, so that the wait for other parties costs no polls.
-    async fn poll(&self, party: Party, mirror: Mirror, wanted: Period) -> (Haul, Party) {
+    /// Goes on asking a party that has ended, so that the wait for others keeps the client from no list.
+    async fn poll(&self, first: Started, interval: Duration, mut attempt: Try) -> (Haul, Party) {
+        let Started { party, mut at, .. } = first;
+        attempt.time_to_top = None;
         loop {
-            sleep(poll_interval(self.schedule())).await;
+            // A pause from the end of a visit would tell a mirror how many deltas were applied.
+            while at <= Instant::now() {
+                at += interval;
+            }
+            sleep_until(at).await;
             // The program may have removed it meanwhile.
             if !self.parties().contains(&party) {
                 continue;
             }
-            let brought = self.ask_mirror(&mirror, wanted, &Lease::default()).await;
+            let brought = Box::pin(self.ask_party(&party, attempt, None, &Lease::default())).await;
             if brought.via != Via::Unchanged {
                 return (brought, party);
             }
@@ -247,6 +252,7 @@ impl Client {
     }
 
     fn parties(&self) -> VecDeque<Party> {
+        self.forget_sealed_guesses();
         let mirrors = &self.held().mirrors;
         let has_servers = (self.0.settings.only.as_ref()).is_none_or(|it| !it.is_empty());
         let named = mirrors.named.iter().cloned().map(Party::Named);
@@ -334,10 +340,9 @@ impl Client {
 impl Haul {
     fn add(&mut self, mut later: Self) {
         let mut earlier = std::mem::take(&mut self.report);
-        // A mirror that was polled again has still only one visit, and one word on the time.
-        for polled in self.visited.extract_if(.., |it| later.visited.contains(it)) {
-            earlier.times.retain(|it| it.server != (&polled).into());
-        }
+        // A party that was polled again has still only one visit, and one word on the time.
+        self.visited.retain(|it| !later.visited.contains(it));
+        (earlier.times).retain(|old| later.report.times.iter().all(|it| it.server != old.server));
         later.report.times.append(&mut earlier.times);
         later.report.failed_witnesses += earlier.failed_witnesses;
         later.report.corroborated |= earlier.corroborated && later.via == Via::Unchanged;

@@ -41,6 +41,21 @@ async fn a_client_hangs_up_before_it_applies_deltas() {
     assert_eq!(Vec::from_iter(held_at_close.try_iter()), [Some(Period(90))]);
 }
 
+/// A pause that began once the deltas were applied would tell their number. Slow replies stand in for that work.
+#[tokio::test(start_paused = true)]
+async fn the_time_of_a_further_poll_does_not_show_how_long_the_last_took() {
+    let scene = Scene::new(&[]);
+    scene.publish(99);
+    scene.net.a.state().delay = Duration::from_millis(500);
+    let client = scene.client().mirrors(mirror(A)).holding(scene.list(99));
+    tokio::spawn(client.build().unwrap().follow());
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    for polls in 1..=4 {
+        assert_eq!(scene.net.a.state().connections, polls);
+        tokio::time::sleep(PERIOD / 15).await;
+    }
+}
+
 /// The time until that request would tell how many deltas came before the false one.
 #[tokio::test(start_paused = true)]
 async fn a_false_delta_after_a_true_one_draws_no_further_request() {
