@@ -16,5 +16,7 @@ The lab's throttle can now lose packets, and `scenarios/throttled-with-losses.to
 
 **Cost.** Three peers that die just after their links were full slow receipts for 20 s, where it was 2 s.
 
-**What remains.** Of 50 seeds of `thin-links` from 9300, one has a late first list, as it had before. Uploads of the network's first seconds fill five links of 100 kbit/s, and two views fail. No fix was tried.
+**What remains.** Of 50 seeds of `thin-links` from 9300, one has a late first list, as it had before. Uploads of the network's first seconds fill five links of 100 kbit/s, and two views fail. The burst comes 4 s before the cut, when no link has yet carried enough to show its speed. Two fixes were tried, and neither was kept.
+Remembering a link as thin after its first queue came too late, and the list was still late. Taking every link for thin until one period after a start made it punctual.
+But then no origin would give a receipt in the 10 s before its first cut, or for half a period after a restart in an outage, however fast its links were.
 `uploads_just_before_the_first_cut_on_thin_links_delay_no_period` is expected to fail.
