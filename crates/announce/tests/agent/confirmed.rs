@@ -357,3 +357,11 @@ async fn those_that_stay_busy_are_asked_at_most_four_times_a_second_and_not_for_
     assert_unchecked(outcome);
     assert!(requests as u64 <= 4 * start.elapsed().as_secs());
 }
+
+/// A limit: release 0.4 signs no testimony, so nobody else can speak for one that turns the agent away.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no receipt")]
+async fn authorities_of_release_0_4_that_stay_busy_cost_no_receipt() {
+    let (outcome, _) = outcome_among_busy_authorities(usize::MAX).await;
+    outcome.expect("no receipt");
+}

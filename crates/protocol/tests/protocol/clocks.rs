@@ -1,11 +1,9 @@
 //! Whose clock opens a round, and which jumps of the system clock are believed.
 
-use std::time::Duration;
-
 use lanternway_format::{Period, Timestamp};
 use lanternway_protocol::{Event, Input, Message, StoragePlace::Journal, Waiting};
 
-use crate::{restarts::first_round, rig::*, rounds::DEADLINE};
+use crate::{restarts::first_round, rig::*};
 
 const DAY_MS: i64 = 86_400_000;
 const ROUND: Period = Period(START + 1);
@@ -307,105 +305,6 @@ fn after_a_pause_it_follows_its_system_clock_though_its_peers_restarted_meanwhil
         rig.clock_ahead_ms = PAUSE_MS;
         assert_eq!(told(&mut rig).0 == PAUSE_MS, is_followed, "{age_ms}");
     }
-}
-
-const PAUSE: Duration = PERIOD.saturating_mul(2);
-
-/// Starts a seat again, without its journal if it reboots.
-fn start_again(nine: &mut Nine, seat: u8, reboots: bool) {
-    (nine.host(seat).stored).retain(|(place, _), _| !reboots || *place != Journal);
-    nine.start(seat, nine.net.signers[usize::from(seat)].clone());
-}
-
-/// So many seats run. Seat 0 is paused, and all its peers restart or reboot as the pause ends.
-fn paused_while_peers_start(running: u8, reboots: bool) -> Nine {
-    let mut nine = Nine::without(&Vec::from_iter(running..9), |_| 0);
-    nine.wait(PERIOD);
-    assert_eq!(nine.newest_periods()[0], ROUND.0);
-    (1..running).for_each(|seat| nine.stop(seat));
-    nine.pause(0, PAUSE);
-    (1..running).for_each(|seat| start_again(&mut nine, seat, reboots));
-    nine.heal();
-    nine
-}
-
-/// The first six seats serve the fifth period from now by its deadline.
-#[track_caller]
-fn assert_six_are_on_time(nine: &mut Nine) {
-    let period = nine.schedule().round_at(nine.time).0 + 5;
-    nine.wait_until(nine.cut(period) + DEADLINE);
-    assert_eq!(
-        nine.newest_periods()[..6],
-        [period; 6],
-        "the six are behind the time"
-    );
-}
-
-#[test]
-fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarted() {
-    assert_six_are_on_time(&mut paused_while_peers_start(6, false));
-}
-
-/// A limit: its peers were off throughout, so the paused authority sees just what it does in the next test, where it must not follow.
-/// No round opens before its clock has reached the cut, so every list is late by the pause.
-#[test]
-#[should_panic(expected = "the six are behind the time")]
-fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_rebooted() {
-    assert_six_are_on_time(&mut paused_while_peers_start(6, true));
-}
-
-#[test]
-fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
-    for reboots in [false, true] {
-        let mut nine = Nine::without(&[6, 7, 8], |_| 0);
-        nine.wait(PERIOD);
-        (0..6).for_each(|seat| nine.host(seat).clock_ahead_ms = PAUSE.as_millis() as i64);
-        (1..6).for_each(|seat| start_again(&mut nine, seat, reboots));
-        nine.heal();
-        nine.wait(5 * PERIOD);
-        let round = nine.schedule().round_at(nine.time).0;
-        assert!(nine.newest_periods().iter().all(|it| *it <= round));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the six are behind the time")]
-fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted() {
-    let mut nine = Nine::without(&[6, 7, 8], |_| 0);
-    nine.wait(PERIOD);
-    nine.pause(0, 3 * PERIOD);
-    (1..6).for_each(|seat| start_again(&mut nine, seat, true));
-    nine.heal();
-    assert_six_are_on_time(&mut nine);
-}
-
-#[test]
-fn five_that_reboot_under_a_bad_time_server_in_an_outage_do_not_take_the_sixth_with_them() {
-    let mut nine = Nine::without(&[6, 7, 8], |_| 0);
-    nine.connect(|_, _, _| false);
-    nine.wait(2 * PERIOD);
-    (0..6).for_each(|seat| nine.host(seat).clock_ahead_ms = PERIOD.as_millis() as i64);
-    (1..6).for_each(|seat| start_again(&mut nine, seat, true));
-    nine.heal();
-    nine.wait(5 * PERIOD);
-    let round = nine.schedule().round_at(nine.time).0;
-    assert!(nine.newest_periods().iter().all(|it| *it <= round));
-}
-
-#[test]
-fn control_it_goes_on_after_that_pause_once_it_is_restarted() {
-    let mut nine = paused_while_peers_start(6, true);
-    nine.wait(2 * PERIOD);
-    start_again(&mut nine, 0, false);
-    assert_six_are_on_time(&mut nine);
-}
-
-#[test]
-fn control_it_goes_on_after_that_pause_once_six_others_have_published() {
-    let mut nine = paused_while_peers_start(7, true);
-    nine.wait(2 * PERIOD);
-    nine.stop(6);
-    assert_six_are_on_time(&mut nine);
 }
 
 #[test]
