@@ -69,6 +69,7 @@ impl Authority {
         let has_newest = cx.newest_period() >= cx.network().schedule().round_at(cx.now.wall);
         let may_lack_document = !has_newest && awaits_fallbacks;
         let has_caught_up = |catch_up: &mut CatchUp| {
+            catch_up.keep_to_undone(cx, &self.held.undone);
             let knowledge = (&self.held, &self.witness);
             catch_up.tick(
                 cx,

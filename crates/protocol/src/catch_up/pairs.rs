@@ -7,11 +7,23 @@ use lanternway_format::PublicKey;
 
 use super::{CatchUp, Progress, Tally};
 use crate::{
-    context::Context, effects::Effects, fetch::Fetcher, message::Recall, uploads::Holdings,
+    context::Context,
+    effects::Effects,
+    fetch::Fetcher,
+    message::Recall,
+    uploads::{Holdings, Undone},
     witness::Witness,
 };
 
 impl CatchUp {
+    /// Forgets the hand-overs that its documents have since shown to be true. With an old or empty disk it starts
+    /// without those documents, and takes every hand-over from before a voiding for undone.
+    pub fn keep_to_undone(&mut self, cx: &Context, undone: &Undone) {
+        let pairs = undone.pairs(cx);
+        (self.pairs).retain(|leaver, newcomer| pairs.get(leaver) == Some(newcomer));
+        self.needs_newcomer &= undone.are_many(cx);
+    }
+
     /// Comes after the members are counted one by one.
     pub(super) fn count_pairs(
         &mut self,

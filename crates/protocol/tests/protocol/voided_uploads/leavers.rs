@@ -41,6 +41,35 @@ fn a_true_handover_goes_ahead_after_a_voiding_while_three_are_down() {
 }
 
 #[test]
+fn a_true_newcomer_counts_for_one_that_loses_its_disk_after_a_voiding() {
+    let mut nine = after_a_document();
+    approve_handover(&mut nine, FROM);
+    while next_document(&mut nine, 2).0 < FROM + 3 {}
+    nine.void(Period(FROM + 500), Period(FROM + 500));
+    next_document(&mut nine, 3);
+    [6, 7, 8].into_iter().for_each(|host| nine.stop(host));
+    nine.wipe(1);
+    next_document(&mut nine, 3);
+    next_document(&mut nine, 3);
+    // The next document needs the one that was lost.
+    nine.stop(5);
+    next_document(&mut nine, 3);
+    assert_eq!(nine.newest(1).period(), nine.newest(0).period());
+}
+
+#[test]
+fn four_true_handovers_before_a_voiding_leave_all_eight_peers_enough() {
+    let mut nine = after_a_document();
+    hand_over(&mut nine, 4);
+    nine.void(Period(FROM + 500), Period(FROM + 500));
+    next_document(&mut nine, 3);
+    (0..4).for_each(|host| nine.wipe(host));
+    nine.pass(3);
+    next_document(&mut nine, 3);
+    assert_eq!(nine.newest(0).period(), nine.newest(4).period());
+}
+
+#[test]
 fn no_handover_stays_undone_once_its_voiding_is_taken_back() {
     let mut rig = with_void(100, 110);
     let told = Voided {
