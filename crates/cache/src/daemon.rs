@@ -170,6 +170,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
 
 /// Keeps a second cache out, whose start would clear away this one's drafts.
 fn claim(data_dir: &Path) -> Result<File, FileError> {
+    lanternway_files::check_not_an_authoritys(data_dir)?;
     create_dir(data_dir).map_err(|error| FileError::new(data_dir, error))?;
     // A relay's agent may share the folder, and locks that itself. A cache on a full or read-only disk still serves.
     let inner = data_dir.join(LOCK_FOLDER);

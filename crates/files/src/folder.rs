@@ -9,6 +9,22 @@ use std::{
 
 use crate::{config::FileError, take_over};
 
+/// The database in an authority's data folder.
+pub const AUTHORITY_RECORDS: &str = "records.redb";
+
+/// Keeps another kind of server out of an authority's data folder, since each one's start clears away drafts.
+///
+/// A lock would not do: whoever took it while the authority restarted would keep the authority out.
+pub fn check_not_an_authoritys(dir: &Path) -> Result<(), FileError> {
+    if dir.join(AUTHORITY_RECORDS).exists() {
+        let cause = format!(
+            "this is an authority's data_dir, since it has {AUTHORITY_RECORDS}; choose another folder"
+        );
+        return Err(FileError::new(dir, cause));
+    }
+    Ok(())
+}
+
 /// Durably makes a folder, and any above it that are missing.
 pub fn create_dir(dir: &Path) -> io::Result<()> {
     create(dir, 0o777)

@@ -32,7 +32,9 @@ mod takeover;
 pub use config::read_network;
 pub use draft::Draft;
 #[cfg(unix)]
-pub use folder::{create_dir, create_private_dir, lock_dir};
+pub use folder::{
+    AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_private_dir, lock_dir,
+};
 pub use lock::Lock;
 #[cfg(unix)]
 pub use privacy::make_private;

@@ -24,6 +24,7 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn open(dir: &Path) -> Result<Self, FileError> {
+        lanternway_files::check_not_an_authoritys(dir)?;
         create_private_dir(dir)?;
         let lock = lock_dir(dir, "another relay is using this folder; stop it first")?;
         Draft::remove_all(dir);

@@ -37,6 +37,7 @@ pub fn check(folder: &Path, network: &Network) -> Result<(), FileError> {
 
 /// Makes the folder if need be. It is the caller's to write until the file is dropped.
 pub fn claim(folder: &Path, network: &Network) -> Result<File, FileError> {
+    lanternway_files::check_not_an_authoritys(folder)?;
     let failed = |error| FileError::new(folder, error);
     lanternway_files::create_dir(&folder.join(SHELVES)).map_err(failed)?;
     let lock = File::create(folder.join(LOCK)).map_err(failed)?;

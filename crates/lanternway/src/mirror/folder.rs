@@ -200,6 +200,7 @@ impl Folder {
 
 /// Takes the lock of the folder, which is made if it is missing.
 fn claim(root: &Path, network: &Network) -> anyhow::Result<File> {
+    lanternway_files::check_not_an_authoritys(root)?;
     let index = read_index(root);
     anyhow::ensure!(
         index.is_none_or(|it| it.network == network.id()),

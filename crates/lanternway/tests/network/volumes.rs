@@ -9,7 +9,7 @@ use lanternway_net::http::get;
 use lanternway_testnet::{Plan, Ports, Process};
 
 use crate::net::{Net, await_some, request};
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, command};
 
 #[test]
 #[ignore = "needs unshare"]
@@ -54,4 +54,36 @@ fn an_idle_authority_ends_when_its_runtime_folder_is_cleaned_and_not_only_at_the
             .unwrap()
             .contains("is gone")
     );
+}
+
+#[test]
+fn no_other_server_takes_an_authoritys_data_folder_even_while_that_is_down() {
+    let mut ports = Ports::default();
+    let plan = Plan::loopback(Duration::from_secs(3600), 1, &mut ports).unwrap();
+    let mut net = Net::found(&plan, ports);
+    let authority = [net.authorities[0].clone()];
+    net.cluster.start(&authority).unwrap();
+    await_some("an answer", || request(&authority[0].url, get("/health")));
+    net.cluster.kill(&authority);
+    let words = authority[0].command(Path::new(PROGRAM));
+    let config = words.iter().find(|it| it.ends_with(".toml")).unwrap();
+    let config = lanternway_authority::Config::load(config.as_ref()).unwrap();
+    let data = config.data_dir.display();
+    let cache = format!(
+        "network = 'network.toml'\nkeys = 'keys'\ndata_dir = '{data}'\nlisten = '127.0.0.1:9'"
+    );
+    fs::write(net.dir().join("cache.toml"), cache).unwrap();
+    for line in [
+        "cache --config cache.toml".into(),
+        format!("relay --network network.toml --dir {data} --listen 127.0.0.1:0"),
+        format!("archive --network network.toml --dir {data} --listen 127.0.0.1:0"),
+        format!("mirror --network network.toml --out {data}"),
+    ] {
+        let (mut command, log) = (command(net.dir(), &line), net.dir().join("log"));
+        command.stderr(fs::File::create(&log).unwrap());
+        let mut other = Process::spawn(command).unwrap();
+        assert_eq!(await_some(&line, || other.exit_status()).code(), Some(1));
+        let log = fs::read_to_string(log).unwrap();
+        assert!(log.contains("an authority's data_dir"), "{line}: {log}");
+    }
 }
