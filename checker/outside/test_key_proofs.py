@@ -12,11 +12,11 @@ from .testnet import Testnet, lanternway, lines, wait_for
 REQUIRED = 'required_version = { version = "0.5.0", from = "2020-01-01T00:00:00Z" }\n'
 
 
-def order_merge_version_4(net: Testnet) -> None:
-    current, draft = net.folder / "current", net.folder / "draft"
+def order_merge_version(net: Testnet, version: int) -> None:
+    current, draft = net.folder / "current", net.folder / f"draft-{version}"
     current.write_bytes(net.published(net.authorities[0]))
-    net.run("merge-order draft", "--document", current, "--merge", 4, "--out", draft)
-    approvals = [net.folder / f"{node.name}.approval" for node in net.authorities]
+    net.run("merge-order draft", "--document", current, "--merge", version, "--out", draft)
+    approvals = [net.folder / f"{node.name}-{version}.approval" for node in net.authorities]
     for node, approval in zip(net.authorities, approvals, strict=True):
         options = "--identity", node.home / "identity.key", "--out", approval, draft
         net.run("merge-order approve", "--document", current, *options)
@@ -62,5 +62,5 @@ def test_a_client_keeps_the_guards_of_0_4_while_key_proofs_go_on_and_off(bare: T
     for value, form in (1, "map"), (0, "list"), (1, "map"):
         configure(net.authorities[:5], f"{REQUIRED}params = {{ key-proofs = {value} }}")
         assert (["key-proofs", "1"] in lines(await_form(form), "param")) == bool(value)
-    order_merge_version_4(net)
+    order_merge_version(net, 4)
     assert lines(await_form("list"), "merge") == [["4"]]

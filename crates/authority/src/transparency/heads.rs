@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use lanternway_files::{checked, config::FileError};
-use lanternway_format::{Hash256, Log, PublicKey, binary};
+use lanternway_format::{Hash256, Height, Log, Network, PublicKey, binary};
 use lanternway_log::{Leaves, Origin};
 
 const FILE: &str = "checkpoint.heads";
@@ -51,6 +51,18 @@ impl SignedHeads {
             true => origin.clone(),
             false => origin.for_later_key(&key),
         }))
+    }
+
+    /// The last head that this authority signed of each log, by its first height, since the last voiding.
+    pub fn all(&self, network: &Network, identity: &PublicKey) -> BTreeMap<Height, Log> {
+        // `advance` reports a file that can't be read.
+        let stored = self.read().ok().flatten().into_iter().flat_map(|it| it.1);
+        let heads = stored.filter_map(|(origin, (size, root))| {
+            let (first, root) = (origin.rsplit('/').nth(1)?.parse().ok()?, Hash256(root));
+            (origin == Origin::new(network, identity, first).to_string())
+                .then_some((first, Log { size, root }))
+        });
+        heads.collect()
     }
 
     fn read(&self) -> Result<Option<Stored>, FileError> {

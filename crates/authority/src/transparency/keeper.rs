@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use lanternway_files::config::FileError;
-use lanternway_format::{Body, DocumentId, Height, Network};
+use lanternway_format::{Body, DocumentId, Height, Log, Network};
 use lanternway_log::{Bundle, Leaves};
 use lanternway_net::{Endpoint, wire};
 
@@ -71,10 +71,21 @@ impl Keeper {
 
     /// The present log once it is checked, and those that have ended.
     pub fn published(&self, newest: &Body) -> BTreeMap<Height, Arc<Leaves>> {
-        let present = newest.log_start().unwrap_or(newest.height);
         let mut logs = self.logs.clone();
-        logs.retain(|first, _| *first < present || Some(*first) == self.checked);
+        logs.retain(|first, _| has_ended(*first, newest) || Some(*first) == self.checked);
         logs
+    }
+
+    /// Whether it has the leaves of this head.
+    pub fn has(&self, first: Height, head: Log) -> bool {
+        self.logs.get(&first).is_some_and(|it| it.extends(head))
+    }
+
+    /// Takes up a log that has ended, unless it has more of it.
+    pub fn restore(&mut self, log: Leaves) {
+        if !self.has(log.first(), log.head()) {
+            self.logs.insert(log.first(), log.into());
+        }
     }
 
     /// Writes what the disk lacks.
@@ -129,6 +140,23 @@ impl Keeper {
         }
         found
     }
+}
+
+/// Whether the log that begins at this height is older than the document's own.
+pub fn has_ended(first: Height, newest: &Body) -> bool {
+    first < newest.log_start().unwrap_or(newest.height)
+}
+
+/// The leaves of a head, from the first peer whose leaves lead to it.
+pub async fn recover(first: Height, head: Log, sources: &impl Sources) -> Option<Leaves> {
+    for peer in sources.peers() {
+        let fetched = fetch(sources, &peer, first, head.size).await;
+        if let Some(log) = fetched.filter(|it| it.extends(head)) {
+            tracing::info!(%peer, leaves = head.size, "recovered a log that has ended");
+            return Some(log);
+        }
+    }
+    None
 }
 
 /// How many of these stored leaves are still known to be final. A leaf is made so by a child in the very next period.

@@ -16,12 +16,15 @@ use std::{
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, header};
 use lanternway_files::keyring::Keyring;
-use lanternway_format::{DocumentId, Epoch, Height, PublicKey, SecretKey, Trust};
+use lanternway_format::{DocumentId, Epoch, Height, Log, PublicKey, SecretKey, Trust};
 use lanternway_log::{Bundle, Leaves, Origin};
 use lanternway_net::{Backoff, Endpoint, Tcp, http::exchange, wire};
 use lanternway_server::{Archive, text_reply};
 use rand::seq::SliceRandom as _;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
 
 use crate::{Config, allowance::Allowance, public::binary_reply, state::State};
 pub use folder::Folder as LogFolder;
@@ -73,7 +76,15 @@ impl Logs {
         let (data_dir, heads) = (data_dir.clone(), SignedHeads::in_folder(keys));
         (logs.clone(), async move {
             let keeper = Keeper::open(&data_dir, &logs.state.network);
-            logs.keep(keeper, heads, archive).await;
+            let identity = logs.state.signer.borrow().identity;
+            let mut lost = heads.all(&logs.state.network, &identity);
+            lost.retain(|first, head| !keeper.has(*first, *head));
+            let (state, (found, recovered)) = (logs.state.clone(), mpsc::channel(1));
+            let surroundings = Surroundings { state, archive };
+            tokio::join!(
+                logs.keep(keeper, heads, &surroundings, recovered),
+                surroundings.recover_ended(lost, found)
+            );
         })
     }
 
@@ -147,25 +158,31 @@ impl Logs {
         outcome
     }
 
-    async fn keep(&self, mut keeper: Keeper, heads: SignedHeads, archive: Archive) {
+    async fn keep(
+        &self,
+        mut keeper: Keeper,
+        heads: SignedHeads,
+        surroundings: &Surroundings,
+        mut recovered: mpsc::Receiver<Leaves>,
+    ) {
+        let archive = &surroundings.archive;
         let period = archive.schedule().length;
         let (mut newest, mut retry) = (archive.subscribe(), Backoff::new(FIRST_RETRY, period));
-        let surroundings = Surroundings {
-            state: self.state.clone(),
-            archive: archive.clone(),
-        };
         loop {
             let mut outcome = Ok(());
             if let Some(document) = archive.newest() {
                 let header = document.body().with_entries(Vec::new());
                 drop(document);
-                outcome = keeper.follow(&header, &surroundings).await;
+                outcome = keeper.follow(&header, surroundings).await;
                 outcome = outcome.and(self.publish(keeper.published(&header), &heads));
                 outcome = outcome.and(keeper.save().map_err(|error| error.to_string()));
             }
             if self.state.record().note("log", outcome).is_some() {
                 retry.reset();
-                let _outlives_us = newest.changed().await;
+                tokio::select! {
+                    _outlives_us = newest.changed() => {}
+                    Some(log) = recovered.recv() => keeper.restore(log),
+                }
             } else {
                 let _either = timeout(retry.pause(rand::random()), newest.changed()).await;
             }
@@ -176,6 +193,25 @@ impl Logs {
 struct Surroundings {
     state: Arc<State>,
     archive: Archive,
+}
+
+impl Surroundings {
+    /// No list vouches for a log that has ended, but the authority's own last checkpoint does. The present log waits
+    /// for none of this.
+    async fn recover_ended(&self, mut lost: BTreeMap<Height, Log>, found: mpsc::Sender<Leaves>) {
+        let mut retry = Backoff::new(FIRST_RETRY, self.archive.schedule().length);
+        while !lost.is_empty() {
+            for (first, head) in lost.clone() {
+                let has_ended =
+                    (self.archive.newest()).is_some_and(|it| keeper::has_ended(first, it.body()));
+                if has_ended && let Some(log) = keeper::recover(first, head, self).await {
+                    lost.remove(&first);
+                    let _outlives_us = found.send(log).await;
+                }
+            }
+            tokio::time::sleep(retry.pause(rand::random())).await;
+        }
+    }
 }
 
 impl Sources for Surroundings {

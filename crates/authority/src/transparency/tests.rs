@@ -188,6 +188,32 @@ fn a_log_that_an_order_has_ended_stays_beside_the_next() {
 }
 
 #[test]
+fn an_ended_log_is_recovered_by_its_last_checkpoint_from_the_one_peer_whose_leaves_are_true() {
+    let (mut world, identity) = (World::new(1..=3), PublicKey([1; 32]));
+    let (log, heads) = (
+        world.leaves(),
+        SignedHeads::in_folder(world.data_dir.path()),
+    );
+    let origin = Origin::new(&world.network, &identity, Height::FIRST);
+    heads.advance(&origin, &log, identity).unwrap();
+    world.publish(4, 4);
+    let head = heads.all(&world.network, &identity)[&Height::FIRST];
+    let recover = |world: &World| {
+        keeper::recover(Height::FIRST, head, world)
+            .now_or_never()
+            .unwrap()
+    };
+    world.peers = vec![World::new(7..=9).leaves(), World::new(1..=2).leaves()];
+    assert!(recover(&world).is_none());
+    world.peers.push(log);
+    let mut keeper = world.start();
+    keeper.restore(recover(&world).unwrap());
+    keeper.restore(World::new(1..=2).leaves());
+    world.step(&mut keeper);
+    assert_eq!(world.step(&mut world.start()), [[1, 2, 3]]);
+}
+
+#[test]
 fn an_ended_log_has_no_leaf_that_only_void_documents_made_final() {
     for last_before in [5, 7] {
         let mut world = World::new([1, 2].into_iter().chain(4..=last_before));
