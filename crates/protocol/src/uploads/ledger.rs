@@ -355,7 +355,8 @@ impl Ledger {
         if let Some(Farewell::Free) = farewell {
             change.charge = Charge::default();
         }
-        match self.check_budgets(cx, change, source) {
+        let awaits_probe = !probed && needs_probe(cx, profile) && farewell.is_none();
+        match self.check_budgets(cx, change, source, probed) {
             // A refused relay asks the next authority at once. If that one had yet to count what we
             // have under way, it would fill its budget with this upload, and both could miss a quorum.
             Err(OverBudget::Delta { prefix, .. })
@@ -363,9 +364,12 @@ impl Ledger {
             {
                 return Ok(Admitted::AfterNeighbours);
             }
+            // Its answer earns it a turn. A stranger could cause as many probes in a range that has room.
+            Err(OverBudget::Delta { .. })
+                if awaits_probe && charges::is_sent_from_elsewhere(profile, source) => {}
             verdict => verdict.map_err(|budget| over_budget(cx, id, budget))?,
         }
-        if !probed && needs_probe(cx, profile) && farewell.is_none() {
+        if awaits_probe {
             return self.probe(cx, effects, profile, source);
         }
         if !self.take_room(cx, descriptor.digest(), change, source) {

@@ -129,7 +129,6 @@ fn a_neighbour_that_always_comes_first_keeps_no_newcomer_out() {
 }
 
 #[test]
-#[should_panic(expected = "the newcomer is always refused")]
 fn a_neighbour_keeps_out_no_newcomer_whose_uploads_must_come_from_another_address() {
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255), crate::senders::address(0, 1));
 }
@@ -152,11 +151,15 @@ fn room_beside_turns(documents: u64, is_stranger: bool, policy: &str) -> usize {
         let refused = rig.profile(relay, |it| it.policy = policy.parse().unwrap());
         let own = refused.profile().address().map(|it| it.ip());
         rig.sender = if is_stranger { address(0, 1) } else { own };
-        assert!(matches!(
-            rig.upload(&refused),
-            Err(UploadError::Budget { .. })
-        ));
+        // A stranger can't answer at an address of the range.
+        rig.reachable = Some(!is_stranger);
+        match rig.upload(&refused).unwrap_err() {
+            UploadError::Budget { .. } if !is_stranger => {}
+            UploadError::Unreachable { .. } if is_stranger => {}
+            other => panic!("{other}"),
+        }
     }
+    rig.reachable = Some(true);
     rig.publish(|body| list(body, 1..4));
     rig.pass(documents - 1);
     rig.sender = None;

@@ -28,6 +28,12 @@ pub(super) struct UnderWay {
     has_left: bool,
 }
 
+/// Whether a relay's upload came from another address than its first, as behind some kinds of NAT.
+pub(super) fn is_sent_from_elsewhere(profile: &Profile, source: Source) -> bool {
+    let address = profile.address();
+    matches!(source, Source::Relay(sender) if !address.is_some_and(|it| sender.may_be_at(it.ip())))
+}
+
 impl Ledger {
     /// Accepts a waiting descriptor again. A relay that got no answer sends the same bytes, and that must
     /// cost it nothing. But a later batch gives a certificate that lives longer, and if that were
@@ -54,7 +60,7 @@ impl Ledger {
             self.waiting.add(WaitingUpload { height, ..waiting });
             return Ok(Admitted::Now);
         }
-        self.check_budgets(cx, change, source)
+        self.check_budgets(cx, change, source, false)
             .map_err(|budget| over_budget(cx, profile.identity.id(), budget))?;
         let has_room = match waiting.is_refunded {
             true => self.take_room(cx, descriptor.digest(), change, source),
@@ -77,9 +83,10 @@ impl Ledger {
         cx: &Context,
         change: Change<'_>,
         source: Source,
+        probed: bool,
     ) -> Result<(), OverBudget> {
         let verdict = self.budgets.check(change, source.part());
-        let Source::Relay(sender) = source else {
+        let Source::Relay(_) = source else {
             return verdict;
         };
         let (profile, bytes) = (change.profile, change.charge.prefix_bytes);
@@ -89,12 +96,10 @@ impl Ledger {
                 self.budgets.check_behind(prefix, bytes, ahead)
             })
         });
-        // It may not have been probed, so only its sender shows that it is no stranger to the range. And a
+        // Only a probe or its sender shows that it is no stranger to the range. And a
         // turn that could never come would hold up all that follow it.
         if let Err(OverBudget::Delta { prefix, .. }) = verdict
-            && profile
-                .address()
-                .is_some_and(|it| sender.may_be_at(it.ip()))
+            && (probed || !is_sent_from_elsewhere(profile, source))
             && self.budgets.could_ever_take(prefix, bytes)
         {
             self.turns.wait(prefix, profile, bytes, cx.height());
