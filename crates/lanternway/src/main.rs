@@ -125,7 +125,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             Command::Archive(options) => archive::run(options, output).await,
             Command::Mirror(options) => mirror::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
-            Command::Operator(command) => operator::run(command, output),
+            Command::Operator(command) => operator::run(command, output).await,
             Command::Client(command) => client::run(command, output).await,
             Command::Inspect(command) => inspect::run(command, output).await,
             Command::Manuals(command) => manuals::run(command, output),

@@ -14,6 +14,7 @@ mod table;
 use clap::Subcommand;
 
 use crate::output::Output;
+pub use source::newest_of_committee;
 use split::Split;
 
 #[derive(Subcommand)]

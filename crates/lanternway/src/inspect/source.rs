@@ -117,6 +117,15 @@ impl Servers {
     }
 }
 
+/// The newest document that any member of the present committee gives.
+pub async fn newest_of_committee(trust: &Trust) -> anyhow::Result<Document> {
+    let members = trust.committee().members().iter();
+    let servers = Vec::from_iter(members.filter_map(|member| member.url.parse().ok()));
+    let mut source = Source::new(trust.network().clone(), None, None);
+    source.meet(&servers).await;
+    source.newest().await
+}
+
 /// One of an authority's JSON replies.
 pub async fn report<T: DeserializeOwned>(server: &Endpoint, path: &str) -> anyhow::Result<T> {
     let bytes = small(server, path).await?;

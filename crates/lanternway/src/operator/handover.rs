@@ -1,6 +1,6 @@
 //! `lanternway handover`: a quorum of identity keys gives one seat to another key or address.
 //!
-//! None of these commands opens a connection, so all of them work offline.
+//! All of these commands work offline, and only `install` tries a connection.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,17 +13,22 @@ use lanternway_files::keyring::{
 };
 use lanternway_files::{founding, pledges};
 use lanternway_format::{
-    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, Network, NextHandover,
-    Period, PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
+    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
+    PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
 use lanternway_net::seal::SealingKey;
 use lanternway_net::system_time;
 use lanternway_protocol::{Authority, StoragePlace};
 use serde_json::json;
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::{check_absent, consent::Consent};
+use crate::inspect::newest_of_committee;
 use crate::output::{Output, remark};
+
+/// How long `install` waits for the newest document.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 pub const EXAMPLE: &str = "Example:
   lanternway handover draft --network network.toml --document current.txt \\
@@ -140,7 +145,7 @@ impl Start {
     }
 }
 
-pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     let (trust, handover, written) = match command {
         Command::Draft {
             committee,
@@ -200,7 +205,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let keyring = Keyring::new(&keys);
             // A folder without a signing key is no authority's.
             let owner = keyring.signer()?.identity;
-            check_no_later_naming(trust.network(), &document, &keys, &handover.handover)?;
+            check_no_later_naming(&trust, &document, &keys, &handover.handover).await?;
             // A newcomer learns from the earlier ones who its peers are.
             for earlier in trust.handovers() {
                 keyring.add_past_handover(trust.network(), earlier)?;
@@ -307,13 +312,14 @@ fn check_not_too_late(document: &LeanDocument, handover: Option<&Handover>) -> a
 }
 
 /// The document may be from when the draft was made, or be the one in use while a newer one is signed. The
-/// authority notes in its key folder which later ones have named a hand-over.
-fn check_no_later_naming(
-    network: &Network,
+/// authority notes in its key folder which later ones have named a hand-over. It may have been down, so the others are asked too.
+async fn check_no_later_naming(
+    trust: &Trust,
     document: &LeanDocument,
     keys: &Path,
     handover: &Handover,
 ) -> anyhow::Result<()> {
+    let network = trust.network();
     let records = pledges::files(keys)?
         .into_iter()
         .filter_map(|(key, _, file)| {
@@ -324,7 +330,11 @@ fn check_no_later_naming(
     // A naming in a round that is still to come is a rehearsal's. Any other is answered by a newer document.
     let round = network.schedule().round_at(system_time());
     let is_later = |period: &Period| document.period() < *period && *period <= round;
-    if let Some(period) = namings.into_iter().rfind(is_later) {
+    let mut naming = namings.into_iter().rfind(is_later);
+    if naming.is_none() && is_later(&round) {
+        naming = published_rival(trust, handover).await.filter(is_later);
+    }
+    if let Some(period) = naming {
         bail!(
             "the document of period {period} names another hand-over, so this one may be too late, and is not installed. \
              Yours is of period {}; fetch /v1/document/{period} or a later one, and try again with that",
@@ -332,6 +342,19 @@ fn check_no_later_naming(
         );
     }
     Ok(())
+}
+
+/// The period of the authorities' newest document, if that has another hand-over for this one's epoch. An outage must
+/// not prevent a withdrawal, so silence refuses nothing.
+async fn published_rival(trust: &Trust, handover: &Handover) -> Option<Period> {
+    let Ok(Ok(newest)) = timeout(PATIENCE, newest_of_committee(trust)).await else {
+        warn!("no authority gave its newest document; `status` shows which hand-over is pending");
+        return None;
+    };
+    let named = newest.body().next_handover.iter().map(|it| &it.handover);
+    let mut all = newest.body().handovers.iter().chain(named);
+    all.any(|it| it.epoch == handover.epoch && it.digest() != handover.digest())
+        .then(|| newest.period())
 }
 
 fn check_finished(trust: &Trust, ranked: &RankedHandover) -> Result<(), HandoverError> {

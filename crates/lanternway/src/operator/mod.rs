@@ -33,11 +33,11 @@ pub enum Command {
     GoOn(go_on::Options),
 }
 
-pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Keys(command) => keys::run(command, output),
         Command::Network(command) => network::run(command, output),
-        Command::Handover(command) => handover::run(command, output),
+        Command::Handover(command) => handover::run(command, output).await,
         Command::MergeOrder(command) => merge_order::run(command, output),
         Command::GoOn(options) => go_on::run(options, output),
     }

@@ -18,7 +18,7 @@ fn drafted() -> TempDir {
     let folder = tempdir().unwrap();
     let dir = folder.path();
     found(dir);
-    write_document(dir, |_| {});
+    write_newest(dir, |_| {});
     succeed(dir, &init("j"));
     succeed(
         dir,
@@ -30,6 +30,15 @@ fn drafted() -> TempDir {
 }
 
 pub fn write_document(dir: &Path, edit: impl FnOnce(&mut Body)) {
+    write_document_ahead(dir, 0, edit);
+}
+
+/// No later one can exist yet, so `install` asks no server.
+fn write_newest(dir: &Path, edit: impl FnOnce(&mut Body)) {
+    write_document_ahead(dir, 1, edit);
+}
+
+fn write_document_ahead(dir: &Path, periods: u64, edit: impl FnOnce(&mut Body)) {
     let network = TestNetwork {
         network: lanternway_files::read_network(&dir.join("network.toml"))
             .unwrap()
@@ -42,7 +51,7 @@ pub fn write_document(dir: &Path, edit: impl FnOnce(&mut Body)) {
             .into(),
     };
     let period = network.network.schedule().period_at(system_time());
-    let mut body = network.body(period, None, Vec::new());
+    let mut body = network.body(Period(period.0 + periods), None, Vec::new());
     edit(&mut body);
     fs::write(dir.join("document"), network.sign(body).text()).unwrap();
 }

@@ -253,17 +253,30 @@ fn an_authority_moves_to_another_address() {
 
 #[test]
 fn a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older() {
-    withdraw_too_late(true);
+    withdraw_too_late(Informant::KeyFolder);
 }
 
-/// A known issue: the command asks no server.
+#[test]
+fn a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming() {
+    withdraw_too_late(Informant::Peers);
+}
+
+/// A known issue: this looks the same as an outage before the naming.
 #[test]
 #[should_panic(expected = "it was installed")]
-fn a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming() {
-    withdraw_too_late(false);
+fn a_withdrawal_that_comes_too_late_is_refused_though_no_authority_answers() {
+    withdraw_too_late(Informant::Nobody);
 }
 
-fn withdraw_too_late(has_seen_naming: bool) {
+/// Where `install` can learn of the naming.
+#[derive(Clone, Copy, PartialEq)]
+enum Informant {
+    KeyFolder,
+    Peers,
+    Nobody,
+}
+
+fn withdraw_too_late(informant: Informant) {
     let mut net = Net::start(0);
     let ports = net.cluster.ports();
     let plan = AuthorityPlan {
@@ -271,7 +284,7 @@ fn withdraw_too_late(has_seen_naming: bool) {
         peer: ports.free().unwrap().into(),
     };
     let (newcomer, member) = Node::found_authority(net.dir(), "newcomer", &plan).unwrap();
-    let (dir, witness) = (net.dir(), &net.authorities[1]);
+    let (dir, witness) = (&net.dir().to_owned(), &net.authorities[1].clone());
     let public = founding::public_text(&member, None);
     fs::write(dir.join("newcomer.toml"), public).unwrap();
     hand_over(&net, 0, &newcomer);
@@ -291,7 +304,10 @@ fn withdraw_too_late(has_seen_naming: bool) {
         document.body().handovers.len() == 1
     });
 
-    if !has_seen_naming {
+    if informant == Informant::Nobody {
+        net.cluster.kill(&net.authorities);
+    }
+    if informant != Informant::KeyFolder {
         let identity = format!("{}/identity.key", witness.name);
         succeed(
             dir,
