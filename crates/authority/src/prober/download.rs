@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, DocumentId, LeanDocument, Network, Trust, Word};
+use lanternway_format::{Digest, DocumentId, LeanDocument, Network, Period, Trust, Word};
 use lanternway_net::{
     http::{self, StatusCode},
     wire,
@@ -64,7 +64,10 @@ impl Downloads {
             Ok(reply.into_body().collect(expected.limit_bytes).await.ok())
         };
         match tokio::time::timeout(timeout, download).await {
-            Ok(Ok(Some(reply))) => Some(expected.is_met(&self.network, &reply)),
+            Ok(Ok(Some(reply))) => {
+                let current = self.network.schedule().period_at(self.archive.now());
+                Some(expected.is_met(&self.network, &reply, current))
+            }
             Ok(Err(NoConnection::NotAsked)) => None,
             _ => Some(false),
         }
@@ -97,7 +100,7 @@ impl Downloads {
 }
 
 impl Expected {
-    fn is_met(&self, network: &Arc<Network>, reply: &[u8]) -> bool {
+    fn is_met(&self, network: &Arc<Network>, reply: &[u8], current: Period) -> bool {
         let mut right = self.right.lock().unwrap_or_else(PoisonError::into_inner);
         let digest = Digest::of(reply);
         if right.contains(&digest) {
@@ -107,7 +110,9 @@ impl Expected {
         let (base, most_rebuilt) = (self.base.as_deref(), 2 * self.limit_bytes);
         let is_right =
             lanternway_codec::decode_lean_within(base, reply, most_rebuilt).is_ok_and(|rebuilt| {
-                rebuilt.digest() == self.document.digest
+                // Liars can show a finished list to the caches alone, and an honest cache then serves it.
+                let later = self.document.period.next()..=current;
+                (rebuilt.digest() == self.document.digest || later.contains(&rebuilt.period()))
                     && Trust::new(network.clone()).verify(rebuilt).is_ok()
             });
         is_right && right.insert(digest)
