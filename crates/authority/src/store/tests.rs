@@ -474,3 +474,14 @@ fn the_data_of_a_later_release_is_refused_and_left_alone() {
     );
     assert!(folders.files() == before);
 }
+
+#[test]
+fn a_fence_that_could_not_be_made_at_the_start_is_made_with_the_next_marker() {
+    let folders = Folders::new();
+    let fence = folders.config.keys.join(lanternway_files::pledges::FENCE);
+    let (mut store, _) = folders.open().unwrap();
+    fs::remove_dir(&fence).unwrap();
+    let count = change(StoragePlace::Keys, MARKER_KEY, Some("1"));
+    store.apply(&[count]).unwrap();
+    assert!(fence.is_dir());
+}
