@@ -43,6 +43,7 @@ pub struct Files {
     config_file: PathBuf,
     started_with: Config,
     config_read: LastRead,
+    addresses: watch::Sender<next_start::Addresses>,
     network: NetworkFile,
     scanner: Scanner,
     keys: KeyFolder,
@@ -70,6 +71,7 @@ impl Files {
             history: HistoryFile::new(&started_with.data_dir),
             started_with,
             config_read: LastRead::default(),
+            addresses: watch::Sender::default(),
             scanner: Scanner::default(),
             checked_period: None,
             order_given: None,
@@ -80,11 +82,16 @@ impl Files {
 
     pub async fn watch(mut self) {
         let interval = (self.state.network.schedule().length / 20).min(Duration::from_secs(1));
-        loop {
-            tokio::time::sleep(interval).await;
-            self.poll();
-            self.save_history();
-        }
+        let (running, state) = (self.started_with.clone(), self.state.clone());
+        let lookups = next_start::keep_addresses(running, state, self.addresses.clone());
+        let polls = async {
+            loop {
+                tokio::time::sleep(interval).await;
+                self.poll();
+                self.save_history();
+            }
+        };
+        tokio::join!(lookups, polls);
     }
 
     fn poll(&mut self) {
@@ -109,7 +116,8 @@ impl Files {
         }
         self.network.poll(&self.state);
         let (running, next) = (&self.started_with, self.state.policy.borrow().clone());
-        let start = next_start::check(&self.config_file, running, &next.config, &self.state);
+        let (file, addresses) = (&self.config_file, self.addresses.borrow().clone());
+        let start = next_start::check(file, running, &next.config, &addresses, &self.state);
         self.state.record().note(CHANGED_CONFIGURATION, start);
         let entries = self.list.borrow().as_ref().map_or(0, |it| it.entries.len());
         let identity = self.state.signer.borrow().identity;

@@ -1,7 +1,5 @@
 //! Settings that must differ. A start and the advice on reboots both go by this.
 
-use std::net::SocketAddr;
-
 use lanternway_net::Endpoint;
 
 use super::Config;
@@ -25,9 +23,10 @@ impl Config {
 
 /// `[::]` takes its port at every address, and `0.0.0.0` only at those of IPv4.
 fn covers(one: &Endpoint, other: &Endpoint) -> bool {
-    let address = |it: &Endpoint| it.to_string().parse::<SocketAddr>();
-    address(one).is_ok_and(|one| {
-        one.ip().is_unspecified() && (one.is_ipv6() || address(other).is_ok_and(|it| it.is_ipv4()))
+    let [one, other] = [one, other].map(|it| Some(it.socket_addr()?.ip().to_canonical()));
+    one.is_some_and(|one| {
+        Some(one) == other
+            || one.is_unspecified() && (one.is_ipv6() || other.is_some_and(|it| it.is_ipv4()))
     })
 }
 
@@ -38,4 +37,17 @@ fn all_of_ipv4_leaves_a_port_free_on_ipv6() {
     assert!(!covers(&at("0.0.0.0"), &at("[::1]")));
     assert!(covers(&at("0.0.0.0"), &at("127.0.0.1")));
     assert!(covers(&at("[::]"), &at("127.0.0.1")));
+}
+
+#[cfg(test)]
+#[test]
+fn an_ipv4_address_is_the_same_when_it_is_spelled_as_ipv6() {
+    let is_apart = |hosts: [&str; 2]| {
+        let [public, peers] = hosts.map(|host| format!("{host}:9000").parse().unwrap());
+        let config = Config::new("n".into(), "k".into(), "d".into(), public, peers);
+        config.check_apart().is_ok()
+    };
+    assert!(!is_apart(["127.0.0.1", "[::ffff:127.0.0.1]"]));
+    assert!(!is_apart(["0.0.0.0", "[::ffff:127.0.0.1]"]));
+    assert!(is_apart(["127.0.0.2", "[::ffff:127.0.0.1]"]));
 }

@@ -1,10 +1,10 @@
 //! Whether the authority could start by a configuration that differs from the one it runs by.
 
-use std::net::SocketAddr;
-use std::path::Path;
+use std::{collections::BTreeMap, net::SocketAddr, path::Path, sync::Arc};
 
 use lanternway_files::{config::FileError, keyring::Keyring};
-use lanternway_net::accept;
+use lanternway_net::{Endpoint, accept};
+use tokio::{sync::watch, time::timeout};
 
 use super::network;
 use crate::{
@@ -13,7 +13,16 @@ use crate::{
     store::{self, DISK_FILE},
 };
 
-pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Result<(), FileError> {
+/// Where a start would listen, for the host names in a changed configuration.
+pub type Addresses = BTreeMap<Endpoint, SocketAddr>;
+
+pub fn check(
+    file: &Path,
+    running: &Config,
+    next: &Config,
+    addresses: &Addresses,
+    state: &State,
+) -> Result<(), FileError> {
     let refuse = |cause: String| Err(FileError::new(file, cause));
     if next.network != running.network {
         network::read(&next.network, &next.keys, state)?;
@@ -33,20 +42,53 @@ pub fn check(file: &Path, running: &Config, next: &Config, state: &State) -> Res
     {
         store::check_runtime_dir(folder)?;
     }
-    let in_use = [&running.listen, &running.peer_listen];
-    for endpoint in [&next.listen, &next.peer_listen] {
-        // A name is left unchecked, since its lookup could hold up the reading of revocations.
-        let address = endpoint.to_string().parse::<SocketAddr>();
-        if let (Ok(mut address), false) = (address, in_use.contains(&endpoint)) {
+    if ports(next) == ports(running) {
+        return Ok(());
+    }
+    check_ports(running, next, addresses).or_else(refuse)
+}
+
+fn ports(config: &Config) -> [&Endpoint; 2] {
+    [&config.listen, &config.peer_listen]
+}
+
+fn check_ports(running: &Config, next: &Config, addresses: &Addresses) -> Result<(), String> {
+    let (in_use, mut resolved) = (ports(running), next.clone());
+    for endpoint in [&mut resolved.listen, &mut resolved.peer_listen] {
+        let address = (endpoint.socket_addr().or(addresses.get(endpoint).copied()))
+            .ok_or_else(|| format!("it has found no address for {endpoint} so far"))?;
+        if !in_use.contains(&&*endpoint) {
+            let mut free = address;
             if in_use.iter().any(|it| it.port == address.port()) {
-                address.set_port(0);
+                free.set_port(0);
             }
-            if let Err(cause) = accept::bind(address) {
-                return refuse(format!("it can't listen on {endpoint}: {cause}"));
-            }
+            accept::bind(free)
+                .map_err(|cause| format!("it can't listen on {endpoint}: {cause}"))?;
+        }
+        *endpoint = address.into();
+    }
+    Ok(resolved.check_apart()?)
+}
+
+/// Runs beside the polls, since a lookup must not hold up the reading of revocations.
+pub async fn keep_addresses(running: Config, state: Arc<State>, found: watch::Sender<Addresses>) {
+    let mut policy = state.policy.subscribe();
+    loop {
+        let next = policy.borrow_and_update().clone();
+        found.send_replace(look_up(&running, &next.config).await);
+        let _either = timeout(state.network.schedule().skew(), policy.changed()).await;
+    }
+}
+
+async fn look_up(running: &Config, next: &Config) -> Addresses {
+    let mut found = Addresses::new();
+    if ports(next) != ports(running) {
+        for endpoint in ports(next) {
+            let address = accept::listen_address(&endpoint.to_string()).await;
+            found.extend(address.map(|it| (endpoint.clone(), it)));
         }
     }
-    Ok(())
+    found
 }
 
 #[cfg(test)]
@@ -72,10 +114,14 @@ mod tests {
         );
         let (network, signer) = (net.network.clone(), net.signers[0].clone());
         let state = State::new(network, signer, running.clone(), Clock::system());
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .build()
+            .unwrap();
         let cause = |edit: &dyn Fn(&mut Config)| {
             let mut next = running.clone();
             edit(&mut next);
-            let checked = check("file".as_ref(), &running, &next, &state);
+            let addresses = runtime.block_on(look_up(&running, &next));
+            let checked = check("file".as_ref(), &running, &next, &addresses, &state);
             checked.err().map(|it| it.to_string()).unwrap_or_default()
         };
         let moved = tempfile::NamedTempFile::new().unwrap();
@@ -90,6 +136,12 @@ mod tests {
         assert!(cause(&|it| it.runtime_dir = Some("/dev/null/r".into())).contains("can't make"));
         assert!(cause(&|it| it.runtime_dir = Some("/tmp".into())).contains("no other may write"));
         assert!(cause(&|it| it.peer_listen = wider.into()).contains("each need a port"));
+        let named = |port| format!("http://localhost:{port}").parse().unwrap();
+        let beside_all =
+            |it: &mut Config| (it.listen, it.peer_listen) = (wider.into(), named(port.port()));
+        assert!(cause(&beside_all).contains("each need a port"));
+        assert!(cause(&|it| it.listen = named(other.port())).contains("can't listen"));
+        assert_eq!(cause(&|it| it.listen = named(port.port())), "");
         assert!(cause(&|it| it.listen = other.into()).contains("can't listen"));
     }
 }

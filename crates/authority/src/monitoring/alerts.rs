@@ -3,7 +3,8 @@
 use lanternway_format::{
     Flags, KeyProofsHindrance, KeyRecord, Seat, Standing, admission::params::FOUNDING_RANGES,
 };
-use lanternway_protocol::Waiting;
+use lanternway_merge::plan_after;
+use lanternway_protocol::{Loss, Waiting};
 
 use super::{
     Alert, Freshness, Level, Outcome, Peer, Span, Status,
@@ -12,6 +13,7 @@ use super::{
 };
 use crate::{
     record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE},
+    recovery::Recovery,
     state::State,
 };
 
@@ -47,7 +49,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     let mut alerts = Alerts(Vec::new());
     alerts.on_itself(state, status, record);
     alerts.on_rounds(status);
-    alerts.on_merge_versions(status);
+    alerts.on_merge_versions(state, status);
     alerts.on_planned_move(state);
     alerts.on_key_proofs(state);
     alerts.on_params(state);
@@ -90,6 +92,14 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.0
 }
 
+/// Whether it is unhealthy only because it catches up with a seat that was handed over to it.
+fn is_taking_over(record: &Record, cause: &str) -> bool {
+    let is_planned =
+        |it: &&Recovery| matches!(it, Recovery::Lost { loss, .. } if *loss == Loss::NewSeat);
+    let recovery = record.recovery.as_ref().filter(is_planned);
+    recovery.is_some_and(|it| it.describe(&record.trust) == cause)
+}
+
 struct Alerts(Vec<Alert>);
 
 impl Alerts {
@@ -106,6 +116,10 @@ impl Alerts {
                 Err((level, _)) => level,
                 // A leaver releases its seat before a list shows that. A hand-over that stalls makes a period overdue.
                 Ok(()) if *cause == Waiting::NotSeated.to_string() => Level::Warning,
+                // Every newcomer passes through this, once a list has given it the seat.
+                Ok(()) if is_taking_over(record, cause) && status.outlook.is_current() => {
+                    Level::Warning
+                }
                 Ok(()) => Level::Critical,
             };
             add(level, cause.clone());
@@ -318,7 +332,7 @@ impl Alerts {
         }
     }
 
-    fn on_merge_versions(&mut self, status: &Status) {
+    fn on_merge_versions(&mut self, state: &State, status: &Status) {
         let (in_use, peers) = (status.merge_version, &status.authorities);
         let lacking = |version| {
             peers
@@ -335,7 +349,15 @@ impl Alerts {
         }
         let highest = peers.iter().flat_map(|peer| &peer.merge_versions).max();
         if let Some(&version) = highest.filter(|highest| **highest > in_use) {
-            let names: Vec<_> = lacking(version).map(|peer| peer.name.as_str()).collect();
+            // The move takes a list with all nine offers, so a vote that always comes too late holds it up too.
+            let list = state.list.borrow().clone();
+            let unmoved = list.filter(|it| plan_after(Some(it)).highest < version);
+            let holds_up = |(seat, peer): &(u8, &Peer)| {
+                !peer.merge_versions.contains(&version)
+                    || (unmoved.as_ref()).is_some_and(|it| !it.voters.contains(&Seat(*seat)))
+            };
+            let holders = (0..).zip(peers).filter(holds_up);
+            let names: Vec<_> = holders.map(|(_, peer)| peer.name.as_str()).collect();
             if !names.is_empty() {
                 // One member can hold the move up for good, and the old version's faults stay meanwhile.
                 let can_be_ordered = peers.len() - names.len() >= status.outlook.quorum;

@@ -466,6 +466,36 @@ fn one_that_has_gone_silent_is_named_as_holding_up_the_move() {
 }
 
 #[test]
+fn one_whose_offer_reaches_no_list_is_named_as_holding_up_the_move() {
+    for (voters, is_named) in [(0..8, true), (0..9, false)] {
+        let mut scene = Scene::new();
+        scene.play_round(voters, |body| body.merge_version = 3);
+        for seat in (0..9).map(Seat) {
+            let versions = vec![3, 4];
+            scene.tell(Event::MergeVersions { seat, versions });
+        }
+        let alert = "<b>warning</b>merge version 4 is not yet offered by authority8;";
+        assert_eq!(scene.page().contains(alert), is_named);
+    }
+}
+
+#[test]
+fn catching_up_is_not_critical_for_a_newcomer_with_the_current_list() {
+    use lanternway_protocol::Loss;
+    for (loss, wait, level) in [
+        (Loss::NewSeat, Duration::ZERO, "warning"),
+        (Loss::NewSeat, HOUR, "critical"),
+        (Loss::Copied, Duration::ZERO, "critical"),
+    ] {
+        let mut scene = Scene::new();
+        scene.tell(Event::Lost(loss));
+        scene.state.record().obstacle = Some(Waiting::Lost);
+        scene.now = scene.now + wait;
+        scene.assert_alert(level, "This authority: catching up, since");
+    }
+}
+
+#[test]
 fn a_list_whose_relays_are_mostly_unusable_needs_attention() {
     let mut scene = Scene::new();
     scene.play_round(0..9, |body| {
