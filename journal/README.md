@@ -735,8 +735,10 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A browser confirmed writes that then failed](a-browser-confirmed-writes-that-then-failed.md).
 - [A bucket's edge told a mirror the period held](a-buckets-edge.md).
 - [A busy cache behind a proxy lost its weight](a-busy-cache-behind-a-proxy-lost-its-weight.md).
+- [A cache failed its test download with a later list](a-later-list-failed-a-test-download.md).
 - [A cache forgot its doubt](a-cache-forgot-its-doubt.md).
 - [A cache never looked its name up again](a-cache-never-looked-its-name-up-again.md).
+- [A cache started in an authority's data folder](a-cache-started-in-an-authoritys-folder.md).
 - [A censored client got no annex](no-annex-behind-a-censor.md).
 - [A change that waited for room held up a move](a-waiting-change-held-up-a-move.md).
 - [A client gave up at a mirror's first odd reply](a-mirrors-first-reply.md).
@@ -758,6 +760,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A full quota made a browser save for ever](a-full-quota-made-a-browser-save-for-ever.md).
 - [A hand-over that divided the members missed its list](a-divided-hand-over-missed-its-list.md).
 - [A hand-over that went as planned raised critical alerts](a-planned-hand-over-was-critical.md).
+- [A hand-over's newcomer had a critical alert for 0.3 s](a-newcomer-was-critical-for-a-moment.md).
 - [A hang-up ended servers](a-hang-up-ended-servers.md).
 - [A heavier twin hid a guard from clients of maps](a-heavier-twin-hid-a-guard.md).
 - [A host that had booted on a fast clock kept the seat from its standby](an-earlier-host-took-the-seat-back.md).
@@ -776,6 +779,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A list was served before it was stored](a-list-was-served-before-it-was-stored.md).
 - [A long delta begins again in the next period](a-long-delta-begins-again.md).
 - [A lost authority held new lists back](a-lost-authority-held-back-new-lists.md).
+- [A lost disk lost a log that had ended](a-lost-disk-lost-an-ended-log.md).
 - [A lying leader could make a round need the leaver](a-lying-leader-made-a-round-need-the-leaver.md).
 - [A mirror started new clients from a void list](a-mirror-started-from-a-void-list.md).
 - [A mirror went on serving void lists](a-mirror-served-void-lists.md).
@@ -832,6 +836,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A text on a hung disk stopped the server](a-text-hung-the-server.md).
 - [A thief could jam a witness even under a new key](a-thief-jammed-a-witness-for-good.md).
 - [A try that began before the deadline left no time for the witnesses](a-try-across-the-deadline.md).
+- [A vote that reached no list held up the merge version, and no alert said so](a-late-vote-held-up-the-merge-version.md).
 - [A withdrawn hand-over hid the only copy of the log](a-withdrawn-hand-over-hid-the-log.md).
 - [After its fast clock was corrected, an authority refused every upload](a-corrected-clock-stopped-all-receipts.md).
 - [An archive asked too late for votes](an-archive-asked-too-late-for-votes.md).
@@ -878,6 +883,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Faults of Node's disk thread and borrowed `fetch`](faults-of-nodes-new-threads.md).
 - [Five authorities fetched a long change that they could have merged](five-fetched-what-they-could-have-merged.md).
 - [`follow --map` gave no warning where there is no map](follow-gave-no-warning-of-a-missing-map.md).
+- [Four attempts on sanctions, budgets and rare capabilities](attempts-on-sanctions-turns-and-capabilities.md).
 - [Four fuzz targets were wrong](four-fuzz-targets-were-wrong.md).
 - [Four heirs waited for each other](four-heirs-waited-for-each-other.md).
 - [Guards depended too much on the file of their addresses](guards-depended-on-the-file-of-addresses.md).
@@ -929,11 +935,14 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Revocations are dated from the archive](revocations-are-dated-from-the-archive.md).
 - [Rewriting the guards emptied the pins](rewriting-the-guards-emptied-the-pins.md).
 - [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
+- ["Safe to reboot" did not check a host name](safe-to-reboot-with-a-host-name.md).
+- [Sealed streams get less than their eighth beside a flood of refusals](sealed-streams-get-less-than-their-eighth.md).
 - [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
 - [`set_mirrors` dropped the only source](set-mirrors-dropped-the-only-source.md).
 - [Signers threw away a late list's votes](signers-threw-away-a-late-lists-votes.md).
 - [Silence passed for a spare authority](silence-passed-for-a-spare.md).
 - [Silent caches held back a late list](silent-caches-held-back-a-late-list.md).
+- [Six leads on the tools of operators, and on caches](leads-on-operators-and-caches.md).
 - [Slow clocks at boot skipped the fallbacks, and began an empty list](slow-boot-clocks-skipped-the-fallbacks.md).
 - [Small faults of the relay's agent, and of the check of a next start](small-faults-of-the-agent.md).
 - [Small faults on ordinary hosts](small-faults-on-ordinary-hosts.md).
@@ -946,6 +955,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [The bound on a healed round](a-healed-rounds-bound.md).
 - [The cache's lock shut out a relay's folder, and left its keys' folder open](the-caches-lock-had-side-effects.md).
 - [The client panicked on a Tokio runtime without timers or I/O](a-runtime-without-timers-panicked.md).
+- [The directory that stops release 0.4 was tried only once](the-fence-was-tried-only-once.md).
 - [The first line of `up` had no client current](the-first-line-of-up-had-no-client-current.md).
 - [The map displaced the start of a whole list](the-map-displaced-a-partial-list.md).
 - [The network of the store tests stopped publishing under load](the-network-of-the-store-tests-was-starved.md).

@@ -17,11 +17,14 @@ It gives no final verdict itself, since the naming may have been passed over.
 
 I first meant to refuse on the authority's confirmation. That comes a period later, and stays on the disk for a while after a voiding has undone it.
 
+That missed a naming which came while the authority was down. So unless the given document is the newest that can exist, `install` now also asks the authorities for theirs, and checks its signatures.
+The cost is one snapshot, and at most 15 s. The tests of the commands name public hosts, so they now give the newest document, and ask nobody.
+
 ## What remains
 
-The command opens no connection. It can't know of a naming that its authority hasn't received, because the round is still open or the authority is down. `status` shows which hand-over is pending.
-Refusing whenever the clock allows a later naming would also refuse every withdrawal during an outage. `a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming` is expected to fail.
+If no authority gives the naming, `install` goes on, with a warning if none gave any document. Refusing would also refuse every withdrawal during an outage. Nor can it know of a round that is still open.
+`a_withdrawal_that_comes_too_late_is_refused_though_no_authority_answers` is expected to fail.
 
-## Test
+## Tests
 
-`a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older`.
+`a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older`, and `a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming`, which had been expected to fail.

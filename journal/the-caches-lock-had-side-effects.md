@@ -18,4 +18,4 @@ The cache locks the empty folder `cache.lock` in `data_dir`. It locks `data_dir`
 
 `a_cache_can_share_the_folder_that_a_relays_agent_has_locked` failed first. `the_key_folder_is_private_though_the_data_folder_is_inside_it` came after its fix.
 
-A tester, a model, then started a cache in a running authority's `data_dir`, as release 0.5 also allows. It saw no damage. This is open.
+A tester, a model, then started a cache in a running authority's `data_dir`, as release 0.5 also allows. It saw no damage. [That is now refused](a-cache-started-in-an-authoritys-folder.md).

@@ -398,3 +398,18 @@ fn a_path_has_the_capabilities_that_it_requires_and_no_new_guard() {
         ChoiceError::NoRelay(WEB)
     );
 }
+
+/// A known issue: the only other answer would be to refuse the path.
+#[test]
+#[should_panic(expected = "it draws 100 of 100 paths")]
+fn a_relay_draws_no_more_paths_by_claiming_a_rare_capability() {
+    let udp = "udp".parse().unwrap();
+    let mut claimant = relay(200, Flags::EXIT, 1);
+    claimant.profile.extras = lanternway_format::Extras::new(&udp, None);
+    let (id, mut entries) = (claimant.id(), many_guards());
+    entries.push(claimant);
+    let directory = directory(entries);
+    let paths = (0..100).flat_map(|_| directory.path_for(Route::to(443).exit_requiring(&udp)));
+    let drawn = paths.filter(|it| it.exit.id == id).count();
+    assert!(drawn < 50, "it draws {drawn} of 100 paths");
+}

@@ -42,7 +42,7 @@ pub enum Command {
     },
     /// Check the log of all lists and each authority's checkpoint, and say whether a list is logged
     ///
-    /// Fails only on a contradiction. A list in a gap was passed over, which an outage can cause.
+    /// Fails on a contradiction, or if it gets no log to check, as under merge version 4. A list in a gap was passed over, which an outage can cause.
     #[command(after_help = "Example:\n  lanternway audit log --network network.toml list.txt")]
     Log {
         #[command(flatten)]

@@ -9,6 +9,7 @@ mod damage;
 mod embedding;
 mod faults;
 mod first_release;
+mod hosts;
 mod inspect;
 mod keys;
 mod merge_order;

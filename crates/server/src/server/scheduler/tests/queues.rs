@@ -244,3 +244,26 @@ fn a_flood_of_probes_leaves_room_to_refuse_three_times_what_the_link_serves() {
         }
     });
 }
+
+/// A known issue: the turn that opens a question sends nothing, and is still taken from its row's eighth.
+#[test]
+#[should_panic(expected = "sealed replies had only")]
+fn sealed_streams_keep_their_eighth_beside_a_flood_of_refusals() {
+    use lanternway_net::datagram::PART_BYTES;
+    let (mut link, mut opening, mut replies) = (Link::new(), Vec::new(), Vec::new());
+    link.run(2000, |link, _| {
+        (0..50).for_each(|_| _ = link.ask_as_stranger(Class::Notice, 300));
+        opening.extend((0..8).flat_map(|_| link.ask_as_stranger(Class::Small, PART_BYTES)));
+        opening.retain(|&index| {
+            let Reply { ticket, took_s, .. } = link.replies[index];
+            if took_s.is_some() {
+                link.scheduler.settle(&ticket, PART_BYTES, 0);
+                replies.push(link.enter(ticket, 1000));
+            }
+            took_s.is_none()
+        });
+    });
+    let sent = replies.iter().filter(|it| link.took_s(**it).is_finite());
+    let sent_s = sent.count() as f64 / f64::from(CAPACITY_KB_S);
+    assert!(sent_s > 0.22, "sealed replies had only {sent_s} s of 2");
+}
