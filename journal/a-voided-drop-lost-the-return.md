@@ -17,4 +17,5 @@
 The return is late until the former entry is dropped again, and `audit receipt` blames the authorities meanwhile. The merge keeps an entry against any revision that isn't higher, and only the relay can sign a higher one, as a running agent does.
 So only a new merge version could list it on time. `a_return_whose_drop_was_voided_is_in_the_next_document` is expected to fail.
 
-By reading, the return is still lost if three authorities never had the void list before the drop, or have lost their disks since the voiding. They tell its holders that it was dropped.
+The return is still lost if four authorities never had the void list before the drop, or have lost their disks since: `a_return_is_listed_though_four_have_no_note_of_the_voided_drop`.
+They hold the same true lists as if the entry had been the upload's own. Under my first version three were enough, since the holders believed their word that it was dropped.

@@ -145,9 +145,13 @@ impl Dropped {
         rank: u64,
         date: Date,
     ) {
-        let by = Place {
-            height: cx.counted_height(date).min(cx.height()),
-            period: date.period.min(cx.newest_period()),
+        let by = match self.follows_voided_drop(cx, relay, rank, date) {
+            // They may mean the former entry, so their word counts only as a drop that we had just seen would.
+            true => Place::newest(cx),
+            false => Place {
+                height: cx.counted_height(date).min(cx.height()),
+                period: date.period.min(cx.newest_period()),
+            },
         };
         self.keep(effects, Note { relay, rank, by });
     }
@@ -208,12 +212,15 @@ impl Dropped {
         // If that drop was voided, the first one since is still that of the former entry. One drop may have several notes.
         let first = later.clone().map(|it| it.by.height).min();
         let is_former = |note: &Note| {
-            is_void
-                && first.is_some_and(|it| note.by.height.since(it) < Entry::IDLE_DOCUMENTS / 2)
-                && Note::from_rank(&self.voided, relay, note.rank)
-                    .any(|it| it.by.period < date.period)
+            first.is_some_and(|it| note.by.height.since(it) < Entry::IDLE_DOCUMENTS / 2)
+                && self.follows_voided_drop(cx, relay, note.rank, date)
         };
         later.any(|it| !is_former(it))
+    }
+
+    fn follows_voided_drop(&self, cx: &Context, relay: Fingerprint, rank: u64, date: Date) -> bool {
+        date.may_follow_void(cx.network())
+            && Note::from_rank(&self.voided, relay, rank).any(|it| it.by.period < date.period)
     }
 
     /// Whether we would have a note, if our seat had helped to drop this upload.
