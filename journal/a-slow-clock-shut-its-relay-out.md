@@ -27,3 +27,12 @@ A model tested the fix on real processes, with two machines whose clocks agreed 
 - Posting a kept copy again still works on such clocks. I reasoned through two cures, and built neither. Signing a millisecond past the least date lets liars raise it with each try. Comparing only the relay's own dates would shut out an agent of 0.5 whose fast clock was corrected.
 - A slow machine that only restates what is listed isn't refused, so it keeps its slow date, and bars nothing that has the least date.
 - An authority that still waits for dates shuts a slow relay out while it is one of the last six. [Time must give way there](../docs/promises.md#a-slow-relay-beside-a-lost-disk).
+
+## Two more attempts
+
+Another model built both, and ran the tests of twins in virtual time. Neither was kept.
+
+| Cure | It cured | It broke |
+|---|---|---|
+| Compare only the relay's own dates | `a_refused_upload_that_is_posted_again_displaces_no_later_one_if_both_clocks_are_fast` | `a_date_from_a_fast_clock_bars_nothing_that_is_signed_after_it_first_came`. An agent of 0.5 whose clock was corrected would be shut out for up to two hours. By reasoning, two slow clocks would still sign equal dates |
+| An authority that awaits dates holds back only renewals | `a_slow_relay_gets_a_receipt_from_the_last_six_though_one_awaits_dates` | Three tests, in which it now accepted an upload from before its loss. That one could displace a receipt |

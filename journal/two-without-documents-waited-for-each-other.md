@@ -10,3 +10,9 @@ I considered counting only peers whose protocol runs, but one of those may be lo
 
 The test is `reproductions/scripts/two_without_documents.py`, which failed before the fix. If no server has the document any more, the start takes 30 s longer, and the authority is then lost as before.
 Two such among seven still wait for each other, as a second tester showed after 174 lists away.
+
+## An attempt on that
+
+I had the fetch store the server's newest document when the walk back breaks off. In one run of the tester's case, both were then healthy after a second.
+It wasn't kept. By reading, any server could break the walk off, and so have a later document stored without the protocol's checks: of a hand-over against its own pledge, and of a vote of its seat that it has forgotten.
+That would risk a wrong list to save a wait that `go-on` ends. It also does nothing while no server answers, which is the case that `two_without_documents.py --seconds 45` plays.
