@@ -936,6 +936,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Rewriting the guards emptied the pins](rewriting-the-guards-emptied-the-pins.md).
 - [Running `status` often raised the alarm on UDP](status-raised-the-alarm-on-udp.md).
 - ["Safe to reboot" did not check a host name](safe-to-reboot-with-a-host-name.md).
+- [More false advice on changed settings](more-false-advice-on-settings.md).
 - [Sealed streams get less than their eighth beside a flood of refusals](sealed-streams-get-less-than-their-eighth.md).
 - [Servers waited to be accepted behind a crowd](servers-waited-to-be-accepted.md).
 - [`set_mirrors` dropped the only source](set-mirrors-dropped-the-only-source.md).

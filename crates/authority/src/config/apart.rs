@@ -1,13 +1,20 @@
 //! Settings that must differ. A start and the advice on reboots both go by this.
 
+use std::{os::unix::fs::MetadataExt as _, path::Path};
+
 use lanternway_net::Endpoint;
 
 use super::Config;
 
 impl Config {
+    pub(crate) fn has_data_in(&self, folder: &Path) -> bool {
+        is_same(folder, &self.data_dir)
+    }
+
     pub(crate) fn check_apart(&self) -> Result<(), &'static str> {
-        let others = [&self.keys, &self.data_dir].map(Some);
-        if others.contains(&self.runtime_dir.as_ref()) {
+        if let Some(folder) = &self.runtime_dir
+            && (is_same(folder, &self.keys) || self.has_data_in(folder))
+        {
             return Err("`runtime_dir` needs a folder of its own");
         }
         let (public, peers) = (&self.listen, &self.peer_listen);
@@ -19,6 +26,11 @@ impl Config {
         }
         Ok(())
     }
+}
+
+fn is_same(one: &Path, other: &Path) -> bool {
+    let id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    one == other || id(one).is_some_and(|it| Some(it) == id(other))
 }
 
 /// `[::]` takes its port at every address, and `0.0.0.0` only at those of IPv4.

@@ -7,11 +7,7 @@ use lanternway_net::{Endpoint, accept};
 use tokio::{sync::watch, time::timeout};
 
 use super::network;
-use crate::{
-    Config,
-    state::State,
-    store::{self, DISK_FILE},
-};
+use crate::{Config, state::State, store};
 
 /// Where a start would listen, for the host names in a changed configuration.
 pub type Addresses = BTreeMap<Endpoint, SocketAddr>;
@@ -33,8 +29,9 @@ pub fn check(
             return refuse("`keys` now names another authority's folder".into());
         }
     }
-    if next.data_dir != running.data_dir && !next.data_dir.join(DISK_FILE).is_file() {
-        return refuse("`data_dir` now names a folder without its records, so a start would count as a lost disk".into());
+    // Records in any other folder are a copy, or another authority's.
+    if !running.has_data_in(&next.data_dir) {
+        return refuse("`data_dir` now names another folder than its records are in, so a start would fail, or count as a lost disk".into());
     }
     next.check_apart().or_else(|cause| refuse(cause.into()))?;
     if let Some(folder) = next.runtime_dir.as_ref()
@@ -100,30 +97,61 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_changed_folder_or_port_that_a_start_could_not_use_is_named() {
-        let net = TestNetwork::new(Clock::system().now(), Duration::from_secs(60));
-        let [own, taken] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [port, other] = [&own, &taken].map(|it| it.local_addr().unwrap());
-        let running = Config::new(
-            "n".into(),
-            "k".into(),
-            "d".into(),
-            port,
-            "[::1]:9".parse().unwrap(),
-        );
+    /// Why an authority that listens at `port` couldn't start after this edit, or nothing.
+    fn cause_after(net: &TestNetwork, port: SocketAddr, edit: &dyn Fn(&mut Config)) -> String {
+        let peers = "[::1]:9".parse().unwrap();
+        let running = Config::new("n".into(), "k".into(), "d".into(), port, peers);
+        cause_from(net, running, edit)
+    }
+
+    fn cause_from(net: &TestNetwork, running: Config, edit: &dyn Fn(&mut Config)) -> String {
         let (network, signer) = (net.network.clone(), net.signers[0].clone());
         let state = State::new(network, signer, running.clone(), Clock::system());
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .build()
-            .unwrap();
-        let cause = |edit: &dyn Fn(&mut Config)| {
-            let mut next = running.clone();
-            edit(&mut next);
-            let addresses = runtime.block_on(look_up(&running, &next));
-            let checked = check("file".as_ref(), &running, &next, &addresses, &state);
-            checked.err().map(|it| it.to_string()).unwrap_or_default()
-        };
+        let mut next = running.clone();
+        edit(&mut next);
+        let runtime = tokio::runtime::Builder::new_current_thread().build();
+        let addresses = runtime.unwrap().block_on(look_up(&running, &next));
+        let checked = check("file".as_ref(), &running, &next, &addresses, &state);
+        checked.err().map(|it| it.to_string()).unwrap_or_default()
+    }
+
+    fn network() -> TestNetwork {
+        TestNetwork::new(Clock::system().now(), Duration::from_secs(60))
+    }
+
+    #[test]
+    fn folders_are_told_apart_by_what_they_are_and_not_by_their_names() {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        for folder in [&own, &other] {
+            std::fs::write(folder.path().join(store::DISK_FILE), "").unwrap();
+        }
+        let (link, any) = (other.path().join("link"), "127.0.0.1:0".parse().unwrap());
+        std::os::unix::fs::symlink(&own, &link).unwrap();
+        let running = Config::new("n".into(), "k".into(), own.path().into(), any, any);
+        let cause = |edit: &dyn Fn(&mut Config)| cause_from(&network(), running.clone(), edit);
+        assert_eq!(cause(&|it| it.data_dir = link.clone()), "");
+        assert!(cause(&|it| it.runtime_dir = Some(link.clone())).contains("of its own"));
+        assert!(cause(&|it| it.data_dir = other.path().into()).contains("lost disk"));
+    }
+
+    /// A known issue: the authority's own socket keeps it from trying the wider address.
+    #[test]
+    #[should_panic(expected = "it passes")]
+    fn a_wider_address_at_which_another_program_has_the_port_is_named() {
+        let own = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = own.local_addr().unwrap();
+        let _ours_or_anothers = TcpListener::bind(("127.0.0.2", port.port()));
+        let wider = SocketAddr::from(([0; 4], port.port()));
+        let cause = cause_after(&network(), port, &|it| it.listen = wider.into());
+        assert!(cause.contains("can't listen"), "it passes");
+    }
+
+    #[test]
+    fn a_changed_folder_or_port_that_a_start_could_not_use_is_named() {
+        let net = network();
+        let [own, taken] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [port, other] = [&own, &taken].map(|it| it.local_addr().unwrap());
+        let cause = |edit: &dyn Fn(&mut Config)| cause_after(&net, port, edit);
         let moved = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&moved, net.network.file().to_toml()).unwrap();
         assert_eq!(cause(&|it| it.network = moved.path().into()), "");

@@ -3,7 +3,7 @@
 use lanternway_format::{
     Flags, KeyProofsHindrance, KeyRecord, Seat, Standing, admission::params::FOUNDING_RANGES,
 };
-use lanternway_merge::plan_after;
+use lanternway_merge::{Version, plan_after};
 use lanternway_protocol::{Loss, Waiting};
 
 use super::{
@@ -297,15 +297,33 @@ impl Alerts {
         };
         let voted = state.knowledge.voted_settings.borrow().clone();
         let voted = voted.unwrap_or_else(|| state.policy.borrow().config.settings());
+        let disagreement = "a change takes a majority that votes alike";
+        let cause_for_signed = match Version::of(&list) < Version::V5 {
+            true => "it takes merge version 5",
+            false => disagreement,
+        };
         let plain = voted.params.iter().map(|(name, value)| {
             let own = (*value != 0).then_some(i64::from(*value));
-            (name, own, list.params.get(name).copied().map(i64::from))
+            (
+                name,
+                own,
+                list.params.get(name).copied().map(i64::from),
+                disagreement,
+            )
         });
         let signed = voted.int_params.iter().map(|(name, value)| {
             let listed = list.int_params.get(name).copied();
-            (name, value.map(i64::from), listed.map(i64::from))
+            (
+                name,
+                value.map(i64::from),
+                listed.map(i64::from),
+                cause_for_signed,
+            )
         });
-        for (name, own, listed) in plain.chain(signed).filter(|(_, own, listed)| own != listed) {
+        for (name, own, listed, cause) in plain
+            .chain(signed)
+            .filter(|(_, own, listed, _)| own != listed)
+        {
             // A listed value had a majority, and an operator may differ from that for good.
             let level = listed.map_or(Level::Warning, |_| Level::Notice);
             let [own, listed] =
@@ -314,7 +332,7 @@ impl Alerts {
                 level,
                 own: true,
                 text: format!(
-                    "it wants `{name}` to be {own}, and in the newest list that is {listed}; a change takes a majority that votes alike"
+                    "it wants `{name}` to be {own}, and in the newest list that is {listed}; {cause}"
                 ),
             });
         }

@@ -518,6 +518,20 @@ fn a_parameter_that_it_votes_for_and_that_never_appears_needs_attention() {
 }
 
 #[test]
+fn a_parameter_that_the_merge_version_lacks_is_not_blamed_on_the_operators() {
+    for (version, cause) in [(4, "it takes merge version 5"), (5, "votes alike")] {
+        let scene = Scene::new();
+        scene.state.policy.send_modify(|policy| {
+            let params = &mut Arc::make_mut(policy).config.int_params;
+            *params = serde_json::from_str(r#"{"bias": -5}"#).unwrap();
+        });
+        (scene.state.list)
+            .send_modify(|list| Arc::make_mut(list.as_mut().unwrap()).merge_version = version);
+        assert!(scene.page().contains(cause), "version {version}");
+    }
+}
+
+#[test]
 fn one_whose_disk_is_nearly_full_is_no_spare_though_no_write_has_failed() {
     let scene = Scene::new();
     scene.state.record().note(ROOM, Err::<(), _>("0 bytes"));
