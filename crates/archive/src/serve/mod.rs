@@ -44,8 +44,14 @@ const SHORT_REPLY_BYTES: usize = 768 << 10;
 struct Service {
     shared: Arc<Shared>,
     /// Apart, since rebuilding an old list takes as long as many queries.
-    downloads: Turns,
+    downloads: Downloads,
     queries: Turns,
+}
+
+/// Short ones never wait for a long one to be read.
+struct Downloads {
+    being_made: Turns,
+    long: Turns,
 }
 
 /// Bounds the cores and the memory that requests take. Each range of addresses is in one lane, so a flood waits
@@ -65,7 +71,7 @@ struct Unsent {
 pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Infallible {
     let service = Arc::new(Service {
         shared,
-        downloads: Turns::new(),
+        downloads: Downloads::new(),
         queries: Turns::new(),
     });
     let mut http = http1::Builder::new();
@@ -117,9 +123,33 @@ impl Service {
             self.downloads.take(asker, work).await
         } else {
             (self.queries.take(asker, work).await)
-                .and_then(|it| self.downloads.take_over(asker, it))
+                .and_then(|it| self.downloads.long.take_over(asker, it))
         };
         reply.unwrap_or_else(|| text_reply(StatusCode::SERVICE_UNAVAILABLE, BUSY))
+    }
+}
+
+impl Downloads {
+    fn new() -> Self {
+        let long = Turns::new();
+        let being_made = Turns {
+            workers: long.workers.clone(),
+            ..Turns::new()
+        };
+        Self { being_made, long }
+    }
+
+    /// A long reply that finds no place is dropped, so that it waits without its memory, and is then made again.
+    async fn take(
+        &self,
+        asker: IpAddr,
+        work: impl FnOnce() -> Response<Bytes> + Clone + Send + 'static,
+    ) -> Option<Response<Bytes>> {
+        let reply = self.being_made.take(asker, work.clone()).await?;
+        match self.long.take_over(asker, reply) {
+            None => self.long.take(asker, work).await,
+            sent => sent,
+        }
     }
 }
 
@@ -190,6 +220,21 @@ mod tests {
             unread.push(ask(range).await);
         }
         assert!(ask(0).await.is_some(), "all lanes are held");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_ranges_that_read_no_replies_hold_up_no_short_download() {
+        let (downloads, mut unread) = (Downloads::new(), Vec::new());
+        let ask = |range, bytes| {
+            downloads.take([127, 0, range, 1].into(), move || {
+                Response::new(vec![0; bytes].into())
+            })
+        };
+        for range in [0, 0].into_iter().chain(0..100) {
+            unread.push(ask(range, SHORT_REPLY_BYTES + 1).await);
+        }
+        assert!(unread[1].is_some() && unread[2].is_none());
+        assert!(ask(0, SHORT_REPLY_BYTES).await.is_some());
     }
 
     #[tokio::test(start_paused = true)]

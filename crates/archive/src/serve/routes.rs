@@ -21,6 +21,7 @@ const BINARY: &str = "application/octet-stream";
 /// No script runs, whatever a relay has put in its contact.
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'";
 
+#[derive(Clone)]
 pub enum Route {
     Page(String),
     Style,

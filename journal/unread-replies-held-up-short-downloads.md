@@ -1,0 +1,15 @@
+# Unread replies held up an archive's short downloads
+
+**Found by** a model, [on a running archive](unread-replies-stopped-all-queries.md).
+
+**How it showed.** Strangers in 60 ranges who read nothing held up every download, for 120 s at a time.
+
+**Cause.** A download kept its place in a lane until it was sent, to bound memory. The limit on connections already does that for a short one.
+
+**Fix.** A download frees its place once it is made, and only one of over 768 KiB needs another until it is sent. Deltas and the usual votes are shorter than that.
+
+**Test.** `many_ranges_that_read_no_replies_hold_up_no_short_download`. The strangers were not run again on real processes.
+
+**Cost.** A long download that has to wait is made twice, and may wait for 20 s in all.
+
+**What remains.** Long replies, such as a whole list's text, are still held up. Freeing their places too would let strangers fill the memory, and taking a place from the slowest reader would cut off honest ones on thin lines. `many_ranges_that_read_no_replies_keep_nobody_waiting` is expected to fail.
