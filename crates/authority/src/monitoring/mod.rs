@@ -23,6 +23,7 @@ pub(crate) mod reports;
 mod results;
 pub(crate) mod rounds;
 mod search;
+pub(crate) mod split;
 mod status;
 #[cfg(test)]
 mod tests;

@@ -128,8 +128,29 @@ fn a_log_that_is_shorter_than_its_checkpoint_needs_attention() {
         fs::remove_dir_all(node.data_dir()).unwrap();
     }
     net.cluster.start(&all).unwrap();
+    await_some("the alert", || {
+        let status = run(net.dir(), &format!("status {NETWORK}")).stdout;
+        status.contains("trouble with its log").then_some(())
+    });
     await_some("the alert's cause", || {
         let logged = fs::read_to_string(all[0].log_file()).unwrap();
         logged.contains("shorter than a checkpoint").then_some(())
     });
+}
+
+#[test]
+fn status_tells_of_a_replaced_twin_for_as_long_as_an_authority_keeps_it() {
+    let net = Net::start(0);
+    let holder = &net.authorities[4];
+    let list = net.await_document(holder, "a list", |_| true);
+    // The server's tests show that it writes this file when it replaces a twin.
+    let file = holder.data_dir().join("documents/split");
+    let is_told = || {
+        let status = run(net.dir(), &format!("status {NETWORK}")).stdout;
+        status.contains("two lists were signed")
+    };
+    fs::write(&file, list.text()).unwrap();
+    await_some("the alert", || is_told().then_some(()));
+    fs::remove_file(file).unwrap();
+    await_some("the alert's end", || (!is_told()).then_some(()));
 }
