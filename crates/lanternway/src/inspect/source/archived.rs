@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lanternway_archive::{PERIOD_PREFIX, SUMMARY_PATH};
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, DocumentId, Period};
@@ -90,6 +90,20 @@ impl Source<'_> {
     /// The latest period of which an archive's folder shows that it has lost a file.
     pub fn latest_loss(&self) -> Result<Option<Period>, FileError> {
         (self.archive.as_ref()).map_or(Ok(None), |it| Ok(it.losses()?.pop_last()))
+    }
+
+    /// Marks the `--save` folder, and refuses a `--saved` one that has the mark and no verdict. The lists of an
+    /// `audit` that was cut short would pass for those of a whole one.
+    pub fn begin(&self, audit: &str) -> anyhow::Result<()> {
+        let has_begun = |folder: &Path| folder.join(audit).with_extension(POINTERS).exists();
+        ensure!(
+            !self.saved.is_some_and(has_begun) || self.saved_start(audit)?.is_some(),
+            "the audit that was saved in this folder didn't finish, so it can't be repeated"
+        );
+        if let Some(folder) = self.save.filter(|it| !has_begun(it)) {
+            Pointers::default().write(folder, audit)?;
+        }
+        Ok(())
     }
 
     /// Notes how far back the audit has come, and returns how far the saved one came.

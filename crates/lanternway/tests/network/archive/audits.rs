@@ -189,3 +189,17 @@ fn a_saved_chain_that_lost_its_oldest_list_does_not_pass_again() {
     fail(folder.path(), again, 1, "back to period 2,");
     succeed(folder.path(), &format!("{again} --to 2"));
 }
+
+#[test]
+fn a_saved_audit_that_was_cut_short_does_not_pass_when_it_is_repeated() {
+    let (folder, store) = archive(&[(1, 0), (2, 1), (3, 2)], 0);
+    let (dir, digest) = (folder.path(), store.catalog().chain()[1].digest);
+    let votes = dir.join(format!("archive/lists/0/2-{digest}.votes"));
+    fs::write(&votes, "").unwrap();
+    let first = format!("{OF_FOLDER} --save kept");
+    let again = "audit chain --network network.toml --saved kept";
+    fail(dir, &first, 1, "votes of period 2 are damaged");
+    fail(dir, again, 1, "didn't finish");
+    fs::remove_file(votes).unwrap();
+    assert_eq!(succeed(dir, &first), succeed(dir, again));
+}

@@ -1,0 +1,11 @@
+# An audit that was cut short passed when it was repeated
+
+**Found by** a tester, a model, on the unchanged programs.
+
+**How it showed.** `audit chain --save` failed at an archive's damaged votes. `audit chain --saved` on what it had saved exited with 0.
+
+**Cause.** The lists that it had walked were in the folder, and its verdict wasn't. Release 0.5 saves no verdict, so that looked like a whole audit by it.
+
+**Fix.** The audit marks the folder as it begins. A folder with the mark and no verdict is refused, whatever cut the walk short.
+
+**Test.** `a_saved_audit_that_was_cut_short_does_not_pass_when_it_is_repeated`.
