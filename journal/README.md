@@ -848,6 +848,9 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A backup without its oldest or newest lists passed its audit](a-backup-without-its-ends-passed.md).
 - [A running archive made its removed folder again, without `archive.toml`](a-removed-archive-came-back-unmarked.md).
 - [Audits of an archive's folder didn't use its parity](readers-ignored-parity.md).
+- [An audit that was cut short passed when it was repeated](an-unfinished-audit-passed-again.md).
+- [Unread replies held up an archive's short downloads](unread-replies-held-up-short-downloads.md).
+- [`status` forgot a split after 12 rounds](status-forgot-a-split.md).
 - [The Python verifier called a void list passed over](the-verifier-passed-over-a-void-list.md).
 - [The Python verifier accepted a map with a misspelt first line](the-verifier-took-a-misspelt-map.md).
 - [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).
