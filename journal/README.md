@@ -910,6 +910,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [A recovery barred a late upload](a-recovery-barred-a-late-upload.md).
 - [A backup forgot a peer's new host](a-backup-forgot-a-peers-new-host.md).
 - [A voided drop lost the relay's return](a-voided-drop-lost-the-return.md).
+- [A check of the simulator ignored the origin's clock](a-check-ignored-the-origins-clock.md).
 - [No client read a mirror's long annex](a-long-annex-at-a-mirror.md).
 - [No poll kept its place in a long line](no-poll-kept-its-place.md).
 - [Nobody was told of a log that is shorter than its checkpoint](a-log-shorter-than-its-checkpoint.md).

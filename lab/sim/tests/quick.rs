@@ -73,6 +73,12 @@ fn a_burst_that_meets_idle_thin_links_at_the_cut_delays_no_period() {
     run(Family::ThinLinks, [9302]);
 }
 
+/// One upload comes within 10 s of a cut only by its origin's clock.
+#[test]
+fn an_origin_leaves_thin_links_to_the_round_by_its_own_clock() {
+    assert_every_period_on_time(&run(Family::ThinLinks, [410_007]));
+}
+
 /// A known issue: uploads of a new network's first seconds fill five links of 100 kbit/s, and two views fail.
 #[test]
 #[should_panic(expected = "don't serve period 1")]

@@ -35,9 +35,14 @@ fn waits_for_thin_line(facts: &Facts, connected: Hosts, origin: usize) -> bool {
 }
 
 /// Whether a round had the thin lines to itself in this upload's time, or more uploads competed with it than they carry.
-fn are_thin_lines_taken(facts: &Facts, posted: Duration) -> bool {
+fn are_thin_lines_taken(facts: &Facts, posted: Duration, origin: usize) -> bool {
     let plan = facts.plan;
-    let cut = plan.cut(plan.schedule().round_at(ORIGIN + posted + UPLOAD_TIME));
+    // An origin leaves them to a round by its own clock.
+    let lead = Duration::from_millis(plan.skews[origin].max(0).unsigned_abs());
+    let cut = plan.cut(
+        plan.schedule()
+            .round_at(ORIGIN + posted + lead + UPLOAD_TIME),
+    );
     let span = posted.saturating_sub(UPLOAD_TIME)..=facts.now;
     let rivals = plan.uploads.iter().filter(|it| span.contains(&it.at));
     let seconds = rivals.count() as f64 * UPLOAD_BYTES / LINK_BYTES_A_SECOND;
@@ -87,8 +92,12 @@ impl Checks {
         let gives_way = matches!(
             refusal,
             None | Some(UploadError::NoQuorum | UploadError::Founding(_))
-        ) && are_thin_lines_taken(facts, posted);
-        connected.filter(|origin| !(gives_way && waits_for_thin_line(facts, connected, origin)))
+        );
+        connected.filter(|origin| {
+            !(gives_way
+                && are_thin_lines_taken(facts, posted, origin)
+                && waits_for_thin_line(facts, connected, origin))
+        })
     }
 
     pub(super) fn refused(&self, facts: &Facts, refusal: &Refusal) -> Verdict {
