@@ -45,6 +45,9 @@ struct Choice {
     /// Whether the entry of its revision was found to have this very profile.
     #[serde(skip)]
     is_listed: bool,
+    /// Whether we saw that entry dropped, and earlier dates are still good. That takes periods of a few minutes.
+    #[serde(skip)]
+    is_dropped: bool,
 }
 
 impl Choice {
@@ -105,11 +108,19 @@ impl Choices {
         }
     }
 
-    /// Refuses a descriptor if a lower revision was signed after it.
+    /// Refuses a descriptor if a lower revision, or a dropped entry, was signed after it.
     pub fn check(&self, cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
         let published = descriptor.descriptor().published;
-        let later = (self.below(descriptor))
-            .filter(|(_, it)| published < it.signed_by && it.signed_by <= cx.now.wall);
+        let is_later = |it: &Choice| published < it.signed_by && it.signed_by <= cx.now.wall;
+        // A dropped key may begin its revisions again, so only the date tells this from what a farewell replaced.
+        let (relay, revision, _) = revisions::key(descriptor);
+        let mut above = self.all.range(revisions::span(relay, revision, u32::MAX));
+        if let Some((key, _)) =
+            above.find(|(key, it)| key.1 > revision && it.is_dropped && is_later(it))
+        {
+            return Err(UploadError::Revision { known: key.1 });
+        }
+        let later = self.below(descriptor).filter(|(_, it)| is_later(it));
         match later.max_by_key(|(_, it)| it.signed_by) {
             Some((key, choice)) => Err(UploadError::Predates {
                 known: key.1,
@@ -152,12 +163,14 @@ impl Choices {
         }
         let Some(body) = cx.newest_body() else { return };
         let is_over = |&(relay, revision, profile): &Key, choice: &mut Choice| {
-            let entry = body
-                .find(relay)
-                .filter(|it| it.profile.revision == revision);
+            let entry = body.find(relay);
+            choice.is_dropped = (choice.is_listed || choice.is_dropped)
+                && entry.is_none()
+                && cx.now.wall.since(choice.signed_by) <= MAX_DATE_ERROR;
+            let entry = entry.filter(|it| it.profile.revision == revision);
             choice.is_listed = entry
                 .is_some_and(|it| choice.is_listed || Digest::of_value(&it.profile) == profile);
-            !choice.is_listed && is_expired(choice.height, body.height)
+            !choice.is_listed && !choice.is_dropped && is_expired(choice.height, body.height)
         };
         for (key, _) in self.all.extract_if(.., is_over) {
             effects.forget(record(&key));
