@@ -725,6 +725,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 The features and speed work that wait for these fixes are in commit a8558542, which 8b750df3 sets aside.
 
+- [An old descriptor brought back a relay that had left](an-old-descriptor-undid-a-farewell.md).
 - [After a voiding, a lost authority ignored true newcomers](true-newcomers-passed-for-void-ones.md).
 - [`--leave` said that a relay which had returned was leaving](leave-said-that-a-returned-relay-had-left.md).
 - [`--leave` signed a former address](leave-signed-a-former-address.md).
