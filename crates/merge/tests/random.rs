@@ -86,10 +86,10 @@ fn every_choice_of_six_votes_gives_one_value_though_three_of_them_open_nothing()
     }
 }
 
-#[test]
-fn a_round_that_fails_gives_no_second_draw() {
+/// Those of two successive rounds on one parent. The second can't tell whether the first had a list.
+fn values_on_one_parent() -> [Hash256; 2] {
     let world = after(2);
-    let [first, second] = [4, 5].map(|period| {
+    [4, 5].map(|period| {
         let draw = Draw::new(&world.test.network, Period(period), Some(&world.parent));
         let said = |(seat, it): (u8, &Signer)| {
             (Seat(seat), draw.contribute(Seat(seat), &it.key, [&it.key]))
@@ -97,8 +97,20 @@ fn a_round_that_fails_gives_no_second_draw() {
         let said = Vec::from_iter((0..).zip(&world.test.signers).map(said));
         draw.value(said.iter().map(|(seat, it)| (*seat, it)))
             .unwrap()
-    });
+    })
+}
+
+#[test]
+fn a_round_that_fails_gives_no_second_draw() {
+    let [first, second] = values_on_one_parent();
     assert_eq!(first, second);
+}
+
+#[test]
+#[should_panic(expected = "two lists have one value")]
+fn a_list_that_passes_over_another_has_a_new_value() {
+    let [first, second] = values_on_one_parent();
+    assert_ne!(first, second, "two lists have one value");
 }
 
 #[test]

@@ -72,6 +72,17 @@ async fn the_victim_of_a_split_takes_a_snapshot_at_once_blames_nobody_and_keeps_
     assert!(!state.path().join("document-97").exists());
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the split goes unseen")]
+async fn a_victim_learns_of_a_split_that_the_servers_no_longer_keep() {
+    let stage = Stage::new(HOUR, FALLBACKS);
+    let [_, twin] = twins(&stage, 97);
+    publish(&stage, &[&stage.list(100, &[], 0..30)]);
+    let client = stage.client().holding(twin).build().unwrap();
+    assert_eq!(client.refresh().await.unwrap().via, Via::Snapshot);
+    assert_eq!(evidence(&client).len(), 1, "the split goes unseen");
+}
+
 /// Until the top, a request that names nothing is offered the twin. Whoever showed the client its list
 /// is its guard, and says that there is no later one.
 async fn assert_running_victim_switches_within(delay: std::time::Duration) {
