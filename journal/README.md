@@ -852,6 +852,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An audit that was cut short passed when it was repeated](an-unfinished-audit-passed-again.md).
 - [Unread replies held up an archive's short downloads](unread-replies-held-up-short-downloads.md).
 - [`status` forgot a split after 12 rounds](status-forgot-a-split.md).
+- [A split that nobody sees](a-split-that-nobody-sees.md).
 - [The Python verifier called a void list passed over](the-verifier-passed-over-a-void-list.md).
 - [The Python verifier accepted a map with a misspelt first line](the-verifier-took-a-misspelt-map.md).
 - [An archive with a slow clock stopped, and looked healthy](an-archive-with-a-slow-clock-stopped.md).

@@ -122,3 +122,12 @@ fn two_liars_who_are_asked_first_delay_votes_by_under_five_periods() {
 fn two_liars_make_no_votes_expire_on_a_link_with_a_tenth_to_spare() {
     assert_within(24, &delays(1, 2, |_| 0.9)[..75]);
 }
+
+#[test]
+#[should_panic(expected = "votes have expired")]
+fn a_liar_makes_no_votes_expire_while_a_slow_link_catches_up() {
+    assert!(
+        !delays(46, 1, |_| 0.4).contains(&None),
+        "votes have expired"
+    );
+}

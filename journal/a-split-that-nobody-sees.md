@@ -1,0 +1,14 @@
+# A split that nobody sees
+
+**Found by** a model, by reading. It takes more liars than the promises allow.
+
+**How it showed.** A client that holds a twin returns when the servers no longer keep that period's list. It takes a snapshot, and reports nothing. An archive misses a twin that only a cache held, and has replaced.
+
+**Cause.** A client learns of a split from a delta that doesn't fit, or from a `parent` line. A late snapshot has neither, and only hashes that depend on the true list.
+
+**Attempt.** The client kept any list that it left by a long jump, as unconfirmed evidence. The victim then reported the split, and so did a client that held the true list. It was not kept.
+Telling them apart takes the log's leaves. A request for one shows a server how long the client was away, and the whole log grows for ever. Clients don't fetch it, and `audit log` does that check for a file of any age.
+
+**No fix for the archive.** A lying cache can answer the archive as an honest one does, and show the twin only to its victim. An honest cache that replaced a twin keeps it, and reports it on its own page.
+
+**Test.** `a_victim_learns_of_a_split_that_the_servers_no_longer_keep` is expected to fail.
