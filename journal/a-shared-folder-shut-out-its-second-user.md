@@ -14,3 +14,5 @@
 
 **Tests.** `those_with_whom_the_folder_is_shared_can_read_the_guards` and "lets those read its guards with whom the folder is shared". Both failed first.
 The tester's script exits with 0. We also ran real users through eight ways of sharing, natively and in Node, with either user or release 0.5 first. In all 48 cases both could read the guards, and a third user couldn't.
+
+**What a tester, a model, then noted.** The group of a 750 folder can read the guards again, as in 0.5, and a umask of 027 makes such a folder. That stays, since it is how a second user who only reads shares one.

@@ -25,3 +25,8 @@
 ## The same mistake the other way round
 
 A tester, a model, found that any agent of undici 6 displaced a SOCKS proxy inside an `Agent` of undici 8, which was taken for Node's default by its name. Only the client then connected directly. The newer agent's options are now read too. "lets no agent of undici 6 displace a proxy inside an agent of Node 26" failed first.
+
+## What remains
+
+A tester, a model, showed that the needless refusal is commoner than we guessed: one import of discord.js before the package is enough, and so is undici 6 followed by cheerio. We know of no trace that tells a removed default agent from a removed proxy.
+The refusal stays, since the old bug was worse. That showed a user's address in silence, whereas this fails at the first start and says what to move. The test is "is expected to fail to open if Node 26 has removed only undici 6's default agent".

@@ -175,6 +175,12 @@ export function inPrograms({ text: network, file, cache }: Network): void {
     assert.ok(site.ports.length > 0 && site.ports.every((it) => proxy.ports.includes(it)), "one went direct");
   });
 
+  // A known issue: this leaves the same trace as the proxy above.
+  it("is expected to fail to open if Node 26 has removed only undici 6's default agent", async () => {
+    const given = { flags: [preload("new Headers();")], node: NEW_NODE };
+    await assert.rejects(runScript(opening(cache), given), /Node has removed/);
+  });
+
   it("works on Node 26 in a program that has lost no dispatcher", async () => {
     for (const code of [
       'import "undici"; import "node:http";',
