@@ -290,7 +290,7 @@ fn at_hourly_periods_a_late_list_is_out_as_soon_as_the_sixth_authority_is_back()
     // Period 2 began five minutes ago. The authorities last ran before its cut.
     let (net, all) = found(HOUR, Some(system_time() - MINUTE * 65));
     let mut hosts = Hosts::default();
-    hosts.start(&all[..9], -40 * 60);
+    hosts.start(&all, -40 * 60);
     all[..9]
         .iter()
         .for_each(|node| await_health(node, 503, "sitting out period 1"));
