@@ -20,6 +20,8 @@ I first meant to refuse on the authority's confirmation. That comes a period lat
 That missed a naming which came while the authority was down. So unless the given document is the newest that can exist, `install` now also asks the authorities for theirs, and checks its signatures.
 The cost is one snapshot, and at most 15 s. The tests of the commands name public hosts, so they now give the newest document, and ask nobody.
 
+A tester, a model, then had one authority send its snapshot slowly, which used up the 15 s. A second is now asked after 3 s, and a third after 6 s. `two_slow_authorities_hide_no_naming_from_install` failed first.
+
 ## What remains
 
 If no authority gives the naming, `install` goes on, with a warning if none gave any document. Refusing would also refuse every withdrawal during an outage. Nor can it know of a round that is still open.

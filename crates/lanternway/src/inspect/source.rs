@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use lanternway_archive::Store;
 pub use lanternway_archive::get;
 use lanternway_authority::monitoring::{MAX_EVIDENCE_BYTES, newest_period};
@@ -123,7 +123,18 @@ pub async fn newest_of_committee(trust: &Trust) -> anyhow::Result<Document> {
     let servers = Vec::from_iter(members.filter_map(|member| member.url.parse().ok()));
     let mut source = Source::new(trust.network().clone(), None, None);
     source.meet(&servers).await;
-    source.newest().await
+    // The caller has little time, and the furthest may be liars that send slowly.
+    let attempts = (0..=trust.committee().liars()).map(|skipped| {
+        let mut rest = Source::new(source.network.clone(), None, None);
+        rest.servers = Vec::from_iter(source.servers.iter().skip(skipped).cloned());
+        Box::pin(async move {
+            if !rest.servers.is_empty() {
+                tokio::time::sleep(REPORT_TIMEOUT * skipped as u32).await;
+            }
+            rest.newest().await
+        })
+    });
+    Ok(select_ok(attempts).await?.0)
 }
 
 /// One of an authority's JSON replies.

@@ -4,11 +4,12 @@ use std::path::Path;
 use lanternway_files::config;
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Body, NextHandover, Period, Trust};
+use lanternway_format::{Body, Document, NextHandover, Period, Trust};
 use lanternway_net::system_time;
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found, init};
+use crate::stand_in::{NO_REPLY, StandIn};
 use crate::support::{fail, run, succeed};
 
 pub const CURRENT: &str = "--network network.toml --document document";
@@ -38,7 +39,7 @@ fn write_newest(dir: &Path, edit: impl FnOnce(&mut Body)) {
     write_document_ahead(dir, 1, edit);
 }
 
-fn write_document_ahead(dir: &Path, periods: u64, edit: impl FnOnce(&mut Body)) {
+fn write_document_ahead(dir: &Path, periods: i64, edit: impl FnOnce(&mut Body)) -> Document {
     let network = TestNetwork {
         network: lanternway_files::read_network(&dir.join("network.toml"))
             .unwrap()
@@ -51,9 +52,15 @@ fn write_document_ahead(dir: &Path, periods: u64, edit: impl FnOnce(&mut Body)) 
             .into(),
     };
     let period = network.network.schedule().period_at(system_time());
-    let mut body = network.body(Period(period.0 + periods), None, Vec::new());
+    let mut body = network.body(
+        Period(period.0.saturating_add_signed(periods)),
+        None,
+        Vec::new(),
+    );
     edit(&mut body);
-    fs::write(dir.join("document"), network.sign(body).text()).unwrap();
+    let document = network.sign(body);
+    fs::write(dir.join("document"), document.text()).unwrap();
+    document
 }
 
 fn approve(name: &str, draft: &str) -> String {
@@ -392,4 +399,42 @@ fn a_newcomer_with_a_network_file_from_before_a_voiding_cannot_install_its_hando
     succeed(dir, &install);
     let installed = fs::read_to_string(dir.join("j/keys/handover-1.toml")).unwrap();
     assert!(!installed.contains("void"), "{installed}");
+}
+
+#[test]
+fn two_slow_authorities_hide_no_naming_from_install() {
+    let folder = drafted();
+    let dir = folder.path();
+    succeed(
+        dir,
+        &format!("handover draft {CURRENT} --replace d --with j.toml --from 9 --out late"),
+    );
+    for draft in ["draft", "late"] {
+        let files = approvals(dir, &NAMES[..6], draft);
+        succeed(
+            dir,
+            &format!("handover combine {CURRENT} --out {draft}-done {files}"),
+        );
+    }
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let handover = read_handover(&dir.join("draft-done"), &network)
+        .unwrap()
+        .handover;
+    let naming = write_document_ahead(dir, 0, |body| {
+        let named_in = body.period;
+        body.next_handover = Some(NextHandover { named_in, handover });
+    });
+    write_document_ahead(dir, -2, |_| {});
+    let mut file = network.file().clone();
+    for (seat, member) in file.authorities.iter_mut().enumerate() {
+        let server = StandIn::start(naming.period().0 + u64::from(seat < 2), 404);
+        match seat {
+            0 | 1 => server.serve(&lanternway_net::wire::next_path(0), NO_REPLY),
+            _ => server.serve_newest(&naming),
+        }
+        member.url = server.url;
+    }
+    fs::write(dir.join("network.toml"), file.to_toml()).unwrap();
+    let install = format!("handover install {CURRENT} --keys a/keys late-done");
+    fail(dir, &install, 1, "names another hand-over");
 }

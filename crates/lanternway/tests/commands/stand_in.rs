@@ -11,6 +11,9 @@ use lanternway_net::wire;
 /// An address at which nothing listens.
 pub const GONE: &str = "http://127.0.0.1:1";
 
+/// A body whose head is sent, and which then never comes.
+pub const NO_REPLY: &[u8] = b"never";
+
 pub struct StandIn {
     pub url: String,
     replies: Arc<Mutex<HashMap<String, Vec<u8>>>>,
@@ -37,6 +40,11 @@ impl StandIn {
                     wire::PERIOD,
                     body.len()
                 );
+                if body == NO_REPLY {
+                    let _ = stream.write_all(head.as_bytes());
+                    let _until_it_hangs_up = stream.peek(&mut [0]);
+                    continue;
+                }
                 let _ = stream.write_all(&[head.as_bytes(), &body].concat());
             }
         });
