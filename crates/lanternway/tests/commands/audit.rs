@@ -165,6 +165,21 @@ fn a_void_receipt_stays_honoured_when_its_relay_is_dropped_and_returns() {
 }
 
 #[test]
+fn nobody_is_blamed_if_a_voiding_has_brought_back_a_former_entry_of_that_revision() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let void = declare_void(&saved, 3);
+    let former = saved.child.body().entries.clone();
+    let body = (saved.net).body(void.last.next(), Some(&saved.child), former);
+    saved.put(&saved.net.sign(body));
+    promise(&saved, 1, void.first, |it| {
+        it.profile.standing = Standing::Leaving;
+        it.published = it.published + Duration::from_secs(60 * PARENT);
+    });
+    fail(dir, &line, 1, "no authority need be at fault");
+}
+
+#[test]
 fn a_void_receipt_stays_good_when_a_stamper_revokes_its_key_after_it() {
     let saved = listing();
     let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));

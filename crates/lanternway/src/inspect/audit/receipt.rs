@@ -149,6 +149,10 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         due.body().parent.is_some() || receipt.batch.height == Height::ZERO || period == from,
         "the receipt can't be judged: it was given on a chain of documents from before period {period}, in which the present chain began"
     );
+    ensure!(
+        !(is_voided && has_twin(&due, &descriptor)),
+        "the upload is not listed, though no authority need be at fault: the voiding may have brought back an entry that had been dropped. Run the relay's agent again. The authorities {facts}"
+    );
     let committee = trust
         .committee_at(receipt.batch.epoch)
         .expect("it was verified");
