@@ -14,3 +14,4 @@ That costs a probe for each such refusal. It had seemed too dear, but a stranger
 
 `a_neighbour_keeps_out_no_newcomer_whose_uploads_must_come_from_another_address` was expected to fail, and now passes.
 The stranger of `no_turn_is_kept_for_a_stranger_or_for_a_price_that_never_fits` answered probes inside the range, and so was just such a relay. It now answers none, and must leave the same room as before.
+A tester, a model, noted what that leaves out: a stranger who has the signed descriptor of a relay that answers now gets that relay a turn. `a_stranger_who_posts_for_relays_that_answer_holds_no_more_room_than_they_could` pins this cost.

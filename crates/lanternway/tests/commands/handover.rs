@@ -19,7 +19,7 @@ fn drafted() -> TempDir {
     let folder = tempdir().unwrap();
     let dir = folder.path();
     found(dir);
-    write_newest(dir, |_| {});
+    write_document(dir, |_| {});
     succeed(dir, &init("j"));
     succeed(
         dir,
@@ -27,6 +27,21 @@ fn drafted() -> TempDir {
             "handover draft {CURRENT} --replace c --with j.toml --from 2026-01-02T00:30:00Z --out draft"
         ),
     );
+    folder
+}
+
+/// The same in an outage of all. `install` asks them, and must look up no public name.
+fn drafted_in_an_outage() -> TempDir {
+    let folder = drafted();
+    let path = folder.path().join("network.toml");
+    let mut file = lanternway_files::read_network(&path)
+        .unwrap()
+        .file()
+        .clone();
+    for (host, member) in (1..).zip(&mut file.authorities) {
+        member.url = format!("http://127.0.0.{host}:1");
+    }
+    fs::write(path, file.to_toml()).unwrap();
     folder
 }
 
@@ -81,7 +96,7 @@ fn approvals(dir: &Path, names: &[&str], draft: &str) -> String {
 
 #[test]
 fn six_approvals_make_a_handover() {
-    let folder = drafted();
+    let folder = drafted_in_an_outage();
     let dir = folder.path();
     succeed(
         dir,
@@ -109,6 +124,7 @@ fn six_approvals_make_a_handover() {
 #[test]
 fn a_newcomer_at_an_old_url_is_told_to_keep_the_old_sealing_key() {
     let folder = drafted();
+    write_newest(folder.path(), |_| {});
     let dir = folder.path();
     let finish = |draft: &str| {
         let files = approvals(dir, &NAMES[3..], draft);
@@ -210,7 +226,7 @@ fn an_operator_approves_no_draft_after_its_replacement() {
 
 #[test]
 fn a_draft_made_under_a_clock_that_was_ahead_can_be_replaced() {
-    let folder = drafted();
+    let folder = drafted_in_an_outage();
     let dir = folder.path();
     let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let mut ahead = read_handover(&dir.join("draft"), &network).unwrap();
@@ -376,7 +392,7 @@ fn a_hand_over_that_a_document_names_can_no_longer_be_replaced() {
 
 #[test]
 fn a_newcomer_with_a_network_file_from_before_a_voiding_cannot_install_its_handover() {
-    let folder = drafted();
+    let folder = drafted_in_an_outage();
     let dir = folder.path();
     succeed(
         dir,

@@ -141,6 +141,11 @@ fn control_it_keeps_out_none_of_another_range() {
 /// A range's budget has room for three newcomers, and each document brings two. Returns how many get in, so
 /// many documents after it was spent and three more were refused, who never return.
 fn room_beside_turns(documents: u64, is_stranger: bool, policy: &str) -> usize {
+    // A stranger can't answer at an address of the range.
+    room_beside_refused(documents, is_stranger, !is_stranger, policy)
+}
+
+fn room_beside_refused(documents: u64, is_stranger: bool, answers: bool, policy: &str) -> usize {
     let mut rig = Rig::with(|body| {
         list(body, [0]);
         set(body, "narrow-burst-bytes", 4 * NEWCOMER_BYTES);
@@ -151,11 +156,10 @@ fn room_beside_turns(documents: u64, is_stranger: bool, policy: &str) -> usize {
         let refused = rig.profile(relay, |it| it.policy = policy.parse().unwrap());
         let own = refused.profile().address().map(|it| it.ip());
         rig.sender = if is_stranger { address(0, 1) } else { own };
-        // A stranger can't answer at an address of the range.
-        rig.reachable = Some(!is_stranger);
+        rig.reachable = Some(answers);
         match rig.upload(&refused).unwrap_err() {
-            UploadError::Budget { .. } if !is_stranger => {}
-            UploadError::Unreachable { .. } if is_stranger => {}
+            UploadError::Budget { .. } if answers => {}
+            UploadError::Unreachable { .. } if !answers => {}
             other => panic!("{other}"),
         }
     }
@@ -180,6 +184,13 @@ fn no_turn_is_kept_for_a_stranger_or_for_a_price_that_never_fits() {
     let long = format!("accept:{}", ports.join(","));
     assert_eq!(room_beside_turns(1, true, "accept:80"), 2);
     assert_eq!(room_beside_turns(1, false, &long), 2);
+}
+
+/// Nothing tells it from those relays' NAT.
+#[test]
+fn a_stranger_who_posts_for_relays_that_answer_holds_no_more_room_than_they_could() {
+    let room = [1, 2, 3].map(|documents| room_beside_refused(documents, true, true, "accept:80"));
+    assert_eq!(room, [1, 2, 3]);
 }
 
 fn with_room_for_one() -> Rig {
