@@ -285,7 +285,7 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       ${setAgent('ProxyAgent({ uri: "https://127.0.0.1:" + proxy.address().port, proxyTls: { servername: "proxy", timeout: 60_000 } })')}
       const asked = once(proxy, "connection");
       ${opening(cache, false)} await asked; proxy.unref(); ${closing}
-      setTimeout(() => process.exit(console.log("still alive")), 30_000).unref();`;
+      setTimeout(() => process.exit(console.log("still alive")), 5000).unref();`;
         assert.equal(await runScript(script, { node }), "");
       }
     });
