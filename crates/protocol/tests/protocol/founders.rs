@@ -1,7 +1,7 @@
 //! Receipts from before seven seats have had a document, when a founder can't know that it has run before.
 
 use lanternway_format::{KeyCertificate, Period, Seat, testing};
-use lanternway_protocol::{Event, Message, UploadError};
+use lanternway_protocol::{Event, Input, Message, UploadError};
 
 use crate::{
     memory::of_0_3,
@@ -270,4 +270,23 @@ fn four_founders_on_new_hosts_break_no_receipt() {
     }
     nine.pass(2);
     assert!(is_in_first_document(&nine, 8), "it lacks the upload");
+}
+
+/// See "Late founders beside a dead fallback" in docs/promises.md.
+#[test]
+#[should_panic(expected = "they waited for the fallback")]
+fn founders_that_start_after_genesis_publish_beside_a_dead_fallback() {
+    let mut nine = crate::memory::nine();
+    nine.split(&[]);
+    nine.wait(RESEND);
+    nine.are_fallbacks_silent = true;
+    (0..9).for_each(|host| start_on_a_new_host(&mut nine, host));
+    nine.split(&[ALL]);
+    nine.pass(3);
+    let has_published = |nine: &Nine| nine.hosts.iter().any(|it| !it.documents.is_empty());
+    let went_on = has_published(&nine);
+    (0..9).for_each(|host| nine.give(host, Input::FallbacksChecked));
+    nine.pass(2);
+    assert!(has_published(&nine), "something else holds them up");
+    assert!(went_on, "they waited for the fallback");
 }

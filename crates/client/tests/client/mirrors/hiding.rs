@@ -138,6 +138,30 @@ async fn a_late_list_comes_from_a_mirror_while_silent_servers_are_waited_for() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "held up")]
+async fn silent_servers_do_not_hold_up_a_mirror_that_is_back_after_two_missed_lists() {
+    let mut waits_s = Vec::new();
+    for back_s in (1..60).step_by(5) {
+        let scene = Scene::new(&[A]);
+        scene.publish(100);
+        // Each draws its own times to poll.
+        let clients = [(); 8].map(|()| scene.client().holding(scene.list(100)).build().unwrap());
+        for client in &clients {
+            tokio::spawn(client.clone().follow());
+        }
+        let oldest = || clients.iter().filter_map(|it| it.newest_period()).min();
+        let back = scene.world.top_of(102) + Duration::from_secs(back_s);
+        scene.world.sleep_until(back).await;
+        (101..=103).for_each(|period| scene.publish(period));
+        while oldest() < Some(Period(102)) && scene.world.now() < back + PERIOD {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        waits_s.push(scene.world.now().since(back).as_secs());
+    }
+    assert!(waits_s.iter().all(|it| *it <= 9), "held up: {waits_s:?}");
+}
+
 /// The servers are silent until the client has turned to the mirror, which then gets no more lists.
 #[tokio::test(start_paused = true)]
 async fn a_lagging_mirror_cuts_off_no_far_servers_that_are_back() {
@@ -210,4 +234,17 @@ async fn a_trickle_keeps_nobody_from_a_source_that_is_back() {
         tokio::time::sleep(PERIOD).await;
         assert_eq!(client.newest_period(), Some(Period(100)), "{other}");
     }
+}
+
+/// Deltas aren't resumed, so a client that cut them off in each poll would never catch up.
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_stopped_at_the_list_held_cuts_off_no_slow_deltas() {
+    let scene = Scene::new(&[]);
+    scene.publish(98);
+    scene.net.b.publish(&scene.history, 90, 100);
+    scene.net.b.state().time_per_kb = Duration::from_secs(8);
+    let client = scene.from(&[A, B]).holding(scene.list(98)).build().unwrap();
+    tokio::spawn(client.clone().follow());
+    tokio::time::sleep(PERIOD * 3).await;
+    assert!(client.newest_period() >= Some(Period(100)));
 }
