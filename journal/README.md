@@ -949,6 +949,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [Signers threw away a late list's votes](signers-threw-away-a-late-lists-votes.md).
 - [Silence passed for a spare authority](silence-passed-for-a-spare.md).
 - [Silent caches held back a late list](silent-caches-held-back-a-late-list.md).
+- [Silent servers hold up a mirror that is back](silent-servers-hold-up-a-mirror-that-is-back.md).
 - [Six leads on the tools of operators, and on caches](leads-on-operators-and-caches.md).
 - [Slow clocks at boot skipped the fallbacks, and began an empty list](slow-boot-clocks-skipped-the-fallbacks.md).
 - [Small faults of the relay's agent, and of the check of a next start](small-faults-of-the-agent.md).
