@@ -11,3 +11,7 @@
 **Test.** `a_reader_makes_up_for_lost_files_from_parity_and_writes_nothing`.
 
 **Cost.** A reader of an archive with a hole, or of one that started late, first reads the files of the 512 periods around each missing parent.
+
+## What a tester then found
+
+A file of votes that was gone, and not just damaged, still wasn't read through the parity, and a backup without any of its votes passed `audit chain`. A reader now tries a shelf's parity once for votes that it lacks, and the audit fails on votes that only the parity still names. The test is `votes_that_are_gone_are_read_through_parity_and_count_as_losses`.

@@ -20,20 +20,24 @@ impl Store {
     }
 
     /// The periods whose lists the folder's other files name, and which it can't rebuild, and those of the files
-    /// that a reader has had to make from parity.
+    /// that a reader has had to make from parity, or of votes that only the parity still names.
     pub fn losses(&self) -> Result<BTreeSet<Period>, FileError> {
-        let mut named = BTreeSet::new();
+        let (mut named, mut without_votes) = (BTreeSet::new(), Vec::new());
         for shelf in self.shelves_on_disk()? {
             named.extend(
                 self.files(shelf)?
                     .iter()
                     .filter_map(|it| Record::list_at(it)),
             );
-            named.extend(
-                parity::members(self, &shelf.path(&self.shelves))?
-                    .into_iter()
-                    .map(Record::list),
-            );
+            for record in parity::members(self, &shelf.path(&self.shelves))? {
+                named.insert(record.list());
+                if let Record::Votes(list) = record
+                    && !self.network.is_void(list.period)
+                    && !record.path(&self.shelves).exists()
+                {
+                    without_votes.push(list);
+                }
+            }
         }
         let catalog = self.catalog();
         named.extend(catalog.records.iter().filter_map(|record| match record {
@@ -51,6 +55,7 @@ impl Store {
                 .values()
                 .map(|(record, _)| record.list()),
         );
+        named.extend(without_votes);
         Ok(named.iter().map(|list| list.period).collect())
     }
 

@@ -53,6 +53,8 @@ pub struct Store {
     is_writer: bool,
     /// What a reader has made again from parity, by the file that should have it.
     restored: Mutex<BTreeMap<PathBuf, (Record, Vec<u8>)>>,
+    /// Those whose parity a reader has tried for votes that it lacks.
+    searched: Mutex<BTreeSet<Shelf>>,
     was_removed: AtomicBool,
 }
 
@@ -88,6 +90,7 @@ impl Store {
             harmed: Mutex::default(),
             bare: Mutex::default(),
             restored: Mutex::default(),
+            searched: Mutex::default(),
             was_removed: AtomicBool::default(),
         };
         let mut found = BTreeSet::new();
@@ -153,7 +156,14 @@ impl Store {
                 read.ok().map(|_| votes)
             })
         };
-        read().or_else(|| self.mend_in_memory().then(read)?)
+        read().or_else(|| {
+            // A file that is gone shows no damage.
+            let shelf = Shelf::of(id.period);
+            if !self.is_writer && locked(&self.searched).insert(shelf) {
+                locked(&self.harmed).insert(shelf);
+            }
+            self.mend_in_memory().then(read)?
+        })
     }
 
     /// Stores a list durably, as a delta from the nearest that its shelf has.

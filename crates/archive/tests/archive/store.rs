@@ -322,3 +322,21 @@ fn a_folder_that_is_removed_under_its_writer_becomes_a_whole_archive_again() {
     assert_eq!(store.catalog().chain(), [chain[2].id()]);
     assert!(Store::open(folder, network()).is_err());
 }
+
+#[test]
+fn votes_that_are_gone_are_read_through_parity_and_count_as_losses() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(509..=512));
+    add_all(&store, &chain);
+    (chain[..3].iter()).for_each(|list| store.add_votes(list.id(), b"votes").unwrap());
+    store.scrub(2).unwrap();
+    let read = || Store::read(scene.folder.path(), scene.net.network.clone()).unwrap();
+    assert!(read().losses().unwrap().is_empty());
+    let mut files = scene.files();
+    files.retain(|it| it.extension().unwrap() == "votes");
+    files.sort();
+    fs::remove_file(&files[0]).unwrap();
+    assert_eq!(read().votes(chain[0].id()).unwrap(), b"votes");
+    (files[1..].iter()).for_each(|it| fs::remove_file(it).unwrap());
+    assert_eq!(read().losses().unwrap(), [509, 510, 511].map(Period).into());
+}
