@@ -846,6 +846,7 @@ The features and speed work that wait for these fixes are in commit a8558542, wh
 - [An archive on a slow link never got large votes](an-archive-on-a-slow-link-got-no-votes.md).
 - [Flows of datagrams that die slow a first download](flows-of-datagrams-that-die.md).
 - [Nine sources sent an archive the same votes](nine-sources-sent-the-same-votes.md).
+- [Each stalled reply made an archive wait longer for the next](a-stall-lengthened-the-next-wait.md).
 - [A backup without its oldest or newest lists passed its audit](a-backup-without-its-ends-passed.md).
 - [A running archive made its removed folder again, without `archive.toml`](a-removed-archive-came-back-unmarked.md).
 - [Audits of an archive's folder didn't use its parity](readers-ignored-parity.md).

@@ -94,7 +94,9 @@ async fn get_slowly(
         status => bail!("it answered {status}"),
     };
     let (start, mut whole) = (Instant::now(), BytesMut::new());
-    let due = |bytes| start + time + more_time.mul_f64(bytes as f64 / limit_bytes as f64);
+    let earned = |bytes| start + time + more_time.mul_f64(bytes as f64 / limit_bytes as f64);
+    // A dead connection would otherwise keep its source from all else.
+    let due = |bytes| earned(bytes).min(Instant::now() + BODY_TIMEOUT);
     while timeout_at(due(whole.len()), body.read_into(&mut whole, limit_bytes)).await?? {
         ensure!(bytes_came(whole.len()), "another source answered first");
     }
@@ -139,8 +141,8 @@ mod tests {
 
     use super::*;
 
-    /// Fetches a body that comes in ten pieces, a minute apart.
-    async fn in_pieces_of(bytes: usize) -> anyhow::Result<Option<Bytes>> {
+    /// Fetches a body that comes in ten pieces, so many minutes apart.
+    async fn in_pieces_of(bytes: usize, minutes: u64) -> anyhow::Result<Option<Bytes>> {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
         let server = format!("http://{}", listener.local_addr()?).parse()?;
         let came = Notify::new();
@@ -153,7 +155,8 @@ mod tests {
                 stream.write_all(&vec![0; bytes]).await?;
                 came.notified().await;
                 time::pause();
-                time::advance(Duration::from_mins(1)).await;
+                time::advance(Duration::from_mins(minutes)).await;
+                tokio::task::yield_now().await;
                 time::resume();
             }
             std::future::pending().await
@@ -167,7 +170,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_reply_on_a_slow_link_is_waited_for_and_a_trickle_is_not() {
-        assert_eq!(in_pieces_of(200).await.unwrap().unwrap().len(), 2000);
-        assert!(in_pieces_of(20).await.is_err());
+        assert_eq!(in_pieces_of(200, 1).await.unwrap().unwrap().len(), 2000);
+        assert!(in_pieces_of(20, 1).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_reply_that_stalls_is_given_up_whatever_time_it_has_earned() {
+        assert!(in_pieces_of(1000, 3).await.is_err());
     }
 }

@@ -9,12 +9,13 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use lanternway_net::Endpoint;
+use lanternway_protocol::Evidence;
 use tokio::time::Instant;
 
 use super::Want;
 
 /// The first wait is this share of the time until the item expires. Five waits take 31 shares, so a sixth source is
-/// still in time after two liars and three that were cut off.
+/// still asked after two liars and three that are very slow.
 const SHARES: u32 = 32;
 /// After so many, nobody gives way any more. A liar's bytes may come fast and be worthless.
 const SHARES_OF_TRIALS: u32 = 15;
@@ -25,7 +26,7 @@ pub struct Turns(HashMap<Endpoint, Source>);
 #[derive(Default)]
 struct Source {
     request: Option<Request>,
-    /// How long its last whole download took, or a longer one since then that it didn't finish.
+    /// How long its last whole download took, or a longer one since then until its last bytes.
     took: Duration,
 }
 
@@ -38,6 +39,8 @@ struct Request {
 #[derive(Clone, Copy)]
 struct Answer {
     since: Instant,
+    /// When bytes last came.
+    last: Instant,
     bytes: usize,
     /// The most that another source had sent when it began.
     lead: usize,
@@ -92,14 +95,24 @@ impl Turns {
         counts: impl Fn(&Endpoint) -> bool,
     ) -> bool {
         let ahead = self.others(waits.want, source, counts);
-        let senders = ahead.iter().filter(|it| it.answer.is_some()).count() as u32;
-        let usual = self.usual_time(source);
+        // One that has fallen silent takes nothing of the link.
+        let is_sending = |it: Answer| now - it.last < waits.trial;
+        let senders = ahead
+            .iter()
+            .filter(|it| it.answer.is_some_and(is_sending))
+            .count() as u32;
+        let times = 2_u32.saturating_pow(senders.max(1)) - 1;
+        // However slow the link has been, new votes keep half of their time.
+        let longest = waits.trial * Evidence::KEPT_LISTS as u32 / 2;
+        let usual = self.usual_time(source).saturating_mul(times).min(longest);
         let wait = match senders {
             // The first to answer goes on.
             0 if ahead.is_empty() || self.request(source).is_some() => Duration::ZERO,
             0 => waits.for_silence.max(usual),
-            _ => (waits.for_sender.max(usual))
-                .saturating_mul(2_u32.saturating_pow(senders) - 1)
+            _ => waits
+                .for_sender
+                .saturating_mul(times)
+                .max(usual)
                 .max(waits.after_trial),
         };
         now - waits.since >= wait
@@ -127,9 +140,14 @@ impl Turns {
             .filter_map(|it| Some(it.answer?.bytes))
             .fold(0, usize::max);
         let answer = match self.request(source).and_then(|it| it.answer) {
-            Some(answer) => Answer { bytes, ..answer },
+            Some(answer) => Answer {
+                bytes,
+                last: now,
+                ..answer
+            },
             None if self.has_waited(*waits, source, now, counts) => Answer {
                 since: now,
+                last: now,
                 bytes,
                 lead,
             },
@@ -151,11 +169,10 @@ impl Turns {
         if let Some(source) = self.0.get_mut(source)
             && let Some(request) = source.request.take()
         {
-            let took = now - request.since;
-            source.took = if is_whole {
-                took
-            } else {
-                took.max(source.took)
+            source.took = match request.answer {
+                _ if is_whole => now - request.since,
+                Some(answer) => source.took.max(answer.last - request.since),
+                None => source.took,
             };
         }
     }

@@ -86,9 +86,10 @@ fn sources_join_a_sender_one_at_a_time_and_the_sixth_before_the_votes_expire() {
     let ((mut progress, sources), start) = (without_votes(), Instant::now());
     let gap = progress.gaps[8];
     assert_eq!(gap.lists_left, Some(8));
-    let joined = sources[..6].iter().map(|source| {
+    let joined = sources[..6].iter().enumerate().map(|(place, source)| {
         (0..8 * PERIOD.as_secs()).find(|after| {
             let now = start + Duration::from_secs(*after);
+            assert!((sources[..place].iter()).all(|it| progress.note_bytes(gap.want, it, 1, now)));
             progress.begin(gap, source, now) && progress.note_bytes(gap.want, source, 1, now)
         })
     });
@@ -133,4 +134,37 @@ fn a_liar_that_sends_as_fast_as_anyone_keeps_nobody_out_for_half_the_time_left()
         }
     }
     assert!(joined.is_some_and(|it| it <= 15 * 60), "{joined:?}");
+}
+
+#[test]
+fn two_liars_and_three_cut_off_leave_half_the_time_however_long_downloads_took() {
+    let ((mut progress, sources), before) = (without_votes(), Instant::now());
+    let (gap, start, honest) = (progress.gaps[47], before + PERIOD * 100, &sources[5]);
+    progress.begin(progress.gaps[0], honest, before);
+    progress.note_met(honest, true, start);
+    let mut sending = 0;
+    let joined = (0..=24 * 60).find(|second| {
+        let now = start + Duration::from_secs(*second);
+        for liar in &sources[..sending.min(2)] {
+            assert!(progress.note_bytes(gap.want, liar, 1, now));
+        }
+        let next = &sources[sending];
+        sending += usize::from(
+            progress.begin(gap, next, now) && progress.note_bytes(gap.want, next, 1, now),
+        );
+        sending == 6
+    });
+    assert!(joined.is_some(), "only {sending} have joined");
+}
+
+#[test]
+fn a_stall_is_no_sign_of_a_slow_link() {
+    let ((mut progress, sources), start) = (without_votes(), Instant::now());
+    let (gap, source) = (progress.gaps[0], &sources[0]);
+    assert!(
+        progress.begin(gap, source, start)
+            && progress.note_bytes(gap.want, source, 1, start + TICK)
+    );
+    progress.note_miss(gap.want, source, false, start + 3 * PERIOD);
+    assert_eq!(progress.usual_time(source), 2 * TICK);
 }
