@@ -15,3 +15,5 @@
 ## What a tester then found
 
 A file of votes that was gone, and not just damaged, still wasn't read through the parity, and a backup without any of its votes passed `audit chain`. A reader now tries a shelf's parity once for votes that it lacks, and the audit fails on votes that only the parity still names. The test is `votes_that_are_gone_are_read_through_parity_and_count_as_losses`.
+
+A reader's mending also took damaged votes out of its catalog, so `audit chain` could overlook them. `a_saved_audit_that_was_cut_short_does_not_pass_when_it_is_repeated` showed that, and the audit now goes by the file.

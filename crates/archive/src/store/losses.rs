@@ -7,7 +7,7 @@ use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 
 use lanternway_files::config::FileError;
-use lanternway_format::Period;
+use lanternway_format::{DocumentId, Period};
 
 use super::record::Record;
 use super::{Store, folder, parity};
@@ -57,6 +57,16 @@ impl Store {
         );
         named.extend(without_votes);
         Ok(named.iter().map(|list| list.period).collect())
+    }
+
+    /// Whether there is a file of this list's votes, and neither that nor the parity gives them.
+    pub fn has_damaged_votes(&self, list: DocumentId) -> bool {
+        if self.catalog().has_votes(list) {
+            return self.votes(list).is_none();
+        }
+        // A check of its shelf may have taken it out of the catalog.
+        let path = Record::Votes(list).path(&self.shelves);
+        path.exists() && !matches!(self.read_record(&path), Ok(Some(_)))
     }
 
     /// A writer whose folder is gone makes it anew, so that it still gets what the authorities are about to drop.

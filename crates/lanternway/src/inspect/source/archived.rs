@@ -83,8 +83,7 @@ impl Source<'_> {
 
     /// Whether an archive's folder has a file of this list's votes that can't be read.
     pub fn has_damaged_votes(&self, list: DocumentId) -> bool {
-        (self.archive.as_ref())
-            .is_some_and(|it| it.catalog().has_votes(list) && it.votes(list).is_none())
+        (self.archive.as_ref()).is_some_and(|it| it.has_damaged_votes(list))
     }
 
     /// The latest period of which an archive's folder shows that it has lost a file.
