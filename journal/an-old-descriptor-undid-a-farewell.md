@@ -10,3 +10,10 @@
 It doesn't store which dates are those of dropped entries. I considered doing without that mark, but a farewell that got no receipt could then bar an upload that has one. So the fault remains where six have restarted since the drop.
 
 **Test.** `a_descriptor_from_before_a_farewell_brings_no_dropped_relay_back` failed before the fix. The test after it is expected to fail.
+
+## What a tester then found
+
+A second model repeated the fault with paused authorities. My first version kept the whole choice of a dropped entry, which also barred a higher revision with an earlier date. So an agent of 0.5 with a slow clock couldn't return.
+The dates of dropped entries now have a table of their own, and `a_dropped_relay_with_a_slow_clock_returns_by_a_higher_revision` tests that.
+
+The fault also remains if the agent's clock is fast, or the farewell's is slow. The old descriptor is then dated no earlier than the farewell, just as an honest return would be.

@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Height, MAX_BATCH_LEAD, SignedDescriptor, Timestamp, admission::MAX_DATE_ERROR,
+    Digest, Fingerprint, Height, MAX_BATCH_LEAD, SignedDescriptor, Timestamp,
+    admission::MAX_DATE_ERROR,
 };
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,9 @@ use recollection::Recollection;
 pub(crate) struct Choices {
     /// The digest in each key is that of the profile, which a relay may sign under any number of dates.
     all: BTreeMap<Key, Choice>,
+    /// The revision of each entry that we saw dropped, and when it was signed, while earlier dates are still good.
+    /// That takes periods of a few minutes.
+    dropped: BTreeMap<Fingerprint, (u32, Timestamp)>,
     recollection: Option<Recollection>,
 }
 
@@ -45,9 +49,6 @@ struct Choice {
     /// Whether the entry of its revision was found to have this very profile.
     #[serde(skip)]
     is_listed: bool,
-    /// Whether we saw that entry dropped, and earlier dates are still good. That takes periods of a few minutes.
-    #[serde(skip)]
-    is_dropped: bool,
 }
 
 impl Choice {
@@ -61,6 +62,7 @@ impl Choices {
         let all = records::read_all::<(Key, Choice)>(stored, CHOICE)?;
         Ok(Self {
             all: all.into_iter().map(|(_, it)| it).collect(),
+            dropped: BTreeMap::new(),
             recollection: records::read(stored, RECOLLECTION)?,
         })
     }
@@ -108,19 +110,19 @@ impl Choices {
         }
     }
 
-    /// Refuses a descriptor if a lower revision, or a dropped entry, was signed after it.
+    /// Refuses a descriptor if a lower revision, or a dropped entry of a higher one, was signed after it.
     pub fn check(&self, cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
         let published = descriptor.descriptor().published;
-        let is_later = |it: &Choice| published < it.signed_by && it.signed_by <= cx.now.wall;
         // A dropped key may begin its revisions again, so only the date tells this from what a farewell replaced.
         let (relay, revision, _) = revisions::key(descriptor);
-        let mut above = self.all.range(revisions::span(relay, revision, u32::MAX));
-        if let Some((key, _)) =
-            above.find(|(key, it)| key.1 > revision && it.is_dropped && is_later(it))
+        if let Some(&(known, signed_by)) = self.dropped.get(&relay)
+            && revision < known
+            && published < signed_by
         {
-            return Err(UploadError::Revision { known: key.1 });
+            return Err(UploadError::Revision { known });
         }
-        let later = self.below(descriptor).filter(|(_, it)| is_later(it));
+        let later = (self.below(descriptor))
+            .filter(|(_, it)| published < it.signed_by && it.signed_by <= cx.now.wall);
         match later.max_by_key(|(_, it)| it.signed_by) {
             Some((key, choice)) => Err(UploadError::Predates {
                 known: key.1,
@@ -162,15 +164,21 @@ impl Choices {
             effects.store(record(key), &(key, choice));
         }
         let Some(body) = cx.newest_body() else { return };
+        for ((relay, revision, _), choice) in self.all.iter().filter(|(_, it)| it.is_listed) {
+            if body.find(*relay).is_none() {
+                self.dropped.insert(*relay, (*revision, choice.signed_by));
+            }
+        }
+        self.dropped.retain(|relay, (_, signed_by)| {
+            body.find(*relay).is_none() && cx.now.wall.since(*signed_by) <= MAX_DATE_ERROR
+        });
         let is_over = |&(relay, revision, profile): &Key, choice: &mut Choice| {
-            let entry = body.find(relay);
-            choice.is_dropped = (choice.is_listed || choice.is_dropped)
-                && entry.is_none()
-                && cx.now.wall.since(choice.signed_by) <= MAX_DATE_ERROR;
-            let entry = entry.filter(|it| it.profile.revision == revision);
+            let entry = body
+                .find(relay)
+                .filter(|it| it.profile.revision == revision);
             choice.is_listed = entry
                 .is_some_and(|it| choice.is_listed || Digest::of_value(&it.profile) == profile);
-            !choice.is_listed && !choice.is_dropped && is_expired(choice.height, body.height)
+            !choice.is_listed && is_expired(choice.height, body.height)
         };
         for (key, _) in self.all.extract_if(.., is_over) {
             effects.forget(record(&key));

@@ -335,6 +335,35 @@ fn a_founder_on_a_new_host_helps_no_twin_to_a_receipt() {
     assert!(replies.iter().all(|it| it.is_err()), "a twin has a receipt");
 }
 
+/// The cost of the rule above: a stamp covers a whole batch.
+#[test]
+#[should_panic(expected = "another relay has no receipt")]
+fn twins_cost_no_other_relay_its_receipt_in_the_founding() {
+    for has_twin in [false, true] {
+        let mut nine = crate::memory::nine();
+        nine.split(&[]);
+        nine.wait(RESEND);
+        (0..9).for_each(|host| start_on_a_new_host(&mut nine, host));
+        nine.split(&[ALL]);
+        nine.wait(secs(5));
+        let [change, farewell] = twins(&nine);
+        nine.split(&[&[0, 1, 2]]);
+        if has_twin {
+            nine.post(0, &farewell);
+        }
+        nine.wait(secs(1));
+        nine.is_lost = |from, _, it| from == 0 && matches!(it, Message::Admit { .. });
+        nine.split(&[ALL]);
+        let others = [5, 6].map(|relay| descriptor(&nine, relay, |_| {}));
+        // The first begins a batch, and the next two wait for the one after it.
+        nine.post(4, &others[0]);
+        nine.post(4, &change);
+        let has_receipt = nine.receipt(4, &others[1]).is_some();
+        assert!(has_receipt || has_twin, "the control has failed");
+        assert!(has_receipt, "another relay has no receipt");
+    }
+}
+
 /// Returns the host that takes seat 0 in the third period after the start.
 fn announce_a_newcomer(nine: &mut Nine) -> usize {
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
