@@ -9,3 +9,7 @@
 **Fix.** The audit marks the folder as it begins. A folder with the mark and no verdict is refused, whatever cut the walk short.
 
 **Test.** `a_saved_audit_that_was_cut_short_does_not_pass_when_it_is_repeated`.
+
+## What a tester then found
+
+The mark spoilt a whole audit that release 0.5 had saved in that folder, if the new one failed. It also came after the first list, so a kill between the two left no mark. It now comes first, and records where an earlier audit there had started. The test is `a_failed_audit_spoils_none_that_release_0_5_saved`.

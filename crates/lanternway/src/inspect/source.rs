@@ -204,6 +204,11 @@ fn saved_start(folder: Option<&Path>, audit: &str) -> anyhow::Result<Option<Peri
     file.filter(|file| file.exists()).map(read).transpose()
 }
 
+fn write_start(folder: &Path, audit: &str, period: Period) -> Result<(), config::FileError> {
+    let file = folder.join(audit).with_extension(START);
+    config::write_atomically(&file, format!("{period}\n").as_bytes())
+}
+
 fn newest_in(folder: &Path, kind: &str) -> anyhow::Result<Period> {
     let files = fs::read_dir(folder).with_context(|| folder.display().to_string())?;
     let periods = files.filter_map(|file| {
@@ -247,8 +252,7 @@ impl<'a> Source<'a> {
     pub fn save_start(&self, audit: &str, period: Period) -> Result<(), config::FileError> {
         self.save.map_or(Ok(()), |folder| {
             self.pointers.borrow().write(folder, audit)?;
-            let file = folder.join(audit).with_extension(START);
-            config::write_atomically(&file, format!("{period}\n").as_bytes())
+            write_start(folder, audit, period)
         })
     }
 

@@ -23,8 +23,8 @@ pub async fn run(
     to: Option<Period>,
     output: &Output,
 ) -> anyhow::Result<()> {
+    options.begin(AUDIT)?;
     let (source, mut oldest) = options.open_for(AUDIT).await?;
-    source.begin(AUDIT)?;
     let newest = oldest.period();
     // A finding is saved as a pass is. A walk that the servers cut short is neither.
     let save = || source.save_start(AUDIT, newest);

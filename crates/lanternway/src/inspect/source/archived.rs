@@ -8,7 +8,9 @@ use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, DocumentId, Period};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{MAX_REPORT_BYTES, Source, get};
+use super::{
+    DOCUMENT, MAX_REPORT_BYTES, Options, Source, get, newest_in, saved_start, write_start,
+};
 
 /// `AUDIT.archived` has the [`Pointers`] of a saved audit.
 const POINTERS: &str = "archived";
@@ -54,6 +56,28 @@ struct Listed {
     digest: Digest,
 }
 
+impl Options {
+    /// Marks the `--save` folder, and refuses a `--saved` one that has the mark and no verdict. The lists of an
+    /// `audit` that was cut short would pass for those of a whole one.
+    pub fn begin(&self, audit: &str) -> anyhow::Result<()> {
+        let has_begun = |folder: &Path| folder.join(audit).with_extension(POINTERS).exists();
+        let saved = self.saved.as_deref();
+        ensure!(
+            !saved.is_some_and(has_begun) || saved_start(saved, audit)?.is_some(),
+            "the audit that was saved in this folder didn't finish, so it can't be repeated"
+        );
+        if let Some(folder) = self.save.as_deref().filter(|it| !has_begun(it)) {
+            lanternway_files::create_dir(folder).map_err(|error| FileError::new(folder, error))?;
+            // What release 0.5 has saved there stays a whole audit.
+            if let Ok(newest) = newest_in(folder, DOCUMENT) {
+                write_start(folder, audit, newest)?;
+            }
+            Pointers::default().write(folder, audit)?;
+        }
+        Ok(())
+    }
+}
+
 impl Source<'_> {
     /// The periods of an archive's twins and passed-over lists.
     pub async fn off_chain(&self) -> anyhow::Result<Vec<Period>> {
@@ -89,20 +113,6 @@ impl Source<'_> {
     /// The latest period of which an archive's folder shows that it has lost a file.
     pub fn latest_loss(&self) -> Result<Option<Period>, FileError> {
         (self.archive.as_ref()).map_or(Ok(None), |it| Ok(it.losses()?.pop_last()))
-    }
-
-    /// Marks the `--save` folder, and refuses a `--saved` one that has the mark and no verdict. The lists of an
-    /// `audit` that was cut short would pass for those of a whole one.
-    pub fn begin(&self, audit: &str) -> anyhow::Result<()> {
-        let has_begun = |folder: &Path| folder.join(audit).with_extension(POINTERS).exists();
-        ensure!(
-            !self.saved.is_some_and(has_begun) || self.saved_start(audit)?.is_some(),
-            "the audit that was saved in this folder didn't finish, so it can't be repeated"
-        );
-        if let Some(folder) = self.save.filter(|it| !has_begun(it)) {
-            Pointers::default().write(folder, audit)?;
-        }
-        Ok(())
     }
 
     /// Notes how far back the audit has come, and returns how far the saved one came.

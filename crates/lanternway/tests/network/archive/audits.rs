@@ -203,3 +203,20 @@ fn a_saved_audit_that_was_cut_short_does_not_pass_when_it_is_repeated() {
     fs::remove_file(votes).unwrap();
     assert_eq!(succeed(dir, &first), succeed(dir, again));
 }
+
+#[test]
+fn a_failed_audit_spoils_none_that_release_0_5_saved() {
+    let (folder, store) = archive(&[(1, 0), (2, 1)], 0);
+    let (dir, digest) = (folder.path(), store.catalog().chain()[1].digest);
+    let save = format!("{OF_FOLDER} --save kept");
+    let first = succeed(dir, &save);
+    for later_file in ["kept/chain.period", "kept/chain.archived"] {
+        fs::remove_file(dir.join(later_file)).unwrap();
+    }
+    fs::write(dir.join(format!("archive/lists/0/2-{digest}.votes")), "").unwrap();
+    fail(dir, &save, 1, "are damaged");
+    assert_eq!(
+        succeed(dir, "audit chain --network network.toml --saved kept"),
+        first
+    );
+}
