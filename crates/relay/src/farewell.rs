@@ -193,14 +193,20 @@ mod tests {
 
     #[test]
     fn a_slow_relay_that_has_just_moved_leaves_from_its_new_address() {
+        leave_just_after_a_slow_move(Some(system_time()));
+    }
+
+    /// A known issue: only a receipt tells this descriptor from one that was signed before a drop.
+    #[test]
+    #[should_panic(expected = "it signs its former address")]
+    fn a_slow_relay_whose_move_has_no_receipt_leaves_from_its_new_address() {
+        leave_just_after_a_slow_move(None);
+    }
+
+    fn leave_just_after_a_slow_move(receipt: Option<Timestamp>) {
         let mut moved = testing::descriptor(1, system_time() - 90 * HOUR / 60);
         (moved.profile.revision, moved.profile.ipv4) = (2, testing::entry(9).profile.ipv4);
-        let said = farewell_after(
-            Some(system_time()),
-            Some(moved.clone()),
-            &testing::entry(1),
-            &[],
-        );
+        let said = farewell_after(receipt, Some(moved.clone()), &testing::entry(1), &[]);
         assert_eq!(
             said.profile.ipv4, moved.profile.ipv4,
             "it signs its former address"

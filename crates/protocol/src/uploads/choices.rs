@@ -12,8 +12,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Fingerprint, Height, MAX_BATCH_LEAD, SignedDescriptor, Timestamp,
-    admission::MAX_DATE_ERROR,
+    Digest, Height, MAX_BATCH_LEAD, SignedDescriptor, Timestamp, admission::MAX_DATE_ERROR,
 };
 use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
@@ -30,9 +29,6 @@ use recollection::Recollection;
 pub(crate) struct Choices {
     /// The digest in each key is that of the profile, which a relay may sign under any number of dates.
     all: BTreeMap<Key, Choice>,
-    /// The revision of each entry that we saw dropped, and when it was signed, while earlier dates are still good.
-    /// That takes periods of a few minutes.
-    dropped: BTreeMap<Fingerprint, (u32, Timestamp)>,
     recollection: Option<Recollection>,
 }
 
@@ -62,7 +58,6 @@ impl Choices {
         let all = records::read_all::<(Key, Choice)>(stored, CHOICE)?;
         Ok(Self {
             all: all.into_iter().map(|(_, it)| it).collect(),
-            dropped: BTreeMap::new(),
             recollection: records::read(stored, RECOLLECTION)?,
         })
     }
@@ -110,17 +105,9 @@ impl Choices {
         }
     }
 
-    /// Refuses a descriptor if a lower revision, or a dropped entry of a higher one, was signed after it.
+    /// Refuses a descriptor if a lower revision was signed after it.
     pub fn check(&self, cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
         let published = descriptor.descriptor().published;
-        // A dropped key may begin its revisions again, so only the date tells this from what a farewell replaced.
-        let (relay, revision, _) = revisions::key(descriptor);
-        if let Some(&(known, signed_by)) = self.dropped.get(&relay)
-            && revision < known
-            && published < signed_by
-        {
-            return Err(UploadError::Revision { known });
-        }
         let later = (self.below(descriptor))
             .filter(|(_, it)| published < it.signed_by && it.signed_by <= cx.now.wall);
         match later.max_by_key(|(_, it)| it.signed_by) {
@@ -164,14 +151,6 @@ impl Choices {
             effects.store(record(key), &(key, choice));
         }
         let Some(body) = cx.newest_body() else { return };
-        for ((relay, revision, _), choice) in self.all.iter().filter(|(_, it)| it.is_listed) {
-            if body.find(*relay).is_none() {
-                self.dropped.insert(*relay, (*revision, choice.signed_by));
-            }
-        }
-        self.dropped.retain(|relay, (_, signed_by)| {
-            body.find(*relay).is_none() && cx.now.wall.since(*signed_by) <= MAX_DATE_ERROR
-        });
         let is_over = |&(relay, revision, profile): &Key, choice: &mut Choice| {
             let entry = body
                 .find(relay)
