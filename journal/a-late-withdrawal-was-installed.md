@@ -30,3 +30,5 @@ If no authority gives the naming, `install` goes on, with a warning if none gave
 ## Tests
 
 `a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older`, and `a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming`, which had been expected to fail.
+
+Another tester showed that those three downloads share a slow link, so that none ended in 15 s. The limit is now 45 s. Only that tester's script shows this, since a test would wait as long.

@@ -13,3 +13,5 @@
 ## What a tester then found
 
 The mark spoilt a whole audit that release 0.5 had saved in that folder, if the new one failed. It also came after the first list, so a kill between the two left no mark. It now comes first, and records where an earlier audit there had started. The test is `a_failed_audit_spoils_none_that_release_0_5_saved`.
+
+Another tester then had it take the lists of a saved `audit merge` for such an audit. A folder in which any audit has noted its start is no longer taken so. The test after that one shows it.

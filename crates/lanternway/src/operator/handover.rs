@@ -27,8 +27,8 @@ use super::{check_absent, consent::Consent};
 use crate::inspect::newest_of_committee;
 use crate::output::{Output, remark};
 
-/// How long `install` waits for the newest document.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// How long `install` waits for the newest document. Three downloads of it may share the operator's link.
+const PATIENCE: Duration = Duration::from_secs(45);
 
 pub const EXAMPLE: &str = "Example:
   lanternway handover draft --network network.toml --document current.txt \\

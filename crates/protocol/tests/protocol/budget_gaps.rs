@@ -133,6 +133,40 @@ fn a_neighbour_keeps_out_no_newcomer_whose_uploads_must_come_from_another_addres
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255), crate::senders::address(0, 1));
 }
 
+/// A known issue: such a change needs no probe, so nothing shows that it comes from the range.
+#[test]
+#[should_panic(expected = "from elsewhere: true")]
+fn a_neighbour_keeps_out_no_change_whose_uploads_must_come_from_another_address() {
+    for sender in [None, crate::senders::address(0, 1)] {
+        let mut rig = Rig::with(|body| {
+            list(body, [0]);
+            set(body, "production-rules", 1);
+        });
+        let ports = Vec::from_iter((1..=60).map(|it| (it * 1000).to_string()));
+        let change = rig.profile(0, |it| {
+            it.revision += 1;
+            it.policy = format!("accept:{}", ports.join(",")).parse().unwrap();
+        });
+        let mut next = 1;
+        let gets_in = (0..5).any(|_| {
+            let first = next;
+            while rig.upload(&rig.relay(next)).is_ok() {
+                next += 1;
+            }
+            let neighbour = std::mem::replace(&mut rig.sender, sender);
+            let reply = rig.upload(&change);
+            rig.sender = neighbour;
+            rig.publish(|body| list(body, first..next));
+            reply.is_ok()
+        });
+        assert!(
+            gets_in,
+            "always refused, from elsewhere: {}",
+            sender.is_some()
+        );
+    }
+}
+
 #[test]
 fn control_it_keeps_out_none_of_another_range() {
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 1, 255), None);

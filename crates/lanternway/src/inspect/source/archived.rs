@@ -9,7 +9,7 @@ use lanternway_format::{Digest, DocumentId, Period};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    DOCUMENT, MAX_REPORT_BYTES, Options, Source, get, newest_in, saved_start, write_start,
+    DOCUMENT, MAX_REPORT_BYTES, Options, START, Source, get, newest_in, saved_start, write_start,
 };
 
 /// `AUDIT.archived` has the [`Pointers`] of a saved audit.
@@ -68,8 +68,12 @@ impl Options {
         );
         if let Some(folder) = self.save.as_deref().filter(|it| !has_begun(it)) {
             lanternway_files::create_dir(folder).map_err(|error| FileError::new(folder, error))?;
-            // What release 0.5 has saved there stays a whole audit.
-            if let Ok(newest) = newest_in(folder, DOCUMENT) {
+            // What release 0.5 has saved there stays a whole audit. It noted no starts, so with one the lists are another audit's.
+            let mut files = std::fs::read_dir(folder)
+                .map_err(|error| FileError::new(folder, error))?
+                .flatten();
+            let has_start = files.any(|it| it.path().extension().is_some_and(|it| it == START));
+            if !has_start && let Ok(newest) = newest_in(folder, DOCUMENT) {
                 write_start(folder, audit, newest)?;
             }
             Pointers::default().write(folder, audit)?;

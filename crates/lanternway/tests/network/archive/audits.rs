@@ -220,3 +220,17 @@ fn a_failed_audit_spoils_none_that_release_0_5_saved() {
         first
     );
 }
+
+#[test]
+fn a_failed_audit_does_not_pass_on_the_lists_that_another_kind_has_saved() {
+    let (folder, store) = archive(&[(1, 0), (2, 1)], 0);
+    let (dir, digest) = (folder.path(), store.catalog().chain()[1].digest);
+    let save = format!("{OF_FOLDER} --save kept");
+    succeed(dir, &save);
+    fs::remove_file(dir.join("kept/chain.archived")).unwrap();
+    fs::rename(dir.join("kept/chain.period"), dir.join("kept/merge.period")).unwrap();
+    fs::write(dir.join(format!("archive/lists/0/2-{digest}.votes")), "").unwrap();
+    fail(dir, &save, 1, "are damaged");
+    let again = "audit chain --network network.toml --saved kept";
+    fail(dir, again, 1, "didn't finish");
+}
