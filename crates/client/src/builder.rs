@@ -168,7 +168,7 @@ impl Builder {
     ///
     /// That gives evidence which no cache can forge: see [`Refresh::clock_settled`](crate::Refresh). It is
     /// off because it shows each client with a fast clock to the authorities, once a period. Turn it on in
-    /// a program that corrects its clock. See `journal/only-the-authorities-settle-the-time.md`.
+    /// a program that corrects its clock. See `journal/bugs/only-the-authorities-settle-the-time.md`.
     pub fn checking_clock(mut self) -> Self {
         self.settings.checks_clock = true;
         self
@@ -178,7 +178,7 @@ impl Builder {
     ///
     /// That gives the signed text, the annex and every relay's id. It is off because no path needs them there, and
     /// a new client would fetch about seven times the bytes. Turn it on in a program that shows or serves lists.
-    /// See `journal/the-map-client.md`.
+    /// See `journal/design/the-map-client.md`.
     pub fn whole_lists(mut self) -> Self {
         self.settings.holding.is_whole = true;
         self
@@ -187,7 +187,7 @@ impl Builder {
     /// Holds [whole lists](Self::whole_lists), and fetches each before most clients do if relays prove their keys.
     ///
     /// A relay so has its proof before a client asks for it. It is off because it spreads the downloads over a
-    /// quarter of the time. Turn it on only in a relay's agent. See `journal/key-proofs.md`.
+    /// quarter of the time. Turn it on only in a relay's agent. See `journal/design/key-proofs.md`.
     pub fn for_relay(mut self) -> Self {
         self.settings.is_relay = true;
         self.whole_lists()

@@ -19,7 +19,7 @@ pub type LeanBody = Body<LeanEntry>;
 ///
 /// It dereferences to [its other fields](LeanFields), which seldom change, and which clones share until one is written
 /// to. So a list that follows another takes 16 bytes for an entry, even with a new weight. See
-/// `journal/a-client-holds-one-copy-of-an-entry.md` and `journal/a-new-weight-copies-nothing.md`.
+/// `journal/bugs/a-client-holds-one-copy-of-an-entry.md` and `journal/speed/a-new-weight-copies-nothing.md`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeanEntry {
     /// Relay or cache.

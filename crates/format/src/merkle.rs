@@ -1,4 +1,4 @@
-//! The Merkle trees of RFC 6962, whole and as a frontier. `journal/the-log-of-ancestors.md` says why no crate does this.
+//! The Merkle trees of RFC 6962, whole and as a frontier. `journal/design/the-log-of-ancestors.md` says why no crate does this.
 
 use crate::{Digest, Hash256};
 

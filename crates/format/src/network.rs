@@ -279,7 +279,7 @@ pub struct NetworkFile {
     /// It lets a whole network run on one machine, and no gain in speed was measured. It is off
     /// because one address could then fill the list, and a relay could make authorities dial
     /// private addresses. Turn it on only for a network that no real user relies on. See
-    /// journal/dividing-the-upload-path.md.
+    /// journal/design/dividing-the-upload-path.md.
     #[serde(default)]
     pub test_network: bool,
     /// The start of period 1.

@@ -1,4 +1,4 @@
-//! What signals do, whatever started the program. See journal/a-hang-up-ended-servers.md.
+//! What signals do, whatever started the program. See journal/bugs/a-hang-up-ended-servers.md.
 
 use std::ffi::c_int;
 use std::io::{self, IsTerminal as _};

@@ -36,7 +36,7 @@ pub trait Transport: Send + Sync {
     ///
     /// Datagrams save a round trip. In three runs of a herd, the wait for a delta at p99 was 0.53
     /// to 0.67 s with them, and 0.80 to 0.84 s without. Turn them on in a transport that connects
-    /// directly, as [`Tcp`] does. See journal/datagrams-or-streams.md.
+    /// directly, as [`Tcp`] does. See journal/design/datagrams-or-streams.md.
     fn carries_datagrams(&self) -> bool {
         false
     }

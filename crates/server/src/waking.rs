@@ -10,7 +10,7 @@ use tokio::net::unix::pipe::Receiver;
 use tokio::time::{Instant, sleep};
 
 /// A busy port is read this often. That adds about half as much to a client's round trip.
-/// See journal/a-cache-that-does-more-with-one-core.md.
+/// See journal/speed/a-cache-that-does-more-with-one-core.md.
 const BEAT: Duration = Duration::from_millis(2);
 /// The runtime rounds a sleep's end up to a multiple of this.
 const TIMER_STEP: Duration = Duration::from_millis(1);

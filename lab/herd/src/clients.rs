@@ -46,7 +46,7 @@ pub struct Clients {
     /// forgets its guards between periods, and clients that share an address share its path.
     ///
     /// It hides losses that real networks have, so turn it on only to compare with figures that
-    /// were measured that way. See journal/a-lab-that-tells-the-truth.md.
+    /// were measured that way. See journal/design/a-lab-that-tells-the-truth.md.
     pub simple_paths: bool,
     /// Clients with a slow link. The others' links are never the limit.
     pub speeds: Vec<Speed>,

@@ -13,7 +13,7 @@ struct Arguments {
     /// Also check the sizes that take minutes.
     // It reaches the real size, such as 6 of 9 over two views in 4.1 million states. It is off
     // because that is too slow for every change. Turn it on after changing a rule that the model
-    // has, and before a release. See journal/checking-the-checks.md.
+    // has, and before a release. See journal/design/checking-the-checks.md.
     #[arg(long)]
     large: bool,
     /// Print the steps of each counter-example.

@@ -33,7 +33,7 @@ pub struct Searches {
     /// Charge work its real processor time where that is above its price. Seeds then don't replay.
     // It also charges for loops that neither hash nor allocate, which are otherwise free. How many
     // more faults that finds wasn't measured. It is off because a seed must replay. Turn it on to
-    // look for work that the prices miss. See journal/searching-for-lies.md.
+    // look for work that the prices miss. See journal/design/searching-for-lies.md.
     #[arg(long)]
     timed: bool,
     /// Go on past any failure that lacks one of these: the check that fails, or words of a reading's name.
@@ -56,7 +56,7 @@ pub struct Replays {
     /// Compare the prices of work with its real processor time, and charge the greater.
     // It shows prices that are wrong: the first ones charged 6.7 s for 8.3 to 9.0 s of real work. It
     // is off because readings then depend on the machine. Turn it on, on idle cores, after changing
-    // what a message costs. See journal/searching-for-lies.md.
+    // what a message costs. See journal/design/searching-for-lies.md.
     #[arg(long)]
     calibrate: bool,
 }

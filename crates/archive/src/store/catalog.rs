@@ -7,7 +7,7 @@ use lanternway_format::{Digest, DocumentId, Network, Period};
 use super::record::{Link, Record, Shelf};
 
 /// The first list in each run of so many periods also gets a delta from the first of the run before. So no list is
-/// more than 21 deltas from a snapshot, and a damaged file cuts off 7 at most. See `journal/an-archive-of-deltas.md`.
+/// more than 21 deltas from a snapshot, and a damaged file cuts off 7 at most. See `journal/design/an-archive-of-deltas.md`.
 const STRIDES: [u64; 2] = [64, 8];
 
 /// An archive's contents at one moment.

@@ -14,7 +14,7 @@ use super::record::{MAX_FILE_BYTES, Record, Shelf};
 use super::recovery::Recovery;
 
 /// So many files are about 30 periods', so votes get their parity before the authorities drop them. See
-/// `journal/parity-for-the-archive.md`.
+/// `journal/bugs/parity-for-the-archive.md`.
 const MEMBERS: usize = 64;
 
 /// One file's content. A list that is fetched again may come with other signatures, so a name isn't enough.

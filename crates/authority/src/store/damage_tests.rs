@@ -11,7 +11,7 @@ use super::{
 
 /// For each file. `LANTERNWAY_FLIPS` asks for more, and so reaches rarer damage: a run of 20,000
 /// misread nothing. It is unset to keep the tests quick. Set it after changing the store or its
-/// database. See journal/one-flipped-bit.md.
+/// database. See journal/design/one-flipped-bit.md.
 const FLIPS: usize = 150;
 
 /// The part of a table's file that says which commit is the latest.

@@ -5,7 +5,7 @@
 //! are big-endian.
 //!
 //! Neither stream is ever in memory. The codec's deltas are shorter, but each would cost a start a pass over
-//! all the decoded entries. See `journal/a-list-is-stored-as-its-changes.md`.
+//! all the decoded entries. See `journal/bugs/a-list-is-stored-as-its-changes.md`.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 

@@ -51,7 +51,7 @@ fn assert_only_guards_see(conduct: sim::Conduct, held: u64, set_up: impl Fn(&mut
     assert!(run.seen_by.iter().all(|it| *it < 4), "witnesses saw it");
 }
 
-/// A known issue, as is the next: see journal/witnesses-see-slow-clients.md.
+/// A known issue, as is the next: see journal/bugs/witnesses-see-slow-clients.md.
 #[test]
 #[should_panic(expected = "witnesses saw it")]
 fn no_witness_sees_a_far_client_shortly_before_the_top() {

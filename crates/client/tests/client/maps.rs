@@ -365,7 +365,7 @@ async fn the_start_of_a_list_outlasts_the_map_that_comes_first() {
     assert!(bytes_read(half).await + half / 2 < bytes_read(0).await);
 }
 
-/// A known issue: see journal/what-servers-learn-of-a-clients-kind.md. The next test is what a fix must keep.
+/// A known issue: see journal/bugs/what-servers-learn-of-a-clients-kind.md. The next test is what a fix must keep.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the kinds differ")]
 async fn an_expired_map_draws_the_same_requests_from_both_kinds_of_client() {

@@ -165,7 +165,7 @@ fn finishes_a_long_delta_in_short_tries(periods_between: u64) -> bool {
     })
 }
 
-/// A known issue: see journal/a-long-delta-begins-again.md.
+/// A known issue: see journal/bugs/a-long-delta-begins-again.md.
 #[test]
 #[should_panic(expected = "each try began again")]
 fn a_long_delta_goes_on_in_the_next_period() {

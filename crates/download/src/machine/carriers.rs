@@ -117,7 +117,7 @@ impl Offer {
 
 impl Switch {
     /// Whether the streams have lost their lead. A policer lets one block through at once, and then drops so much
-    /// that streams are the slower. See `journal/a-policer-wins-the-race.md`.
+    /// that streams are the slower. See `journal/speed/a-policer-wins-the-race.md`.
     fn has_failed(&self, left_bytes: u64, session: &mut Session) -> bool {
         let brought_bytes = self.left_bytes.saturating_sub(left_bytes);
         let opening = 2 * session.round_trip() + session.patience();

@@ -148,7 +148,7 @@ impl Offer {
             session.probe(voucher);
         } else if session.links.has_open_spare(voucher) && range != self.unasked() {
             // While those connections open, one range tells whether the caches have queues. Without it, false promises
-            // can hold a client for minutes. See `journal/the-early-range-guards-against-liars.md`.
+            // can hold a client for minutes. See `journal/speed/the-early-range-guards-against-liars.md`.
             self.ask(0, Carrier::Stream, range, session);
         }
     }

@@ -74,7 +74,7 @@ pub const FULL_WEIGHT_AGE: Param = demand("full-weight-age", 168);
 pub const UNMEASURED_WEIGHT: Param = limit("unmeasured-weight", 20);
 /// Any value has relays [prove their keys](Body::proves_keys). A new client then needs about a seventh
 /// of the bytes. It is off because only the network's routers can carry proofs. Turn it on once they all do.
-/// See `journal/key-proofs.md`.
+/// See `journal/design/key-proofs.md`.
 pub const KEY_PROOFS: Param = demand("key-proofs", 0);
 
 /// Every parameter that this release reads.

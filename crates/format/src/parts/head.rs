@@ -36,7 +36,7 @@ impl Ties {
 }
 
 /// All of a map but its entries, which is enough to check the signatures. A few hundred bytes can describe
-/// 100,000 entries, so a reader checks those first. See `journal/a-map-is-verified-before-it-is-expanded.md`.
+/// 100,000 entries, so a reader checks those first. See `journal/design/a-map-is-verified-before-it-is-expanded.md`.
 #[derive(Clone, Debug)]
 pub struct MapHead {
     header: Arc<LeanBody>,

@@ -30,7 +30,7 @@ const SHELF_ENTRIES: usize = 16;
 /// A document's header and entries, without what relays prove themselves.
 ///
 /// Caches are whole. A relay [lacks its keys](LeanEntry::lacks_keys), and has a *stand-in* id, made of its address.
-/// Relays are held packed, and are read through [`entries`](Self::entries). See `journal/a-packed-map.md`.
+/// Relays are held packed, and are read through [`entries`](Self::entries). See `journal/speed/a-packed-map.md`.
 ///
 /// *Map order* is by IPv4 address and port, then by IPv6 address and port, then by true id. An absent address comes
 /// first. An entry's index in that order is its *position*. Cloning is cheap.

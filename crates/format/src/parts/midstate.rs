@@ -1,4 +1,4 @@
-//! Finishing a body's SHA-256 without its text. `journal/the-parts-line.md` weighs this against a second signature.
+//! Finishing a body's SHA-256 without its text. `journal/design/the-parts-line.md` weighs this against a second signature.
 
 use sha2::block_api::compress256;
 

@@ -40,12 +40,12 @@ pub struct Options {
     /// Also fetch its annex, which has nicknames, and write that beside it as FILE.annex
     // The annex gives nicknames, revisions and whole identity keys. It is off because no path needs
     // them, and at 8,219 relays they add 242 kB to a snapshot of 494 kB and 916 bytes to a delta of
-    // 2,197. Turn it on to show relays to people. See journal/a-document-and-its-annex.md.
+    // 2,197. Turn it on to show relays to people. See journal/design/a-document-and-its-annex.md.
     #[arg(long, requires = "out")]
     annex: bool,
     /// Hold only the map if the network's relays prove their keys, as the libraries do
     // A new client then fetches about a seventh of the bytes. It is off because programs that read `--out`
-    // expect relays' ids and keys. Turn it on for one that checks key proofs. See journal/the-map-client.md.
+    // expect relays' ids and keys. Turn it on for one that checks key proofs. See journal/design/the-map-client.md.
     #[arg(long, conflicts_with = "annex")]
     map: bool,
     /// Connect through this SOCKS5 proxy, which also resolves host names: HOST:PORT, or
@@ -53,7 +53,7 @@ pub struct Options {
     // A proxy hides the client's address from servers, a gain that wasn't measured. It is off
     // because it needs a proxy and rules out datagrams, whose saving `Transport::carries_datagrams`
     // gives. Turn it on where servers are blocked, or must not see the client. See
-    // journal/datagrams-or-streams.md.
+    // journal/design/datagrams-or-streams.md.
     #[arg(long, value_name = "PROXY", value_parser = ProxyParser)]
     socks5: Option<Socks5>,
 }

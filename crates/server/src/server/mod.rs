@@ -324,7 +324,7 @@ where
         let strangers = || strangers.lock().expect("no holder panics");
         let next_client = &|| async {
             // A client whose datagram lies unread opens a stream. If those were accepted by the dozen, yet
-            // more would lie unread. See `journal/connections-starved-the-line.md`.
+            // more would lie unread. See `journal/speed/connections-starved-the-line.md`.
             // A flood's are, or they would fill the kernel's queue, which knows no ranges.
             let is_crowd = strangers().was_last_new;
             if is_crowd && self.downloads.are_datagrams_behind.load(Ordering::Relaxed) {

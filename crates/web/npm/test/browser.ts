@@ -86,7 +86,7 @@ export function inChromium({ text: network, cache, servers }: Network): void {
     }
   });
 
-  // A known issue: see journal/what-servers-learn-of-a-clients-kind.md.
+  // A known issue: see journal/bugs/what-servers-learn-of-a-clients-kind.md.
   it("is expected to fail to hide the page's site from a cache", async () => {
     const [page, server] = [await startSite("."), await startSite(".", { cache })];
     await refreshIn(await openTab(await startBrowser(), page.url), { network, only: server.url });

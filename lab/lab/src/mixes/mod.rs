@@ -43,7 +43,7 @@ pub struct Command {
     // A simulation repeats exactly, and took 42 s of one core for 200,000 clients. It is off because
     // its kernel is a model: 25 of 28 waits were within 15% of real ones, and one was twice as long.
     // Turn it on to search many mixes, and confirm the worst on real sockets. See
-    // journal/simulating-the-herd.md.
+    // journal/design/simulating-the-herd.md.
     #[arg(long)]
     simulate: bool,
     /// How many to simulate at a time

@@ -1,7 +1,7 @@
 //! Holds a process to a share of a core, by stopping it for as long as it is ahead of that share.
 //!
 //! This is how `cpulimit` works, in far shorter turns. It needs no privilege, and counts all the
-//! process's threads. journal/a-lab-that-tells-the-truth.md weighs the other means.
+//! process's threads. journal/design/a-lab-that-tells-the-truth.md weighs the other means.
 
 use std::convert::Infallible;
 use std::sync::mpsc::{self, RecvTimeoutError};

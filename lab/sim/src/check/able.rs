@@ -1,7 +1,7 @@
 //! Who counts among six honest authorities that can reach each other.
 //!
 //! One that is well and connected fails to count only where no design could have it take part.
-//! `journal/the-checks-excused-too-much.md` has the proof for each case.
+//! `journal/bugs/the-checks-excused-too-much.md` has the proof for each case.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 

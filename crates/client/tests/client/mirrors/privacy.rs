@@ -220,7 +220,7 @@ async fn an_annex_request_names_no_period_that_the_bucket_hides() {
     }
 }
 
-/// A known issue: see journal/an-annex-told-the-period.md.
+/// A known issue: see journal/bugs/an-annex-told-the-period.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it would learn how old the list is")]
 async fn a_mirror_gives_the_annex_of_a_stale_list() {

@@ -2,7 +2,7 @@
 //!
 //! HPKE's key schedule is spelled out here. The libraries that offer it take a server's secret as
 //! bytes, and so work out its public key again for every question. See
-//! journal/a-cache-that-does-more-with-one-core.md.
+//! journal/speed/a-cache-that-does-more-with-one-core.md.
 
 use aws_lc_rs::aead::{self, Aad, CHACHA20_POLY1305, LessSafeKey, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};

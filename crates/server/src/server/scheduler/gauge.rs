@@ -4,7 +4,7 @@
 //! arrive then is the link's true rate. But they are strangers, and may lie or have bad lines of
 //! their own. So a range's word idles no more of the link than its flood could fill, and a cut that
 //! doesn't end the losses is taken back. A moment's outage ends by itself, so no cut goes below what
-//! the link has just carried. See journal/a-cache-that-heeds-its-losses.md.
+//! the link has just carried. See journal/speed/a-cache-that-heeds-its-losses.md.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -11,7 +11,7 @@ const ROUND_TRIPS: u32 = 3;
 /// No line counts as slower than 1 Mbit/s, which bounds what a client gains by lying about its own.
 const SLOW_BYTES_PER_S: u32 = 125_000;
 /// A head start is at most this many of its line's waits. A few pulls that follow each other could otherwise pass a
-/// short line for all of it. See `journal/a-head-start-needs-a-line.md`.
+/// short line for all of it. See `journal/speed/a-head-start-needs-a-line.md`.
 const MAX_WAITS: u32 = 3;
 
 /// An admitted reply's place in line, which it keeps from turn to turn.
