@@ -36,6 +36,7 @@ pub mod parts;
 mod random;
 mod rank;
 mod receipt;
+pub mod revision;
 mod revocation;
 mod sanction;
 mod sealing;
