@@ -175,7 +175,8 @@ impl Acceptor {
                     let old = cx.counted_height(Date::of(&renewal.old.batch.header));
                     proven.retain(|it| {
                         !ledger.is_replaced(held, &it.descriptor)
-                            && !ledger.choices.came_after(&it.descriptor, old)
+                            && (revisions::is_timed(it.descriptor.profile().revision)
+                                || !ledger.choices.came_after(&it.descriptor, old))
                     });
                     proven
                 }
@@ -298,7 +299,9 @@ impl Open {
         self.acceptance.mask |= 1 << bit;
         if descriptor.profile().standing != Standing::Retired {
             let key = revisions::key(descriptor);
-            self.keys.push((bit, key));
+            if !revisions::is_timed(key.1) {
+                self.keys.push((bit, key));
+            }
             if let Some(old) = &self.renews
                 && !revisions::is_listed(cx, &key)
             {

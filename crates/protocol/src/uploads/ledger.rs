@@ -214,6 +214,9 @@ impl Ledger {
         }
         let listed = listed(cx, profile);
         self.check_revision(descriptor, listed, cx.height(), source)?;
+        if listed.is_none() && !source.is_renewal() {
+            revisions::check_age(cx, profile.revision)?;
+        }
         let key = revisions::key(descriptor);
         let overtaken_by = self.revisions.overtaken_by(&key);
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
@@ -227,7 +230,7 @@ impl Ledger {
             return Ok(restated);
         }
         // One that has a certificate can be listed whatever we say.
-        if !self.revisions.is_certified(&key) {
+        if !revisions::is_timed(key.1) && !self.revisions.is_certified(&key) {
             if self.heir.is_some() {
                 return Err(UploadError::NotReady);
             }

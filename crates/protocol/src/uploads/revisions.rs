@@ -6,11 +6,11 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use lanternway_format::{Body, Digest, Fingerprint, Height, SignedDescriptor};
-use lanternway_merge::is_expired;
+use lanternway_format::{Body, Digest, Fingerprint, Height, SignedDescriptor, revision};
+use lanternway_merge::{CERTIFICATE_DOCUMENTS, is_expired};
 
 use crate::{
-    Stored,
+    Stored, UploadError,
     context::Context,
     effects::Effects,
     records::{self, ACCEPTED, StartError},
@@ -34,6 +34,22 @@ struct Taken {
 pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     let profile = descriptor.profile();
     (profile.identity.id(), profile.revision, descriptor.digest())
+}
+
+pub(super) fn is_timed(revision: u32) -> bool {
+    revision::time_of(revision).is_some()
+}
+
+/// Refuses an unlisted key's revision that is so old that it may have been listed, replaced and dropped since.
+pub(super) fn check_age(cx: &Context, revision: u32) -> Result<(), UploadError> {
+    let life = cx.network().schedule().length * CERTIFICATE_DOCUMENTS as u32;
+    match revision::time_of(revision).is_some_and(|it| cx.now.wall.since(it) > life) {
+        // An agent that counts signs just above this, which must not be too old in turn.
+        true => Err(UploadError::Revision {
+            known: revision::at(cx.now.wall) - 1,
+        }),
+        false => Ok(()),
+    }
 }
 
 /// Whether the newest document shows its relay with this very revision.
@@ -133,7 +149,7 @@ impl Revisions {
 
     pub fn has_twin(&self, id: Fingerprint, digest: &Digest) -> bool {
         let own = self.of(id, 0, u32::MAX).find(|(key, _)| key.2 == *digest);
-        own.is_some_and(|(key, _)| self.of(id, key.1, key.1).count() > 1)
+        own.is_some_and(|(key, _)| !is_timed(key.1) && self.of(id, key.1, key.1).count() > 1)
     }
 
     /// The one descriptor of this revision that we may accept again. A certified one goes before the one
