@@ -60,7 +60,7 @@ def test_capabilities_that_were_announced_once_outlast_merge_version_4(bare: Tes
     wait_for("its capability", lambda: b"rare.1" in node.document())
     order_merge_version(net, 4)
     await_log(net, is_kept=False)
-    order_merge_version(net, 6)
+    order_merge_version(net, 7)
     await_log(net, is_kept=True)
     if b"rare.1" not in node.document():
         raise DroppedError

@@ -205,7 +205,7 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
     period = period_of(last) + 2
     last = net.on_time(period, net.authorities)
     assert not lost_at_upgrade(net)
-    assert lines(last, "merge") == [["6"]]
+    assert lines(last, "merge") == [["7"]]
     assert acknowledged <= ids(last)
     assert "Running" in flags_of(net, last, "veteran")
 

@@ -27,6 +27,8 @@ pub enum Version {
     V5 = 5,
     /// The same, but a relay that has just become usable lacks `Stable`.
     V6 = 6,
+    /// Those of release 0.6. They too add only what readers of earlier releases carry unread.
+    V7 = 7,
 }
 
 impl Version {
@@ -35,10 +37,10 @@ impl Version {
     pub const OLDEST: Self = Self::V3;
 
     /// The rules that a new network starts with.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 
     /// All that this release has, ascending.
-    pub const ALL: [Self; 4] = [Self::V3, Self::V4, Self::V5, Self::V6];
+    pub const ALL: [Self; 5] = [Self::V3, Self::V4, Self::V5, Self::V6, Self::V7];
 
     /// The rules that made a document, or the nearest that this release has.
     pub fn of<E>(body: &Body<E>) -> Self {

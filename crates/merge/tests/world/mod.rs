@@ -87,7 +87,7 @@ impl World {
         if let Some(version) = self.only {
             return by(version);
         }
-        let [oldest, fourth, fifth, newest] = Version::ALL.map(by);
+        let [oldest, fourth, fifth, sixth, newest] = Version::ALL.map(by);
         let but_for_stable = |body: &Body| {
             let mut body = body.clone();
             for entry in &mut body.entries {
@@ -101,7 +101,11 @@ impl World {
             body
         };
         assert!(
-            but_for_stable(&fifth) == but_for_stable(&newest),
+            sixth == as_version_6(newest.clone()),
+            "versions 6 and 7 disagree"
+        );
+        assert!(
+            but_for_stable(&fifth) == but_for_stable(&sixth),
             "versions 5 and 6 disagree"
         );
         let mut committed = fourth.clone();
@@ -211,4 +215,11 @@ pub fn lift_range_sizes(body: &mut Body) {
     for size in ["narrow-snapshot-bytes", "wide-snapshot-bytes"] {
         body.params.insert(size.parse().unwrap(), u32::MAX);
     }
+}
+
+/// A body without what version 7 adds.
+fn as_version_6(mut body: Body) -> Body {
+    body.merge_version = 6;
+    body.commit_to_parts();
+    body
 }

@@ -98,7 +98,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
         rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
         let offer = rig.opened_vote().settings.merge;
-        assert_eq!(offer.versions, [3, 4, 5, MERGE_VERSION]);
+        assert_eq!(offer.versions, [3, 4, 5, 6, MERGE_VERSION]);
         offer.order.is_some()
     };
     assert!(carries(MERGE_VERSION, (6, ROUND), 6));
@@ -315,7 +315,8 @@ fn no_first_document_of_an_old_merge_version_is_prepared() {
         (4, false, 4),
         (5, false, 5),
         (6, false, 6),
-        (3, true, 6),
+        (7, false, 7),
+        (3, true, 7),
     ] {
         let (mut rig, mut votes) = founding(&[offered]);
         if has_seventh {
