@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use lanternway_authority::judge::BandwidthFile;
+use lanternway_judge::BandwidthFile;
 use lanternway_fuzz::GENESIS;
 
 fn run(input: &[u8]) {

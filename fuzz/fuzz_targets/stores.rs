@@ -4,7 +4,7 @@
 
 use std::{fs, sync::LazyLock};
 
-use lanternway_authority::judge::History;
+use lanternway_judge::History;
 use lanternway_client::Client;
 use lanternway_format::{Digest, Document, Period, PublicKey, testing::TestNetwork};
 use lanternway_fuzz::{CLOSED, DOCUMENTS, GENESIS, OPEN, scratch_file};

@@ -2,21 +2,20 @@
 
 mod apart;
 mod params;
-mod patterns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Profile, Word, is_release};
+use lanternway_format::{Word, is_release};
+use lanternway_judge::{BandwidthFile, Patterns, Policy};
 use lanternway_merge::Settings;
 use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
-
-pub use patterns::{Pattern, Patterns};
 
 /// The content of the configuration file. Paths in it are relative to the file.
 ///
@@ -179,21 +178,17 @@ impl Config {
         }
     }
 
-    /// Finds a sanction that was meant for one of these relays, and misses it.
-    pub(crate) fn check_sanctions<'a>(
-        &self,
-        listed: impl Iterator<Item = &'a Profile> + Clone,
-    ) -> Result<(), String> {
-        let lists = [("reject", &self.reject), ("bad_exits", &self.bad_exits)];
-        for (list, patterns) in lists.into_iter().filter(|(_, it)| !it.is_unset()) {
-            if let Some(missed) = listed.clone().find(|it| patterns.miss_by_onion_key(it)) {
-                let (key, id) = (missed.onion_key, missed.identity.id());
-                return Err(format!(
-                    "`{list}` has the onion key {key}, and onion keys name no relay; the relay that states it has the id {id}"
-                ));
-            }
+    /// The operator's part in an opinion.
+    pub(crate) fn policy(&self, measurements: Option<Arc<BandwidthFile>>) -> Policy {
+        Policy {
+            max_unmeasured_weight: self.max_unmeasured_weight,
+            max_cache_capacity: self.max_cache_capacity,
+            reject: self.reject.clone(),
+            bad_exits: self.bad_exits.clone(),
+            pardoned: self.pardoned.clone(),
+            settings: self.settings(),
+            measurements,
         }
-        Ok(())
     }
 
     /// The parameters that it sets, and that this release doesn't read.

@@ -3,6 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use lanternway_format::{Epoch, Period, Trust};
+use lanternway_judge::prober::{Newcomers, Prober, Target};
 use lanternway_protocol::{Action, Event, Input, Node, Now, Pace};
 use lanternway_server::Archive;
 use tokio::runtime::Handle;
@@ -11,7 +12,6 @@ use crate::{
     committer::Outlet,
     inbox::{Closed, Source},
     link::Links,
-    prober::{Prober, Target},
     state::State,
 };
 
@@ -32,6 +32,7 @@ pub struct Driver {
     pub archive: Archive,
     pub links: Arc<Links>,
     pub prober: Arc<Prober>,
+    pub newcomers: Arc<Newcomers<Source>>,
     pub prober_runtime: Handle,
     /// To the [`Committer`](crate::committer::Committer), which keeps their order.
     pub ordered: Outlet,
@@ -117,7 +118,7 @@ impl Driver {
                     address,
                     probe_port,
                 } => {
-                    let (prober, inbox) = (self.prober.clone(), self.state.inbox.clone());
+                    let (newcomers, inbox) = (self.newcomers.clone(), self.state.inbox.clone());
                     let list = self.state.list.borrow().clone();
                     let listed = list.as_ref().and_then(|list| list.entry(&identity));
                     let mut target = Target {
@@ -129,7 +130,7 @@ impl Driver {
                     target.onion_key = self.state.knowledge.unlisted.next_onion_key(target);
                     self.prober_runtime.spawn(async move {
                         // Its batch waits for an answer, even after a panic.
-                        let admitted = std::panic::AssertUnwindSafe(prober.admit(cause, target));
+                        let admitted = std::panic::AssertUnwindSafe(newcomers.admit(cause, target));
                         let reachable = futures_util::FutureExt::catch_unwind(admitted)
                             .await
                             .unwrap_or(false);

@@ -19,7 +19,9 @@ use std::{
 
 use lanternway_files::{config::FileError, go_on, merge_order};
 use lanternway_format::{Body, MergeOrder, Period};
+use lanternway_judge::Policy;
 use lanternway_merge::plan_after;
+use lanternway_monitor::record::{CHANGED_CONFIGURATION, CONFIGURATION, ROOM};
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -28,14 +30,7 @@ use self::{
     history::HistoryFile, keys::KeyFolder, network::NetworkFile, scanner::Scanner,
     version::LastRead,
 };
-use crate::{
-    Config,
-    inbox::Source,
-    judge::Policy,
-    link::Links,
-    record::{CHANGED_CONFIGURATION, CONFIGURATION, ROOM},
-    state::State,
-};
+use crate::{Config, inbox::Source, link::Links, state::State};
 
 pub struct Files {
     state: Arc<State>,
@@ -57,7 +52,7 @@ pub struct Files {
 impl Files {
     /// Reads the history and the bandwidth file, so that the first vote has them.
     pub fn open(state: Arc<State>, links: Arc<Links>, config_file: &Path) -> Self {
-        let started_with = state.policy.borrow().config.clone();
+        let started_with = Config::clone(&state.config.borrow());
         if let Err(error) = state.network.check_all_reachable() {
             warn!("{}: {error}", started_with.network.display());
         }
@@ -101,23 +96,24 @@ impl Files {
                 *self.state.history() = stored;
             }
         }
-        let mut policy = Policy::clone(&self.state.policy.borrow());
-        let is_config_new = self.poll_config(&mut policy);
-        if is_config_new | self.poll_bandwidth(&mut policy) {
+        let is_config_new = self.poll_config();
+        let config = self.state.config.borrow().clone();
+        if is_config_new | self.poll_bandwidth(&config) {
+            let policy = config.policy(self.scanner.measurements());
             self.state.policy.send_replace(Arc::new(policy));
         }
-        let names = self.check_peer_names(&self.state.policy.borrow().config);
+        let names = self.check_peer_names(&config);
         self.state.record().note("peer addresses", names);
         let period = self.list.borrow().as_ref().map(|list| list.period);
         // It reads every entry.
         if std::mem::replace(&mut self.checked_period, period) != period || is_config_new {
-            let sanctions = self.check_sanctions(&self.state.policy.borrow().config);
+            let sanctions = self.check_sanctions(&self.state.policy.borrow());
             self.state.record().note("sanctions", sanctions);
         }
         self.network.poll(&self.state);
-        let (running, next) = (&self.started_with, self.state.policy.borrow().clone());
+        let running = &self.started_with;
         let (file, addresses) = (&self.config_file, self.addresses.borrow().clone());
-        let start = next_start::check(file, running, &next.config, &addresses, &self.state);
+        let start = next_start::check(file, running, &config, &addresses, &self.state);
         self.state.record().note(CHANGED_CONFIGURATION, start);
         let entries = self.list.borrow().as_ref().map_or(0, |it| it.entries.len());
         let identity = self.state.signer.borrow().identity;
@@ -134,14 +130,14 @@ impl Files {
         self.state.record().note("merge order", order);
     }
 
-    fn poll_config(&mut self, policy: &mut Policy) -> bool {
+    fn poll_config(&mut self) -> bool {
         let Some(loaded) = self.config_read.if_changed(&self.config_file, Config::load) else {
             return false;
         };
         let Some(config) = self.state.record().note(CONFIGURATION, loaded) else {
             return false;
         };
-        if config != policy.config {
+        if config != **self.state.config.borrow() {
             info!("took up the changed configuration");
         }
         for name in config.foreign_params() {
@@ -155,17 +151,17 @@ impl Files {
             );
         }
         self.links.set_addresses(config.peer_addresses.clone());
-        policy.config = config;
+        self.state.config.send_replace(Arc::new(config));
         true
     }
 
-    fn poll_bandwidth(&mut self, policy: &mut Policy) -> bool {
-        let path = policy.config.bandwidth_file.as_deref();
+    fn poll_bandwidth(&mut self, config: &Config) -> bool {
+        let path = config.bandwidth_file.as_deref();
         let outcome = self.scanner.poll(path, self.state.clock.now());
         let outcome = outcome.and_then(|()| self.check_coverage(path));
         self.state.record().note("bandwidth file", outcome);
-        let before = std::mem::replace(&mut policy.measurements, self.scanner.measurements());
-        before.as_ref().map(Arc::as_ptr) != policy.measurements.as_ref().map(Arc::as_ptr)
+        let before = self.state.policy.borrow().measurements.clone();
+        before.as_ref().map(Arc::as_ptr) != self.scanner.measurements().as_ref().map(Arc::as_ptr)
     }
 
     /// A scanner that is pointed at another network would cut every relay to the least weight.
@@ -203,10 +199,10 @@ impl Files {
     }
 
     /// Only an alert, since it takes the list to tell an onion key from any other.
-    fn check_sanctions(&self, config: &Config) -> Result<(), FileError> {
+    fn check_sanctions(&self, policy: &Policy) -> Result<(), FileError> {
         let list = self.list.borrow().clone();
         let profiles = list.iter().flat_map(|body| &body.entries);
-        (config.check_sanctions(profiles.map(|entry| &entry.profile)))
+        (policy.check_sanctions(profiles.map(|entry| &entry.profile)))
             .map_err(|cause| FileError::new(&self.config_file, cause))
     }
 

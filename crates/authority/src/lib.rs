@@ -13,23 +13,16 @@
 
 #![warn(missing_docs)]
 
-mod allowance;
-mod cache_reading;
 mod committer;
 mod config;
 mod driver;
 mod error;
 mod files;
 mod inbox;
-pub mod judge;
 mod link;
 mod mending;
-pub mod monitoring;
-mod overdue;
-mod prober;
+mod peers;
 mod public;
-pub mod record;
-mod recovery;
 mod start;
 mod state;
 mod store;
@@ -38,7 +31,7 @@ mod threads;
 mod transparency;
 mod uploads;
 
-pub use config::{Config, Pattern, Patterns};
+pub use config::Config;
 pub use error::Error;
 pub use start::{Context, honest, run};
 pub use transparency::LogFolder;

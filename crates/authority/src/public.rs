@@ -7,10 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
+use lanternway_monitor::Monitor;
 use lanternway_net::wire;
 use lanternway_server::text_reply;
 
-use crate::{monitoring::Monitor, testimony::Testimonies, transparency::Logs, uploads::Uploads};
+use crate::{testimony::Testimonies, transparency::Logs, uploads::Uploads};
 
 pub struct Routes {
     pub uploads: Arc<Uploads>,
@@ -58,8 +59,7 @@ impl Routes {
     async fn upload(&self, sender: IpAddr, descriptor: Bytes) -> Response<Bytes> {
         let reply = self.uploads.reply(sender, descriptor.clone()).await;
         if reply.status().is_client_error() {
-            let now = self.monitor.state.clock.now();
-            (self.monitor.refused_uploads).add(&descriptor, reply.body(), now);
+            self.monitor.note_refusal(&descriptor, reply.body());
         }
         reply
     }

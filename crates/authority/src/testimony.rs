@@ -9,10 +9,10 @@ use bytes::Bytes;
 use http::{Response, StatusCode};
 use lanternway_format::{Digest, Member, PublicKey, Testimony};
 use lanternway_net::{Tcp, http::exchange, wire};
-use lanternway_server::{Archive, Gate, text_reply};
+use lanternway_server::{Allowance, Archive, Gate, text_reply};
 use tokio_util::sync::CancellationToken;
 
-use crate::{allowance::Allowance, public::binary_reply, state::State};
+use crate::{public::binary_reply, state::State};
 
 /// How long another member has to answer. With the allowance, this bounds the connections that are open to it.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -77,7 +77,7 @@ impl Testimonies {
     /// The asker names only a member, whose address comes from the committee. What is sent on names none, so
     /// it goes no further.
     async fn pass_on(&self, nonce: &Digest, identity: PublicKey, asker: IpAddr) -> Response<Bytes> {
-        let Some(member) = self.state.member(identity) else {
+        let Some(member) = self.state.observed.member(identity) else {
             return text_reply(StatusCode::NOT_FOUND, "no member has that identity");
         };
         if !self.admit(identity, asker) {

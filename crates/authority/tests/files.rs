@@ -2,12 +2,10 @@
 
 use std::fs;
 
-use lanternway_authority::{
-    Config,
-    judge::{BandwidthError, BandwidthFile},
-};
+use lanternway_authority::Config;
 use lanternway_files::config::FileError;
 use lanternway_format::{PublicKey, testing};
+use lanternway_judge::{BandwidthError, BandwidthFile};
 
 const A: PublicKey = PublicKey([1; 32]);
 const B: PublicKey = PublicKey([2; 32]);

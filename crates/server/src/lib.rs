@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod allowance;
 mod archive;
 mod checkup;
 mod follow;
@@ -16,6 +17,7 @@ mod sealing_key;
 mod server;
 mod waking;
 
+pub use allowance::Allowance;
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker, etag};
 pub use checkup::{Checkup, Finding};
 pub use follow::Follower;

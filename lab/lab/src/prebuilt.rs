@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     Document, Entry, Flags, Height, Period, PublicKey, Role, UnverifiedDocument,
 };
+use lanternway_judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_log::Leaves;
 use lanternway_merge::{MERGE_VERSION, position_weights, round_weight};
 use lanternway_net::{Clock, system_time};

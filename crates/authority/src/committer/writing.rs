@@ -12,6 +12,7 @@ use std::{
 };
 
 use lanternway_format::Document;
+use lanternway_monitor::record::STORAGE;
 use lanternway_protocol::{Event, Work};
 use tracing::{debug, error};
 
@@ -19,7 +20,6 @@ use super::{Committer, News, order::Writes};
 use crate::{
     inbox::Closed,
     link::LANES,
-    record::STORAGE,
     store::{Change, Folders, Marker, NextMarker, Records, Table},
 };
 

@@ -3,9 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use lanternway_files::{checked, config::FileError};
+use lanternway_judge::History;
 use tracing::warn;
-
-use crate::judge::History;
 
 pub struct HistoryFile {
     path: PathBuf,

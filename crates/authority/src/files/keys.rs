@@ -10,10 +10,11 @@ use lanternway_files::{
     keyring::{CertificateFile, Keyring},
 };
 use lanternway_format::{KeyCertificate, KeyRecord, Period, PublicKey, Signer, Timestamp, Trust};
+use lanternway_monitor::record::KEYS;
 use lanternway_protocol::Input;
 use tracing::info;
 
-use crate::{inbox::Source, record::KEYS, state::State, store::Store};
+use crate::{inbox::Source, state::State, store::Store};
 
 /// Not "key folder", which is the committer's check that it takes writes. Each would clear the other's problem.
 const KEY_NAMES: &str = "key files' names";

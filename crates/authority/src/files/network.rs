@@ -4,13 +4,10 @@ use std::path::{Path, PathBuf};
 
 use lanternway_files::{config::FileError, read_network};
 use lanternway_format::Network;
+use lanternway_monitor::record::{CHANGED_NETWORK, NETWORK_FILE};
 
 use super::{version::LastRead, voids};
-use crate::{
-    Config,
-    record::{CHANGED_NETWORK, NETWORK_FILE},
-    state::State,
-};
+use crate::{Config, state::State};
 
 pub struct NetworkFile {
     path: PathBuf,

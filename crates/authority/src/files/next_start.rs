@@ -69,11 +69,11 @@ fn check_ports(running: &Config, next: &Config, addresses: &Addresses) -> Result
 
 /// Runs beside the polls, since a lookup must not hold up the reading of revocations.
 pub async fn keep_addresses(running: Config, state: Arc<State>, found: watch::Sender<Addresses>) {
-    let mut policy = state.policy.subscribe();
+    let mut config = state.config.subscribe();
     loop {
-        let next = policy.borrow_and_update().clone();
-        found.send_replace(look_up(&running, &next.config).await);
-        let _either = timeout(state.network.schedule().skew(), policy.changed()).await;
+        let next = config.borrow_and_update().clone();
+        found.send_replace(look_up(&running, &next).await);
+        let _either = timeout(state.network.schedule().skew(), config.changed()).await;
     }
 }
 

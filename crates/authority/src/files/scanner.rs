@@ -9,10 +9,10 @@ use std::{
 
 use lanternway_files::config::FileError;
 use lanternway_format::Timestamp;
+use lanternway_judge::BandwidthFile;
 use tracing::warn;
 
 use super::version::LastRead;
-use crate::judge::BandwidthFile;
 
 const UNMEASURED: &str =
     "this authority votes as one without a scanner, and takes relays at their own word";

@@ -19,14 +19,14 @@ use lanternway_files::keyring::Keyring;
 use lanternway_format::{DocumentId, Epoch, Height, Log, PublicKey, SecretKey, Trust};
 use lanternway_log::{Bundle, Leaves, Origin};
 use lanternway_net::{Backoff, Endpoint, Tcp, http::exchange, wire};
-use lanternway_server::{Archive, text_reply};
+use lanternway_server::{Allowance, Archive, text_reply};
 use rand::seq::SliceRandom as _;
 use tokio::{
     sync::{mpsc, watch},
     time::timeout,
 };
 
-use crate::{Config, allowance::Allowance, public::binary_reply, state::State};
+use crate::{Config, public::binary_reply, state::State};
 pub use folder::Folder as LogFolder;
 use heads::SignedHeads;
 use keeper::{Keeper, Sources};
@@ -60,8 +60,8 @@ impl Logs {
         state: Arc<State>,
         archive: Archive,
     ) -> (Arc<Self>, impl Future<Output = ()> + Send) {
-        let policy = state.policy.borrow().clone();
-        let Config { keys, data_dir, .. } = &policy.config;
+        let config = state.config.borrow().clone();
+        let Config { keys, data_dir, .. } = &*config;
         let key = Keyring::new(keys).checkpoint_key().map_err(|error| {
             format!("{error}; no checkpoint is signed. Restore the file, or delete it to have a new one made, and restart")
         });

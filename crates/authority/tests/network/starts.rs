@@ -1,7 +1,7 @@
 //! Starting again with something wrong in the key folder or the archive.
 
-use lanternway_authority::monitoring::Status;
 use lanternway_format::Seat;
+use lanternway_monitor::Status;
 
 use super::*;
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::Status;
 use lanternway_format::{Committee, Epoch, Member, Span, Trust};
+use lanternway_monitor::Status;
 use lanternway_net::{Endpoint, system_time, wire::STATUS_PATH};
 
 use super::{

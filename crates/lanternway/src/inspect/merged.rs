@@ -1,9 +1,9 @@
 //! A document, with the votes that have been shown to make it.
 
 use anyhow::{Context, bail, ensure};
-use lanternway_authority::monitoring::Merged;
 use lanternway_format::{Document, Period, Trust, UnverifiedDocument, Word};
 use lanternway_merge::{Merges, Version};
+use lanternway_monitor::Merged;
 use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
 use super::source::Source;

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_authority::monitoring::Proof;
 use lanternway_files::config;
 use lanternway_format::{Digest, Epoch, Trust, binary};
+use lanternway_monitor::Proof;
 use lanternway_net::wire::PROOF_PREFIX;
 use lanternway_protocol::Equivocation;
 use serde_json::json;

@@ -20,12 +20,12 @@ use clap::Args;
 use futures_util::future::{join_all, select_ok};
 use lanternway_archive::Store;
 pub use lanternway_archive::get;
-use lanternway_authority::monitoring::{MAX_EVIDENCE_BYTES, newest_period};
 use lanternway_files::config;
 use lanternway_format::{
     Committee, Document, DocumentId, LeanDocument, MAX_DOCUMENT_BYTES, Network, Period, Trust,
     UnverifiedDocument, UnverifiedLean,
 };
+use lanternway_monitor::{MAX_EVIDENCE_BYTES, newest_period};
 use lanternway_net::http::{HttpError, within};
 use lanternway_net::wire::{BEFORE_PREFIX, EVIDENCE_PREFIX, NOW_QUERY};
 use lanternway_net::{Endpoint, Tcp, wire};

@@ -9,10 +9,8 @@ use std::{
 };
 
 use clap::Args;
-use lanternway_authority::monitoring::{
-    Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status,
-};
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
+use lanternway_monitor::{Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 

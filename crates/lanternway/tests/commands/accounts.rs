@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lanternway_authority::monitoring::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Digest, Epoch, Handover, Period, Seat, VoidPeriods, binary};
+use lanternway_monitor::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
 use lanternway_net::{system_time, wire};
 use lanternway_protocol::{Claim, Equivocation, Topic};
 use tempfile::TempDir;
@@ -193,7 +193,7 @@ fn two_liars_that_tell_each_peer_of_other_links_neither_hide_a_break_nor_add_a_s
     let nine = Nine::new();
     let link = |from: usize, to: usize| {
         let [from, to] = [from, to].map(|seat| format!("authority{seat}").parse().unwrap());
-        lanternway_authority::monitoring::Link { from, to }
+        lanternway_monitor::Link { from, to }
     };
     for (seat, group) in [9, 9, 8, 8, 7, 7, 6, 6].into_iter().enumerate() {
         nine.tell(seat, &[], 0, |status| {

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use lanternway_authority::monitoring::{Assessment, Ballot};
 use lanternway_format::Flags;
+use lanternway_monitor::{Assessment, Ballot};
 
 use super::{Report, Witness};
 use crate::inspect::table::{or_dash, printable, table};

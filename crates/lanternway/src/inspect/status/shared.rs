@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_authority::monitoring::{Alert, Level, LinkFaults, Status};
+use lanternway_monitor::{Alert, Level, LinkFaults, Status};
 
 use super::{Account, Accounts};
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::select_ok;
-use lanternway_authority::monitoring::{Alert, Level, Status};
 use lanternway_format::{
     Digest, DocumentId, LeanDocument, MAX_DOCUMENT_BYTES, Network, Period, UnverifiedLean,
 };
+use lanternway_monitor::{Alert, Level, Status};
 use lanternway_net::{Endpoint, wire};
 
 use crate::inspect::accounts::Accounts;

@@ -1,0 +1,96 @@
+//! Whom the operator's lists name: a relay by what it states, and a sanctioned one by what it had too.
+
+use lanternway_format::{Body, Entry, Flags, Profile, Selectors};
+use lanternway_merge::sanctions;
+
+use crate::{Pattern, Patterns, Policy};
+
+/// What the newest document holds against an identity. An authority keeps none of it itself, so it judges
+/// alike after a lost disk or a hand-over.
+#[derive(Default)]
+pub struct Past {
+    /// The sanctions that it is under, or was when it was dropped.
+    pub imposed: Flags,
+    /// What it had at each recorded hit.
+    hits: Vec<Selectors>,
+    /// What it is listed with.
+    listed: Option<Selectors>,
+}
+
+/// Why a list names a relay.
+#[derive(Clone, Copy)]
+pub enum Naming {
+    /// By its identity, or by a family or address that it states.
+    Now,
+    /// By what it is listed with, and is about to change before any sanction. It can learn of a pattern before
+    /// the next vote, so that counts. Its upload is still taken, or four operators could tie it to an address.
+    AsListed,
+    /// By this pattern, which it matched when it was sanctioned.
+    Earlier(Pattern),
+}
+
+impl Past {
+    pub fn of(list: Option<&Body>, profile: &Profile) -> Self {
+        if let Some(entry) = list.and_then(|list| list.entry(&profile.identity)) {
+            return Self::of_entry(entry);
+        }
+        let record = list.and_then(|list| list.sanctioned(profile.identity.id()));
+        record.map_or_else(Self::default, |record| Self {
+            imposed: sanctions(record.flags),
+            hits: record.hits.iter().map(|hit| hit.selectors).collect(),
+            listed: None,
+        })
+    }
+
+    pub fn of_entry(entry: &Entry) -> Self {
+        Self {
+            imposed: sanctions(entry.flags),
+            hits: entry.hits().map(|hit| hit.selectors).collect(),
+            listed: Some(Selectors::of(&entry.profile)),
+        }
+    }
+
+    /// Whether any pattern has hit it. The merge forgets that as soon as it is under no sanction.
+    pub fn has_hits(&self) -> bool {
+        !self.hits.is_empty()
+    }
+
+    /// Why the list behind a sanction, `Valid` or `BadExit`, names the relay that now has this profile.
+    pub fn naming(&self, policy: &Policy, sanction: Flags, profile: &Profile) -> Option<Naming> {
+        let list = match sanction {
+            Flags::VALID => &policy.reject,
+            _ => &policy.bad_exits,
+        };
+        if list.name(profile) {
+            return Some(Naming::Now);
+        }
+        // A bad exit that its family keeps marked escapes nothing, and the address that it has left may be
+        // rejected for a new tenant.
+        let is_a_tenants = |hit: &Selectors, pattern: &Pattern| {
+            (sanction, self.imposed) == (Flags::VALID, Flags::BAD_EXIT)
+                && matches!(pattern, Pattern::Range(_))
+                && hit.family.is_some_and(|it| policy.bad_exits.have_id(it))
+        };
+        let by_hit = (self.hits.iter())
+            .find_map(|hit| list.matching(*hit).find(|it| !is_a_tenants(hit, it)));
+        let as_listed = self.listed.and_then(|it| list.matching(it).next());
+        let naming = match by_hit.or(as_listed)? {
+            // A relay that was sanctioned as it arrived has no hit on record until the next document.
+            pattern if by_hit.is_some() || self.imposed.contains(sanction) => {
+                Naming::Earlier(pattern)
+            }
+            _ => Naming::AsListed,
+        };
+        (!policy.pardoned.have_id(profile.identity.id())).then_some(naming)
+    }
+
+    /// Whether a pattern names it as it is listed, and names none of its recorded hits.
+    pub fn is_hit(&self, policy: &Policy) -> bool {
+        let has_new = |list: &Patterns| {
+            let recorded = || self.hits.iter().flat_map(|hit| list.matching(*hit));
+            let mut naming = self.listed.into_iter().flat_map(|it| list.matching(it));
+            naming.any(|pattern| recorded().all(|known| known != pattern))
+        };
+        has_new(&policy.reject) || has_new(&policy.bad_exits)
+    }
+}

@@ -1,0 +1,296 @@
+//! What an authority shows of itself: its health page, status, metrics and evidence.
+//!
+//! The authority writes what happens into the record of an [`Observed`], and lends its links as [`Peers`].
+//! A [`Monitor`] reads those, and answers requests. Its routes are public. Each has an allowance, and all run on one thread of their own, so
+//! a flood of requests costs a bounded share of a core and of the link.
+
+#![warn(missing_docs)]
+
+pub mod absence;
+mod alerts;
+mod assessment;
+mod cache_reading;
+pub mod caches;
+mod causes;
+pub mod evidence;
+mod explanation;
+mod gather;
+mod health;
+mod limits;
+mod mesh;
+mod metrics;
+mod observed;
+mod outlook;
+pub mod overdue;
+mod page;
+mod participation;
+mod plot;
+pub mod record;
+pub mod recovery;
+pub mod reports;
+mod results;
+mod rounds;
+mod search;
+pub mod split;
+mod status;
+#[cfg(test)]
+mod tests;
+pub mod vigil;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::{HeaderValue, Response, StatusCode, Uri, header};
+use lanternway_format::{Digest, Period, Span, Timestamp, binary};
+use lanternway_net::wire::{
+    ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
+    STYLE_PATH,
+};
+use lanternway_protocol::message::Report;
+use lanternway_server::{Allowance, Archive, Finding, Metrics, text_reply};
+use serde::Serialize;
+use tokio::{runtime::Handle, sync::watch};
+
+use assessment::RefusedUploads;
+pub use assessment::{Assessment, RefusedUpload};
+pub use caches::newest_period;
+use evidence::EvidenceFolder;
+pub use evidence::MAX_EVIDENCE_BYTES;
+pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
+pub use mesh::{Link, LinkFaults};
+pub use observed::{Observed, PeerTraffic, Peers};
+pub use outlook::{NextList, Outlook};
+pub use participation::{Reboot, SittingOut};
+pub use search::{Match, named_key, search};
+pub use status::*;
+
+const BINARY: &str = "application/octet-stream";
+const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; \
+                      img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+/// Answers the public port's requests about the authority.
+pub struct Monitor {
+    state: Arc<Observed>,
+    links: Arc<dyn Peers>,
+    archive: Archive,
+    downloads: Arc<Metrics>,
+    evidence_folder: Arc<EvidenceFolder>,
+    runtime: Handle,
+    allowances: Allowances,
+    refused_uploads: RefusedUploads,
+    glance: watch::Sender<Option<vigil::Glance>>,
+}
+
+/// Apart, so that a flood of one kind of request leaves the others working.
+#[derive(Default)]
+struct Allowances {
+    page: Allowance,
+    status: Allowance,
+    metrics: Allowance,
+    audits: Allowance,
+}
+
+impl Monitor {
+    /// One whose replies are made on `runtime`.
+    pub fn new(
+        state: Arc<Observed>,
+        links: Arc<dyn Peers>,
+        archive: Archive,
+        downloads: Arc<Metrics>,
+        evidence_folder: Arc<EvidenceFolder>,
+        runtime: Handle,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            state,
+            links,
+            archive,
+            downloads,
+            evidence_folder,
+            runtime,
+            allowances: Default::default(),
+            refused_uploads: Default::default(),
+            glance: Default::default(),
+        })
+    }
+
+    /// Remembers why an upload was refused, so that its relay's operator can look that up.
+    pub fn note_refusal(&self, descriptor: &Bytes, cause: &Bytes) {
+        (self.refused_uploads).add(descriptor, cause, self.state.clock.now());
+    }
+
+    /// The reply to a `GET`, or `None` if the path is not one of these routes.
+    pub async fn reply(self: &Arc<Self>, uri: &Uri, asker: IpAddr) -> Option<Response<Bytes>> {
+        let path = uri.path();
+        let route = match path {
+            HEALTH_PATH => return Some(self.health()),
+            STYLE_PATH => Route::Style,
+            page::SCRIPT_PATH => Route::Script,
+            "/" => Route::Page(page::query(uri), page::number(uri)),
+            METRICS_PATH => Route::Metrics,
+            STATUS_PATH => Route::Status,
+            _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
+                (EVIDENCE_PREFIX, period) => Route::Evidence(Period(period.parse().ok()?)),
+                (PROOF_PREFIX, id) => Route::Proof(id.parse().ok()?),
+                (ASSESSMENT_PREFIX, identity) => Route::Assessment(identity.parse().ok()?),
+                _ => return None,
+            },
+        };
+        let busy = || text_reply(StatusCode::SERVICE_UNAVAILABLE, "busy");
+        if !self.allowance(&route).admit(asker) {
+            return Some(busy());
+        }
+        let monitor = self.clone();
+        let work = async move {
+            monitor
+                .allowance(&route)
+                .charge(asker, || monitor.answer(&route))
+        };
+        Some(
+            self.runtime
+                .spawn(work)
+                .await
+                .ok()
+                .flatten()
+                .unwrap_or_else(busy),
+        )
+    }
+
+    fn allowance(&self, route: &Route) -> &Allowance {
+        match route {
+            Route::Page(..) | Route::Style | Route::Script => &self.allowances.page,
+            Route::Status => &self.allowances.status,
+            Route::Metrics => &self.allowances.metrics,
+            Route::Evidence(_) | Route::Proof(_) | Route::Assessment(_) => &self.allowances.audits,
+        }
+    }
+
+    fn answer(&self, route: &Route) -> Response<Bytes> {
+        match route {
+            Route::Style => reply("text/css", include_str!("style.css")),
+            Route::Script => reply("text/javascript", include_str!("live.js")),
+            Route::Page(query, number) => {
+                let results = (!query.is_empty()).then(|| self.results(query, *number));
+                let refresh = self.state.network.schedule().length / 2;
+                let page = page::render(&self.status(), query, results, refresh);
+                reply("text/html; charset=utf-8", page.into_string())
+            }
+            Route::Status => json(&self.status()),
+            Route::Metrics => reply(
+                prometheus::TEXT_FORMAT,
+                metrics::render(&self.status(), &self.state, &*self.links)
+                    + &self.downloads.render(),
+            ),
+            Route::Evidence(period) => match self.evidence_folder.get(&self.state, *period) {
+                Some(evidence) => reply(BINARY, evidence),
+                None => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
+            },
+            Route::Proof(id) => {
+                let proofs = self.state.record().equivocations.clone();
+                match proofs.iter().find(|proof| Digest::of_value(proof) == *id) {
+                    Some(proof) => reply(BINARY, binary::seal(proof)),
+                    None => text_reply(StatusCode::NOT_FOUND, "no such proof here"),
+                }
+            }
+            Route::Assessment(identity) => json(&assessment::of(
+                &self.state,
+                &self.refused_uploads,
+                identity,
+            )),
+        }
+    }
+
+    fn status(&self) -> Status {
+        let now = self.state.clock.now();
+        gather::status(&self.state, &self.report(now), now)
+    }
+
+    fn recent_glance(&self, now: Timestamp) -> Option<vigil::Glance> {
+        let lifetime = reports::lifetime(self.state.network.schedule());
+        let glance = self.glance.borrow().clone();
+        glance.filter(|it| now.since(it.outlook.now) < lifetime)
+    }
+
+    fn report(&self, now: Timestamp) -> Report {
+        // It has been paused, and has asked its peers nothing. So their silence is no sign of a closed port.
+        if self.recent_glance(now).is_none() {
+            self.state.record().speaks_since = tokio::time::Instant::now();
+        }
+        self.state.record().is_refused_as_revoked = self.links.is_refused_as_revoked();
+        self.state.record().is_outranked = self.links.is_outranked();
+        reports::own(&self.state, &self.links.linked(), now)
+    }
+
+    fn results(&self, query: &str, page: usize) -> maud::Markup {
+        let list = self.state.list.borrow().clone();
+        let merged = list.as_ref().and_then(|list| {
+            self.evidence_folder
+                .merged(&self.state, &self.archive, list.period)
+        });
+        let refusal_of = |identity: &_| self.refused_uploads.of(&self.state, identity);
+        let cause_of =
+            |entry: &_, flag| causes::of(&self.state, entry, flag, self.state.clock.now());
+        results::render(
+            list.as_deref(),
+            merged.as_deref(),
+            query,
+            page,
+            refusal_of,
+            cause_of,
+        )
+    }
+
+    fn health(&self) -> Response<Bytes> {
+        let (now, newest) = (self.state.clock.now(), self.state.newest_period());
+        let (code, verdict) = match health::health(&self.state, &self.links.linked(), now) {
+            Ok(serving) => (StatusCode::OK, serving),
+            Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
+        };
+        let reboot = Reboot::of(&self.state.record(), newest, now);
+        let glance = self.recent_glance(now);
+        let unfit_file = participation::unfit_file(&self.state.record());
+        let outlook = glance.as_ref().map(|it| &it.outlook);
+        let clock_jumped = self.state.record().clock_jump_ms.is_some();
+        let (Ok(reboot) | Err(reboot)) = reboot.advice(outlook, unfit_file, clock_jumped);
+        let mut findings = self.state.port_findings();
+        findings.extend(
+            glance
+                .into_iter()
+                .flat_map(|it| it.link_faults)
+                .map(Finding::bad),
+        );
+        let port: String = findings.iter().map(|line| format!("\n{line}")).collect();
+        text_reply(code, format!("{verdict}\n{reboot}{port}"))
+    }
+}
+
+enum Route {
+    /// With a search, and the number of a page of its results.
+    Page(String, usize),
+    Style,
+    Script,
+    Status,
+    Metrics,
+    Evidence(Period),
+    Proof(Digest),
+    Assessment(lanternway_format::PublicKey),
+}
+
+fn json(value: &impl Serialize) -> Response<Bytes> {
+    let text = serde_json::to_vec(value).expect("every key is a string");
+    reply("application/json", text)
+}
+
+fn reply(content_type: &'static str, body: impl Into<Bytes>) -> Response<Bytes> {
+    let mut reply = Response::new(body.into());
+    for (name, value) in [
+        (header::CONTENT_TYPE, content_type),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        let value = HeaderValue::from_static(value);
+        reply.headers_mut().insert(name, value);
+    }
+    reply
+}
