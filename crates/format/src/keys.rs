@@ -96,6 +96,8 @@ pub enum Purpose {
     Testimony,
     /// An authority says that it held a certificate while its keys still proved it.
     Renewal,
+    /// An authority tells the time.
+    Time,
 }
 
 impl Purpose {
@@ -125,6 +127,7 @@ impl Purpose {
             Self::Introduction => "introduction",
             Self::Testimony => "testimony",
             Self::Renewal => "renewal",
+            Self::Time => "time",
         }
     }
 }

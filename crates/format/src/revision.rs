@@ -3,7 +3,9 @@
 //! So the merge, which lists a key's highest revision, lists its latest descriptor. Agents of release 0.5
 //! count from 1 instead, and a *counter* says nothing about time.
 
-use crate::Timestamp;
+use std::time::Duration;
+
+use crate::{Descriptor, Network, Timestamp};
 
 /// The lowest revision that is a time, which was in 2004. All below it are counters.
 pub const FIRST_TIMED: u32 = 1 << 30;
@@ -18,9 +20,74 @@ pub fn time_of(revision: u32) -> Option<Timestamp> {
     (revision >= FIRST_TIMED).then(|| Timestamp::from_secs(revision.into()))
 }
 
+/// What each voiding adds to the [`lead`]. Signing keys normally last no longer, so clocks that were further ahead
+/// signed nothing.
+const LEAD_OF_A_VOIDING: Duration = Duration::from_secs(366 * 86_400);
+
+/// Later ones add nothing, so that revisions last until 2074.
+const MAX_LEADING_VOIDINGS: usize = 32;
+
+/// No network's [`lead`] is longer.
+pub const MAX_LEAD: Duration = LEAD_OF_A_VOIDING.saturating_mul(MAX_LEADING_VOIDINGS as u32);
+
+/// How far revisions are ahead of the authorities' clocks.
+///
+/// Clocks that used future periods have told agents that time, and revisions must not fall when the clocks are put
+/// right. A fixed step needs no line in the network file, and is the same for every operator.
+pub fn lead(network: &Network) -> Duration {
+    LEAD_OF_A_VOIDING * network.file().void.len().min(MAX_LEADING_VOIDINGS) as u32
+}
+
+/// When a descriptor was signed, by the authorities' clocks, unless its revision is a counter.
+///
+/// Its revision has some part of the [`lead`], and its date shows which.
+pub fn signed_at(network: &Network, descriptor: &Descriptor) -> Option<Timestamp> {
+    let latest = time_of(descriptor.profile.revision)?;
+    Some(descriptor.published.clamp(latest - lead(network), latest))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Period, VoidPeriods, testing};
+
+    const NOW: Timestamp = Timestamp(1_800_000_000_000);
+
+    fn after_voidings(count: u64) -> testing::TestNetwork {
+        let run = |it| VoidPeriods {
+            first: Period(it),
+            last: Period(it),
+        };
+        testing::TestNetwork::with(NOW, Duration::from_secs(60), |file| {
+            file.void = (1..=count).map(run).collect()
+        })
+    }
+
+    #[test]
+    fn each_of_the_first_32_voidings_puts_revisions_a_year_ahead() {
+        let days = |count| lead(&after_voidings(count).network).as_secs() / 86_400;
+        assert_eq!([0, 1, 32, 33].map(days), [0, 366, 32 * 366, 32 * 366]);
+    }
+
+    #[test]
+    fn the_time_of_signing_is_known_on_both_sides_of_a_voiding() {
+        let network = after_voidings(1).network;
+        let signed = |revision, date| {
+            let mut descriptor = testing::descriptor(1, date);
+            descriptor.profile.revision = revision;
+            signed_at(&network, &descriptor)
+        };
+        let (day, led) = (Duration::from_secs(86_400), at(NOW + lead(&network)));
+        for (revision, date) in [
+            (at(NOW), NOW),
+            (led, NOW),
+            (at(NOW), NOW + day),
+            (led, NOW - day),
+        ] {
+            assert_eq!(signed(revision, date), Some(NOW));
+        }
+        assert_eq!(signed(7, NOW), None);
+    }
 
     #[test]
     fn a_counter_has_no_time_and_the_next_revision_has() {

@@ -2,7 +2,7 @@
 //!
 //! It is signed, so anyone may carry it, and it covers the asker's nonce, so nobody can replay it.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Digest, DocumentId, Endorsement, KeyCertificate, Network, Period, Purpose, Revoked, Seat,
@@ -20,24 +20,21 @@ pub struct Testimony {
     pub in_use: Option<DocumentId>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Signed {
-    testimony: Testimony,
-    certificate: KeyCertificate,
-    signature: Signature,
+impl Said for Testimony {
+    const PURPOSE: Purpose = Purpose::Testimony;
+
+    fn clock(&self) -> Timestamp {
+        Timestamp::from_secs(self.now_s)
+    }
 }
 
 impl Testimony {
-    /// No signed one is longer.
+    /// No signed one is longer, nor is a [`ToldTime`](crate::ToldTime).
     pub const MAX_BYTES: usize = 512;
 
     /// The answer to the question with this nonce.
     pub fn sign(self, network: &Network, signer: &Signer, nonce: &Digest) -> Vec<u8> {
-        binary::seal(&Signed {
-            testimony: self,
-            certificate: signer.certificate,
-            signature: signer.key.sign(&self.statement(network, nonce)),
-        })
+        Signed::seal(self, network, signer, nonce)
     }
 
     /// Reads an answer, if the member in this seat signed it for this nonce.
@@ -51,8 +48,49 @@ impl Testimony {
         nonce: &Digest,
         live_in: Period,
     ) -> Option<Self> {
-        let Signed {
-            testimony,
+        Signed::open(bytes, trust, seat, nonce, live_in)
+    }
+}
+
+/// What an authority says in answer to a nonce.
+pub(crate) trait Said: Serialize + DeserializeOwned {
+    const PURPOSE: Purpose;
+
+    fn clock(&self) -> Timestamp;
+
+    /// An authority picks its signing key by the round, so that is the period.
+    fn statement(&self, network: &Network, nonce: &Digest) -> Statement {
+        let round = network.schedule().round_at(self.clock());
+        let subject = Digest::of_value(&(nonce, self));
+        network.statement(Self::PURPOSE, round.max(Period(1)), subject)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Signed<T> {
+    pub said: T,
+    certificate: KeyCertificate,
+    signature: Signature,
+}
+
+impl<T: Said> Signed<T> {
+    pub fn seal(said: T, network: &Network, signer: &Signer, nonce: &Digest) -> Vec<u8> {
+        binary::seal(&Self {
+            signature: signer.key.sign(&said.statement(network, nonce)),
+            certificate: signer.certificate,
+            said,
+        })
+    }
+
+    pub fn open(
+        bytes: &[u8],
+        trust: &Trust,
+        seat: Seat,
+        nonce: &Digest,
+        live_in: Period,
+    ) -> Option<T> {
+        let Self {
+            said,
             certificate,
             signature,
         } = binary::open(bytes).ok()?;
@@ -62,15 +100,8 @@ impl Testimony {
             signature,
         };
         let (network, epoch) = (trust.network(), trust.committee().epoch());
-        let signed = [(testimony.statement(network, nonce), &endorsement)];
+        let signed = [(said.statement(network, nonce), &endorsement)];
         trust.check(epoch, Revoked::ByNow, signed).ok()?;
-        (!certificate.has_expired_by(network.schedule(), live_in)).then_some(testimony)
-    }
-
-    /// An authority picks its signing key by the round, so that is the period.
-    fn statement(&self, network: &Network, nonce: &Digest) -> Statement {
-        let round = (network.schedule()).round_at(Timestamp::from_secs(self.now_s));
-        let subject = Digest::of_value(&(nonce, self));
-        network.statement(Purpose::Testimony, round.max(Period(1)), subject)
+        (!certificate.has_expired_by(network.schedule(), live_in)).then_some(said)
     }
 }

@@ -1,4 +1,4 @@
-//! Peers' clocks, and the three rules that rest on them. The *skew* is the most that honest clocks
+//! Peers' clocks, and the four rules that rest on them. The *skew* is the most that honest clocks
 //! may differ, and a round's *cut* is the time at which it opens.
 //!
 //! 1. A round opens only when a quorum's clocks are within a grace of its cut. Otherwise a few
@@ -10,6 +10,7 @@
 //! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it,
 //!    when a quorum has signed a document at the new time, or when it is a short step forward just
 //!    after a restart.
+//! 4. Agents are [told](Clocks::told) the time that most clocks show, and only while that is clear.
 //!
 //! Clocks are compared as *offsets*: a time of day less our monotonic clock, in milliseconds. An
 //! offset stays the same as time passes, so an old reading is as good as a new one.
@@ -352,6 +353,34 @@ impl Clocks {
     pub fn latest(&self, cx: &Context) -> Option<Timestamp> {
         let offset = own(cx).max(self.median(cx)?.most);
         Some(timestamp(offset + millis(cx.now.monotonic)))
+    }
+
+    /// The time that we tell agents, who sign it as their revision. `used` is the latest round that we know of.
+    ///
+    /// It is our own, moved as far as needed to lie among the middle clocks. So it is right while ours is wrong, and a
+    /// wrong clock among the last six costs no receipt. A revision that is too high or too low ranks wrongly for
+    /// good. So we tell nothing while the clocks are in two halves, or a large minority is a period away, or they have
+    /// been ahead and are still behind that.
+    pub fn told(&self, cx: &Context, used: Period) -> Option<Timestamp> {
+        let (schedule, own) = (cx.network().schedule(), own(cx));
+        let with_own = |bound| {
+            let mut all = self.sorted(cx, bound)?;
+            all.insert(all.partition_point(|it| *it < own), own);
+            Some(all)
+        };
+        let (least, most) = (with_own(|it| it.least)?, with_own(|it| it.most)?);
+        let (count, last) = (least.len(), least.len() - 1);
+        // Each end may have the liars, or as many as a quorum can spare.
+        let outliers = (count - cx.committee.quorum()).max(cx.committee.liars());
+        let outliers = outliers.min(last / 2);
+        let spread = |outliers: usize| least[last - outliers] - most[outliers];
+        let is_divided = spread(last / 2) > millis(schedule.skew())
+            || spread(outliers) > millis(schedule.length);
+        let offset = own.clamp(least[last / 2], most[count / 2]);
+        let time = timestamp(offset + millis(cx.now.monotonic));
+        // Rounds open, and are sat out, a few skews early at most.
+        let was_ahead = used > schedule.round_at(time + schedule.length / 4);
+        (!is_divided && !was_ahead).then_some(time)
     }
 
     /// The first round that no earlier run of ours can have voted in.

@@ -290,6 +290,10 @@ impl Node for Liar {
         self.actions.pop_front()
     }
 
+    fn time(&self) -> Option<Now> {
+        self.inner.time()
+    }
+
     fn wakeup(&self) -> Duration {
         let own = self
             .delayed

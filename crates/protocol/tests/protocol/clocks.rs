@@ -512,3 +512,71 @@ fn it_votes_again_once_the_clock_that_it_rebooted_on_is_set_right() {
 fn it_votes_again_if_most_of_the_first_answers_were_right() {
     rebooted_a_day_ahead(4..=7);
 }
+
+/// What it tells agents, in whole seconds ahead, if only these peers answer, with their clocks so far ahead.
+fn told_to_agents(own_s: i64, peers_s: &[i64]) -> Option<i64> {
+    let rig = restarted(1000 * own_s, |rig| {
+        for (seat, peer) in rig.peers.iter_mut().enumerate().skip(1) {
+            let ahead_s = peers_s.get(seat - 1);
+            peer.tells_time = ahead_s.is_some();
+            peer.clock_ahead_ms = 1000 * ahead_s.unwrap_or(&0);
+        }
+    });
+    (rig.told_ahead_ms()).map(|ms| (ms + 500).div_euclid(1000))
+}
+
+#[test]
+fn agents_are_told_the_time_once_five_peers_have_told_theirs() {
+    assert_eq!(told_to_agents(0, &[0; 4]), None);
+    assert_eq!(told_to_agents(0, &[0; 5]), Some(0));
+}
+
+#[test]
+fn agents_are_told_the_right_time_beside_two_liars_and_one_wrong_clock() {
+    for wrong in [-3600, -10, 10, 3600] {
+        let three = [wrong, wrong, wrong, 0, 0, 0, 0, 0];
+        assert_eq!(told_to_agents(0, &three), Some(0));
+        assert_eq!(
+            told_to_agents(wrong, &[&three[1..], &[0]].concat()),
+            Some(0)
+        );
+        // Any two of the last six may be wrong.
+        assert_eq!(told_to_agents(0, &three[1..6]), Some(0));
+        assert_eq!(told_to_agents(wrong, &three[2..7]), Some(0));
+    }
+}
+
+#[test]
+fn agents_are_told_no_time_while_the_middle_clocks_differ_by_over_a_period() {
+    for (wrong, told) in [(59, Some(0)), (-59, Some(0)), (61, None), (-61, None)] {
+        let four = [wrong, wrong, wrong, wrong, 0, 0, 0, 0];
+        assert_eq!(told_to_agents(0, &four), told);
+    }
+    assert_eq!(
+        told_to_agents(3600, &[3600, 3600, 3600, 3600, 0, 0, 0, 0]),
+        None
+    );
+}
+
+#[test]
+fn agents_are_told_no_time_by_clocks_in_two_halves_that_are_over_a_skew_apart() {
+    for (wrong, told) in [(1, Some(0)), (-1, Some(0)), (3, None), (-3, None)] {
+        assert_eq!(told_to_agents(0, &[wrong, wrong, wrong, 0, 0]), told);
+    }
+}
+
+#[test]
+fn agents_are_told_no_time_while_a_round_has_been_used_ahead_of_it() {
+    let mut rig = restarted(300_000, |rig| rig.set_peers_clocks(1..=8, 300_000));
+    rig.wait(PERIOD);
+    assert_eq!(
+        (rig.has_voted(), rig.told_ahead_ms()),
+        (true, Some(300_000))
+    );
+    rig.set_all_clocks(0);
+    rig.restart();
+    rig.wait(3 * PERIOD);
+    assert_eq!(rig.told_ahead_ms(), None);
+    rig.wait(2 * PERIOD);
+    assert_eq!(rig.told_ahead_ms(), Some(0));
+}

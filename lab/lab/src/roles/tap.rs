@@ -268,6 +268,10 @@ impl Node for Tap {
         Some(action)
     }
 
+    fn time(&self) -> Option<Now> {
+        self.node.time()
+    }
+
     fn wakeup(&self) -> Duration {
         let next_cut = self.network.schedule().cut(self.round.period.next());
         self.node

@@ -136,6 +136,10 @@ impl Node for Told {
         self.0.poll_action()
     }
 
+    fn time(&self) -> Option<Now> {
+        self.0.time()
+    }
+
     fn wakeup(&self) -> Duration {
         self.0.wakeup()
     }

@@ -1,0 +1,152 @@
+//! The authorities' time, from their signed answers.
+//!
+//! It is asked for as a [`Testimony`] is, with a marked nonce. So any authority passes the question on as it is, and
+//! nobody on the way can turn it into one that is answered by a bare clock.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Committee, Digest, Network, Period, Purpose, Schedule, Seat, Signer, Testimony, Timestamp,
+    Trust, binary, revision,
+    testimony::{Said, Signed},
+};
+
+const MARK: &[u8] = b"time v1 ";
+
+/// What one authority says that the time is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToldTime {
+    /// A time between its clock and most of its peers'.
+    pub time: Timestamp,
+    /// Its [`revision::lead`], in seconds. The asker's network file may lack a voiding.
+    pub lead_s: u32,
+    /// The period of its list in use, or zero. That list names the committee.
+    pub in_use: Period,
+}
+
+impl Said for ToldTime {
+    const PURPOSE: Purpose = Purpose::Time;
+
+    fn clock(&self) -> Timestamp {
+        self.time
+    }
+}
+
+impl ToldTime {
+    /// A nonce that asks for the time. `random` must be fresh for each signature that rests on the answer.
+    pub fn nonce(mut random: [u8; 32]) -> Digest {
+        random[..MARK.len()].copy_from_slice(MARK);
+        Digest(random)
+    }
+
+    /// Whether this is such a nonce.
+    pub fn is_asked_by(nonce: &Digest) -> bool {
+        nonce.0.starts_with(MARK)
+    }
+
+    /// The answer to the question with this nonce.
+    pub fn sign(self, network: &Network, signer: &Signer, nonce: &Digest) -> Vec<u8> {
+        Signed::seal(self, network, signer, nonce)
+    }
+
+    /// Reads an answer, as [`Testimony::verify`] does. An authority of release 0.5 answers with a testimony.
+    pub fn verify(
+        bytes: &[u8],
+        trust: &Trust,
+        seat: Seat,
+        nonce: &Digest,
+        live_in: Period,
+    ) -> Option<Self> {
+        let told = Signed::open(bytes, trust, seat, nonce, live_in).or_else(|| {
+            let testimony = Testimony::verify(bytes, trust, seat, nonce, live_in)?;
+            Some(Self::of(&testimony, trust.network()))
+        });
+        // The key's life bounds the time, and this the rest, so that no answer uses up a relay's revisions.
+        told.filter(|it| u64::from(it.lead_s) <= revision::MAX_LEAD.as_secs())
+    }
+
+    /// The period that an answer names, whoever has signed it. A newcomer is known only from that list.
+    pub fn unverified_in_use(bytes: &[u8], network: &Network) -> Option<Period> {
+        let told = binary::open::<Signed<Self>>(bytes).map(|it| it.said);
+        let earlier = |_| binary::open::<Signed<_>>(bytes).map(|it| Self::of(&it.said, network));
+        Some(told.or_else(earlier).ok()?.in_use)
+    }
+
+    fn of(testimony: &Testimony, network: &Network) -> Self {
+        Self {
+            time: testimony.clock(),
+            lead_s: revision::lead(network).as_secs() as u32,
+            in_use: testimony.in_use.map_or(Period(0), |it| it.period),
+        }
+    }
+}
+
+/// A time that lies between two honest authorities' answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AuthoritiesTime {
+    /// The time of day.
+    pub time: Timestamp,
+    /// The revision of a descriptor that is signed at that time.
+    pub revision: u32,
+}
+
+impl AuthoritiesTime {
+    /// How much later a question is sure to get a higher revision, whoever answers it.
+    pub fn margin(schedule: &Schedule) -> Duration {
+        schedule.skew() + Duration::from_secs(1)
+    }
+
+    /// How long it is until this revision is no longer ahead.
+    pub fn until(self, revision: u32) -> Duration {
+        let seconds = Duration::from_secs(revision.saturating_sub(self.revision).into());
+        seconds.saturating_sub(Duration::from_millis(self.time.0 % 1000))
+    }
+}
+
+/// The verified answers to one question.
+#[derive(Clone, Debug)]
+pub struct Times {
+    needed: usize,
+    told: BTreeMap<Seat, ToldTime>,
+}
+
+impl Times {
+    /// None yet, from this committee.
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            needed: (2 * committee.liars() + 1).min(committee.quorum()),
+            told: BTreeMap::new(),
+        }
+    }
+
+    /// Notes a seat's answer, unless it has given one.
+    pub fn add(&mut self, seat: Seat, told: ToldTime) {
+        self.told.entry(seat).or_insert(told);
+    }
+
+    /// The median, once the liars are under half of those that have answered: five of nine.
+    pub fn median(&self) -> Option<AuthoritiesTime> {
+        let middle = (self.told.len() >= self.needed).then_some(self.told.len() / 2)?;
+        let with_lead = |it: &ToldTime| it.time + Duration::from_secs(it.lead_s.into());
+        Some(AuthoritiesTime {
+            time: self.sorted(|it| it.time)[middle],
+            revision: revision::at(self.sorted(with_lead)[middle]),
+        })
+    }
+
+    /// The same, if five of the answers are within `spread`, so that the others needn't be awaited. A wrong
+    /// clock beside two liars can otherwise be the median of the first five.
+    pub fn agreed(&self, spread: Duration) -> Option<AuthoritiesTime> {
+        let times = self.sorted(|it| it.time);
+        let is_close = |run: &[Timestamp]| run[run.len() - 1].since(run[0]) <= spread;
+        (times.windows(self.needed).any(is_close)).then(|| self.median())?
+    }
+
+    fn sorted(&self, time: impl Fn(&ToldTime) -> Timestamp) -> Vec<Timestamp> {
+        let mut times = Vec::from_iter(self.told.values().map(time));
+        times.sort_unstable();
+        times
+    }
+}
