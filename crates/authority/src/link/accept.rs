@@ -21,6 +21,7 @@ use tracing::debug;
 
 use super::{
     credential::Credential,
+    dial::explain,
     frame::{
         ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL,
         LANES, MESSAGE_OVERHEAD_BYTES, OUTRANKED,
@@ -44,7 +45,7 @@ pub(super) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
         let admitted = admit(socket, shared.clone());
         async move {
             if let Err(error) = admitted.await {
-                debug!(%from, "refused a peer connection: {error}");
+                debug!(%from, "refused a peer connection: {}", explain(&error));
             }
         }
     };

@@ -306,8 +306,9 @@ fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
 /// The cause in an operator's words, where TLS has its own.
 pub(super) fn explain(error: &io::Error) -> String {
     match tls_cause(error) {
-        Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-            "it speaks another version of the peer protocol; this release links only to releases 0.4 and 0.5".into()
+        Some(AlertReceived(AlertDescription::NoApplicationProtocol) | rustls::Error::NoApplicationProtocol) => {
+            "it shares no version of the peer protocol with this release. If it runs release 0.5 or earlier, \
+             its operator must upgrade it, which keeps its data; if it runs a later one, upgrade this authority".into()
         }
         Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
             "it says that this authority's signing key is revoked".into()

@@ -62,7 +62,8 @@ impl CatchUp {
             && witness.above(cx, &holder, answer.number).is_none()
     }
 
-    /// Whether every member that counts has shown this newcomer's number. Release 0.5 shows it only to its own leaver.
+    /// Whether every member that counts has shown this newcomer's number. An answer that has no room for all shows only
+    /// the asker's own newcomer's.
     fn would_know_of_other_host(&self, leaver: PublicKey, newcomer: PublicKey) -> bool {
         (self.answers.iter())
             .filter(|(peer, answer)| answer.counts || **peer == leaver)

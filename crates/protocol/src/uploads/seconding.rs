@@ -14,7 +14,7 @@ use super::{
     Backlog, Rate,
     acceptor::STRAGGLER_WAIT,
     backing::{Asking, MAX_REMEMBERED},
-    revisions::{Key, is_listed},
+    revisions::Key,
 };
 use crate::{
     Message,
@@ -83,16 +83,6 @@ impl Seconding {
     pub fn handle_taken(&mut self, cx: &Context, peer: PublicKey, question: Question, mask: u64) {
         for each in self.all().filter(|it| it.asking.question == question) {
             each.count(cx, peer, |place, _| mask >> place & 1 == 1);
-        }
-    }
-
-    /// Takes the answer of a peer that was asked [in an earlier release's words](crate::PeerVersion::translate).
-    /// It keeps no dates, so it has nothing to say of a descriptor that restates what is listed.
-    pub fn handle_unaccepted(&mut self, cx: &Context, peer: PublicKey, uploads: &[Digest]) {
-        for each in (self.all()).filter(|it| uploads.last() == Some(&it.asking.question.echo())) {
-            each.count(cx, peer, |_, key| {
-                !uploads.contains(&key.2) || is_listed(cx, key)
-            });
         }
     }
 

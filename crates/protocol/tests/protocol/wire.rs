@@ -1,7 +1,7 @@
-//! The bytes that peers of release 0.4 send and read.
+//! The bytes that peers send and read.
 //!
-//! That release's encoder wrote `wire-4.txt` from the messages here. If a test fails, add a kind of message in place
-//! of changing one, and leave the file as it is.
+//! Release 0.4's encoder wrote `wire-4.txt` from the messages here, and peer version 6 still has them all. If a test
+//! fails, add a kind of message in place of changing one, and leave the file as it is.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -49,40 +49,18 @@ fn every_message_of_release_0_4_has_the_bytes_that_it_had() {
 }
 
 #[test]
-fn release_0_4_is_sent_its_own_messages_as_they_are_and_no_report() {
+fn every_version_is_sent_those_messages_as_they_are() {
     for bytes in of_release_0_4().iter().map(Message::encode) {
-        assert_eq!(PeerVersion::V4.translate(&bytes), Some(bytes));
+        for version in PeerVersion::ALL {
+            assert_eq!(version.translate(&bytes).as_ref(), Some(&bytes));
+        }
     }
-    let report = Message::Report(Report {
-        reaches: vec![key(0)],
-        answered_by: Vec::new(),
-        can_vote: true,
-        newest: PERIOD,
-    });
-    let sent = PeerVersion::ALL.map(|it| it.translate(&report.encode()));
-    assert_eq!(sent, [Some(report.encode()), Some(report.encode()), None]);
 }
 
 #[test]
-fn release_0_4_is_sent_a_pong_only_by_one_that_has_kept_its_memory() {
-    let (nonce, clock, clock_setting, newest) = (1, TIME, 2, Some(ID));
-    let sent = [Recall::Kept, Recall::Blank, Recall::Lost, Recall::New].map(|recall| {
-        let pong = Message::UnreadyPong {
-            nonce,
-            clock,
-            clock_setting,
-            newest,
-            recall,
-        };
-        PeerVersion::V4.translate(&pong.encode())
-    });
-    let pong = Message::Pong {
-        nonce,
-        clock,
-        clock_setting,
-        newest,
-    };
-    assert_eq!(sent, [Some(pong.encode()), None, None, None]);
+fn the_last_kind_of_version_6_keeps_its_number() {
+    assert_eq!(MessageKind::Choices as u8, 52);
+    assert!(PeerVersion::V6.reads(MessageKind::Choices));
 }
 
 /// A lost disk is noticed only by its marker, so word of a stored upload must wait for that.

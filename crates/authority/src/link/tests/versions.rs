@@ -1,77 +1,43 @@
-//! Links to and from an end that offers only release 0.4's version.
+//! What two ends agree on in their handshake.
 
-use lanternway_protocol::{Message, message::Report};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::*;
+use crate::link::dial::explain;
 
-const OLD_ALPN: &[u8] = b"lanternway-peer/4";
-
-/// Queues a message that release 0.4 can't read and then one that it can, before there is a connection.
-fn send_new_and_old(from: &End, to: &End) -> [Bytes; 2] {
-    let report = Report {
-        reaches: Vec::new(),
-        answered_by: Vec::new(),
-        can_vote: true,
-        newest: Period(1),
-    };
-    [Message::Report(report), Message::Ping { nonce: 1 }].map(|message| {
-        from.links.send(to.identity, Lane::Round, message.encode());
-        message.encode()
-    })
+/// Shakes hands between an end that offers only this version and one of this release. Returns what each is told.
+async fn shake_hands(version: u8, is_dialler: bool) -> [Result<(), String>; 2] {
+    let (a, b) = pair(&network());
+    let mut client = (**a.links.shared.connector.config()).clone();
+    let mut server = (**b.links.shared.acceptor.config()).clone();
+    let only = vec![format!("lanternway-peer/{version}").into()];
+    match is_dialler {
+        true => client.alpn_protocols = only,
+        false => server.alpn_protocols = only,
+    }
+    let (near, far) = tokio::io::duplex(1 << 16);
+    let (dialled, accepted) = tokio::join!(
+        TlsConnector::from(Arc::new(client)).connect(b.address.ip().into(), near),
+        TlsAcceptor::from(Arc::new(server)).accept(far),
+    );
+    [dialled.map(drop), accepted.map(drop)].map(|it| it.map_err(|error| explain(&error)))
 }
 
 #[tokio::test]
-async fn two_ends_of_this_release_agree_on_its_version() {
-    let (a, b) = pair(&network());
-    a.dial(1, b.address);
-    for sent in send_new_and_old(&a, &b) {
-        assert_eq!(b.receive().await.1, sent);
+async fn an_end_that_knows_only_version_6_is_linked_both_ways() {
+    for is_dialler in [false, true] {
+        assert_eq!(shake_hands(6, is_dialler).await, [Ok(()), Ok(())]);
     }
 }
 
 #[tokio::test]
-async fn a_listener_of_release_0_4_is_sent_only_what_it_can_read() {
-    let (a, b) = pair(&network());
-    let mut config = (**b.links.shared.acceptor.config()).clone();
-    config.alpn_protocols = vec![OLD_ALPN.into()];
-    let acceptor = TlsAcceptor::from(Arc::new(config));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    a.dial(1, listener.local_addr().unwrap());
-    let [_, old] = send_new_and_old(&a, &b);
-    let mut of_round = loop {
-        let socket = listener.accept().await.unwrap().0;
-        let mut connection = acceptor.accept(socket).await.unwrap();
-        if connection.read_u8().await.unwrap() == 0 {
-            break connection;
+async fn an_older_end_is_refused_with_what_to_do() {
+    for (version, is_dialler) in [(4, false), (4, true), (5, false), (5, true)] {
+        for told in shake_hands(version, is_dialler).await {
+            let cause = told.unwrap_err();
+            assert!(cause.contains("its operator must upgrade it"), "{cause}");
         }
-    };
-    let _number = of_round.read_u128().await.unwrap();
-    let mut first = vec![0; of_round.read_u32().await.unwrap() as usize];
-    of_round.read_exact(&mut first).await.unwrap();
-    assert_eq!(first, old);
-}
-
-#[tokio::test]
-async fn a_dialler_of_release_0_4_is_let_in() {
-    let (a, b) = pair(&network());
-    let mut config = (**a.links.shared.connector.config()).clone();
-    config.alpn_protocols = vec![OLD_ALPN.into()];
-    let socket = TcpStream::connect(b.address).await.unwrap();
-    let connecting = TlsConnector::from(Arc::new(config)).connect(b.address.ip().into(), socket);
-    let connection = connecting.await.unwrap();
-    assert_eq!(connection.get_ref().1.alpn_protocol(), Some(OLD_ALPN));
-}
-
-#[tokio::test]
-async fn ends_with_no_version_in_common_refuse_each_other_by_name() {
-    let (a, b) = pair(&network());
-    let mut config = (**a.links.shared.connector.config()).clone();
-    config.alpn_protocols = vec![b"lanternway-peer/3".into()];
-    let socket = TcpStream::connect(b.address).await.unwrap();
-    let connecting = TlsConnector::from(Arc::new(config)).connect(b.address.ip().into(), socket);
-    let cause = crate::link::dial::explain(&connecting.await.unwrap_err());
-    assert!(cause.contains("another version of the peer"), "{cause}");
+    }
 }
 
 #[tokio::test]

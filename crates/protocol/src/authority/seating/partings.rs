@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Committee, Digest, Epoch, Member, Period, PublicKey};
+use lanternway_format::{Committee, Digest, Epoch, Period, PublicKey};
 
 use super::{
     Seating, Standing,
@@ -33,8 +33,6 @@ pub(super) struct Partings {
     own: Vec<Parting>,
     /// The longest list that each peer has shown.
     shown: BTreeMap<PublicKey, Vec<Parting>>,
-    /// The peers that have shown a list in any period, if only an empty one. Release 0.5 knows no partings.
-    known_to: BTreeSet<PublicKey>,
 }
 
 impl Partings {
@@ -68,7 +66,6 @@ impl Seating {
     ) -> Result<(), Offence> {
         let is_short = list.len() <= Committee::MAX_MEMBERS;
         require(is_short, Offence::TooManyReleases(list.len()))?;
-        self.partings.known_to.insert(from);
         list.retain(|it| self.counts(cx, it, open));
         if list.is_empty() {
             return Ok(());
@@ -92,7 +89,6 @@ impl Seating {
         if let Some(prepared) = standing.committed.clone()
             && let Some(claim) = self.parting_from(cx, &prepared.claim)
             && self.is_given_up(cx, claim.period, standing)
-            && self.can_be_handed_on(cx, claim.period, standing)
             && !self.has_parted(cx, claim.epoch, claim.period)
             && let Some((signer, seat)) = cx.signer(claim.period)
             && is_current(cx, &signer.certificate)
@@ -101,18 +97,6 @@ impl Seating {
             self.partings.begin(claim.period);
             self.gather(cx, effects, claim.period, &[Parting { signed, prepared }]);
         }
-    }
-
-    /// Whether six that are in this round know partings. With fewer, ours would only end a round that the old
-    /// committee may still finish.
-    fn can_be_handed_on(&self, cx: &Context, period: Period, standing: &Standing) -> bool {
-        let parted = (self.partings.own.iter()).filter(|it| self.counts(cx, it, period));
-        let present = (standing.voters.iter().copied())
-            .chain(self.consents.releasers(period))
-            .chain(parted.map(|it| it.signed.seat()));
-        let knows = |it: &Member| self.partings.known_to.contains(&it.identity);
-        let able = present.filter(|seat| cx.committee.member(*seat).is_some_and(knows));
-        BTreeSet::from_iter(able.chain(cx.seat())).len() >= cx.committee.quorum()
     }
 
     /// Adds these to what we show. They are stored first, since ours binds us, and since we must not go back to the
@@ -162,7 +146,7 @@ impl Seating {
         }
     }
 
-    /// Once a hand-over is confirmed, even an empty list is sent, to show that we know partings.
+    /// Once a hand-over is confirmed, even an empty list is sent. A peer of version 6 may part only once six have sent one.
     pub(super) fn partings_to_spread(&self, cx: &Context) -> Option<Message> {
         self.pending()?;
         let mut list = self.partings.own.clone();

@@ -4,8 +4,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use lanternway_format::{
-    Digest, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, PublicKey, SignedDescriptor,
-    admission::MAX_DATE_ERROR,
+    MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, PublicKey, SignedDescriptor, admission::MAX_DATE_ERROR,
 };
 
 use super::{Choices, Recollection};
@@ -105,11 +104,5 @@ impl Choices {
             });
         }
         Ok(())
-    }
-
-    pub fn handle_unaccepted(&mut self, from: PublicKey, unaccepted: &[Digest]) {
-        if let Some(recollection) = &mut self.recollection {
-            recollection.handle_unaccepted(from, unaccepted);
-        }
     }
 }

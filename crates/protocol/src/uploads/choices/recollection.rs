@@ -118,15 +118,6 @@ impl Recollection {
         }
         true
     }
-
-    /// An earlier release keeps no choices, and [echoes](Question::echo) the question.
-    pub fn handle_unaccepted(&mut self, from: PublicKey, unaccepted: &[Digest]) {
-        if unaccepted == [self.question().echo()]
-            && let Some(reading) = self.peers.get_mut(&from)
-        {
-            (reading.has_answered, reading.is_done) = (true, true);
-        }
-    }
 }
 
 impl Reading {

@@ -29,16 +29,8 @@ fn partings(
 
 /// Seats 1 and 2 have released the open round, and all have released the next.
 fn divided() -> (Rig, Handover) {
-    divided_among(1..=8, 1..=8)
-}
-
-/// The same, where only some have voted in the round, and only some run a release that knows partings.
-fn divided_among(voters: RangeInclusive<u8>, upgraded: RangeInclusive<u8>) -> (Rig, Handover) {
     let (mut rig, handover) = pledged(Duration::ZERO);
-    for seat in upgraded {
-        rig.hear(seat, Message::Partings(Vec::new())).unwrap();
-    }
-    rig.hear_votes(voters);
+    rig.hear_votes(1..=8);
     rig.hear_claims(1..=6, PREPARE, digest(1));
     hear_releases(&mut rig, &handover, 1..=8, ROUND + 1);
     hear_releases(&mut rig, &handover, 1..=2, ROUND);
@@ -69,30 +61,6 @@ fn one_that_has_committed_parts_when_another_would_release() {
     assert!(!has_parted(&rig));
     rig.wait(RESEND);
     assert!(has_parted(&rig));
-}
-
-#[test]
-fn it_parts_only_if_six_in_the_round_know_partings() {
-    for (voters, upgraded, parts) in [
-        (1..=8, 1..=4, false),
-        (1..=8, 1..=5, true),
-        (1..=7, 4..=8, false),
-        (3..=8, 1..=5, true),
-    ] {
-        let (mut rig, _) = divided_among(voters.clone(), upgraded.clone());
-        rig.wait(8 * VIEW + SKEW);
-        assert_eq!(has_parted(&rig), parts, "{voters:?}, {upgraded:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "neither committee has six")]
-fn a_divided_round_goes_on_though_only_five_know_partings() {
-    let (mut rig, handover) = divided_among(1..=8, 3..=6);
-    rig.wait(8 * VIEW + SKEW);
-    let list = partings((&rig, &handover), 3..=5, 0, digest(1));
-    rig.hear(3, Message::Partings(list)).unwrap();
-    assert_eq!(epoch_of_vote(&rig), 1, "neither committee has six");
 }
 
 #[test]

@@ -100,22 +100,6 @@ fn an_answer_to_an_earlier_recovery_does_not_count() {
     assert!(!rig.accepts(&old));
 }
 
-/// That peer has accepted nothing.
-fn answer_of_release_0_5(question: &Message) -> Message {
-    let stand_in = PeerVersion::V5.translate(&question.encode()).unwrap();
-    let mut peer = Rig::new();
-    peer.hear(1, Message::decode(&stand_in).unwrap()).unwrap();
-    find!(peer.sent(1), it @ Message::Unaccepted { .. } => it).unwrap()
-}
-
-#[test]
-fn peers_of_release_0_5_have_no_dates_to_wait_for() {
-    let (mut rig, old) = awaiting_dates();
-    let echo = answer_of_release_0_5(&Message::AskChoices(wanted(&rig, 1)));
-    (1..=6).for_each(|seat| rig.hear(seat, echo.clone()).unwrap());
-    assert!(rig.accepts(&old));
-}
-
 #[test]
 fn its_operator_can_have_it_go_on_without_the_dates() {
     let (mut rig, old) = awaiting_dates();
@@ -200,16 +184,6 @@ fn a_restatement_gets_its_receipt_after_a_loss() {
     lose_disk(&mut nine, 0, ALL);
     let same = descriptor(&nine, 0, |_| {});
     assert!(gets_receipt(&mut nine, NEAR, &same));
-}
-
-#[test]
-fn peers_of_release_0_5_second_a_restatement_though_they_keep_no_record_of_it() {
-    let mut rig = Rig::with(|body| list(body, [1]));
-    let (batch, question) = holding_back(&mut rig);
-    let answer = answer_of_release_0_5(&question);
-    (1..=5).for_each(|seat| rig.hear(seat, answer.clone()).unwrap());
-    rig.wait(RESEND);
-    assert_eq!(rig.accepted(&batch), 0b01);
 }
 
 /// A proven limit: a right clock would have signed the same bytes before a choice that only the silent three remember.
