@@ -25,7 +25,8 @@ fun main() = runBlocking {
     val alone = launch(start = CoroutineStart.UNDISPATCHED) { awaitForEver() }
     repeat(5) { System.gc().also { delay(50) } }
     alone.cancelAndJoin()
-    Client(Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)).use { client ->
+    val options = Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)
+    Client(options.copy(acceptsUndrawnRandom = true)).use { client ->
         fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
         check(withTimeoutOrNull(10) { client.listAfter(0u) } == null)
         check(client.refresh().via == "snapshot")

@@ -40,6 +40,7 @@ class Client:
         dormant: bool = False,
         whole_lists: bool = False,
         checks_clock: bool = False,
+        accepts_undrawn_random: bool = False,
     ) -> None:
         """Takes the network file's path, or its text as `network`. It doesn't wait for a list.
 
@@ -52,6 +53,7 @@ class Client:
         dormant: see `set_dormant`.
         whole_lists: hold whole lists even where relays prove their keys.
         checks_clock: let the authorities settle if the clock is fast, which shows such a client to them.
+        accepts_undrawn_random: let `responsible_for` use a value that a lying authority may have steered.
         """
         if (network_file is None) == (network is None):
             raise InputError("give either the network file's path or its text")
@@ -72,6 +74,7 @@ class Client:
             dormant=dormant,
             whole_lists=whole_lists,
             checks_clock=checks_clock,
+            accepts_undrawn_random=accepts_undrawn_random,
         )
 
     def __enter__(self) -> Self:
@@ -160,7 +163,10 @@ class Client:
         return SharedRandom(**answer(library.lanternway_random(self._open)))
 
     def responsible_for(self, key: bytes, count: int) -> list[Relay]:
-        """Up to `count` relays that are responsible for `key` by that value, the first choice first."""
+        """Up to `count` relays that are responsible for `key` by that value, the first choice first.
+
+        If the value wasn't drawn, it raises `NoRelayError`, unless `accepts_undrawn_random` was given.
+        """
         found = library.lanternway_responsible_for(self._open, *sized(key), min(whole(count), 2**32 - 1))
         return list(answer(found, Relay))
 

@@ -18,7 +18,7 @@ class NoGuardError(Error):
 
 
 class NoRelayError(Error):
-    """No relay fits a hop."""
+    """No relay fits a hop, or none can be named as responsible for a key."""
 
 
 class ProofError(Error):

@@ -103,7 +103,7 @@ def test_the_annex_needs_whole_lists(client: Client) -> None:
 
 def test_a_list_is_imported_only_as_it_was_signed_and_then_read(client: Client) -> None:
     text = client.document().encode()
-    with Client(NETWORK, dormant=True) as own:
+    with Client(NETWORK, dormant=True, accepts_undrawn_random=True) as own:
         with pytest.raises(InputError, match="the list is refused"):
             own.import_list(text.replace(b"flow.2", b"flow.3"))
         assert [own.import_list(text), own.import_list(text)] == [True, False]

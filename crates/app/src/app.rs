@@ -18,6 +18,7 @@ pub struct App {
     pub(crate) client: Client,
     news: Arc<Mutex<News>>,
     clock_offset_ms: Arc<AtomicI64>,
+    pub(crate) accepts_undrawn_random: bool,
 }
 
 /// What downloads have to tell.
@@ -80,6 +81,7 @@ impl App {
             client,
             news,
             clock_offset_ms,
+            accepts_undrawn_random: options.accepts_undrawn_random,
         })
     }
 

@@ -19,7 +19,7 @@ pub enum Failure {
     /// None of the client's guards may be used.
     #[error("{0}")]
     NoGuard(String),
-    /// No relay fits a hop.
+    /// No relay fits a hop, or none can be named as responsible for a key.
     #[error("{0}")]
     NoRelay(String),
     /// A hop has not proved its key. Treat that as a failed connection.
@@ -81,7 +81,7 @@ impl From<ChoiceError> for Failure {
     fn from(cause: ChoiceError) -> Self {
         match cause {
             ChoiceError::Age(age) => age.into(),
-            ChoiceError::NoRelay(_) | ChoiceError::NoRandomValue => {
+            ChoiceError::NoRelay(_) | ChoiceError::NoRandomValue | ChoiceError::UndrawnValue => {
                 Self::NoRelay(cause.to_string())
             }
             ChoiceError::NoGuard => Self::NoGuard(cause.to_string()),

@@ -76,6 +76,7 @@ impl Client {
     }
 
     /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
+    /// It fails if the value wasn't drawn, unless the options accept that.
     fn responsible_for(&self, key: Vec<u8>, count: u32) -> Result<Vec<Relay>, Failure> {
         self.0.app()?.responsible_for(&key, count)
     }

@@ -60,9 +60,13 @@ impl App {
     }
 
     /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
+    /// It fails if the value wasn't drawn, unless the options accept that.
     pub fn responsible_for(&self, key: &[u8], count: u32) -> Result<Vec<Relay>> {
         let directory = self.client.directory()?;
-        let relays = directory.responsible_for(key, count as usize)?;
+        let relays = match self.accepts_undrawn_random {
+            true => directory.responsible_even_if_undrawn(key, count as usize)?,
+            false => directory.responsible_for(key, count as usize)?,
+        };
         Ok(relays.into_iter().map(describe).collect())
     }
 

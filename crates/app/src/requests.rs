@@ -51,6 +51,9 @@ pub struct Options {
     /// Whether to let the authorities settle if the clock is fast, which shows such a client to them.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub checks_clock: bool,
+    /// Whether to name responsible relays also by a random value that wasn't drawn, and that a lying authority may have steered.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub accepts_undrawn_random: bool,
 }
 
 /// A kind of address.

@@ -18,15 +18,25 @@ impl Directory {
 
     /// Up to `count` `Stable` relays that are responsible for `key` under this list, the first choice first. Every
     /// client gets the same ones, whatever its [reach](crate::Reach), and whether it holds the list or its map.
+    ///
+    /// It gives [`ChoiceError::UndrawnValue`] unless the value [was drawn](Self::is_random_drawn).
     pub fn responsible_for(
         &self,
         key: &[u8],
         count: usize,
     ) -> Result<Vec<&LeanEntry>, ChoiceError> {
-        Ok(self
-            .random()?
-            .responsible(self.choices(), key)
-            .take(count)
-            .collect())
+        let relays = self.responsible_even_if_undrawn(key, count)?;
+        (self.is_random_drawn().then_some(relays)).ok_or(ChoiceError::UndrawnValue)
+    }
+
+    /// The same by any value. If that wasn't drawn, a lying authority may have chosen these relays.
+    pub fn responsible_even_if_undrawn(
+        &self,
+        key: &[u8],
+        count: usize,
+    ) -> Result<Vec<&LeanEntry>, ChoiceError> {
+        let random = self.random()?;
+        let ranked = random.responsible(self.choices(), key);
+        Ok(ranked.take(count).collect())
     }
 }

@@ -44,7 +44,9 @@ lanternway_client *lanternway_open(const char *network, const char *state_dir, c
  *   dormant                    true to fetch nothing until told to
  *   whole_lists                true to hold whole lists where relays prove their keys
  *   checks_clock               true to let the authorities settle whether the clock is fast, which shows
- *                              a client with such a clock to them */
+ *                              a client with such a clock to them
+ *   accepts_undrawn_random     true to let lanternway_responsible_for use a value that wasn't drawn, and
+ *                              that a lying authority may have steered */
 char *lanternway_open_with(const char *options, lanternway_client **client);
 
 /* Waits up to timeout_ms for a list of a later period than after_period, and gives the status as JSON:
@@ -98,7 +100,8 @@ char *lanternway_relay(const lanternway_client *client, const char *name);
 /* An ANSWER with the list's period, its shared random value, and whether the authorities have drawn that. */
 char *lanternway_random(const lanternway_client *client);
 
-/* An ANSWER with up to count relays that are responsible for key by that value, the first choice first. */
+/* An ANSWER with up to count relays that are responsible for key by that value, the first choice first.
+ * If the value wasn't drawn, it is an error of kind no_relay, unless accepts_undrawn_random was set. */
 char *lanternway_responsible_for(const lanternway_client *client, const uint8_t *key, size_t key_length, uint32_t count);
 
 /* ANSWERs with the network's parameters by name: the positive ones, and those that may be zero or negative. */

@@ -86,10 +86,11 @@ fn every_choice_of_six_votes_gives_one_value_though_three_of_them_open_nothing()
     }
 }
 
-/// Those of two successive rounds on one parent. The second can't tell whether the first had a list.
-fn values_on_one_parent() -> [Hash256; 2] {
+/// The second round can't tell whether the first had a list. So one that passes over that list has its value too.
+#[test]
+fn a_round_that_fails_gives_no_second_draw() {
     let world = after(2);
-    [4, 5].map(|period| {
+    let [first, second] = [4, 5].map(|period| {
         let draw = Draw::new(&world.test.network, Period(period), Some(&world.parent));
         let said = |(seat, it): (u8, &Signer)| {
             (Seat(seat), draw.contribute(Seat(seat), &it.key, [&it.key]))
@@ -97,20 +98,8 @@ fn values_on_one_parent() -> [Hash256; 2] {
         let said = Vec::from_iter((0..).zip(&world.test.signers).map(said));
         draw.value(said.iter().map(|(seat, it)| (*seat, it)))
             .unwrap()
-    })
-}
-
-#[test]
-fn a_round_that_fails_gives_no_second_draw() {
-    let [first, second] = values_on_one_parent();
+    });
     assert_eq!(first, second);
-}
-
-#[test]
-#[should_panic(expected = "two lists have one value")]
-fn a_list_that_passes_over_another_has_a_new_value() {
-    let [first, second] = values_on_one_parent();
-    assert_ne!(first, second, "two lists have one value");
 }
 
 #[test]
@@ -352,15 +341,15 @@ fn the_committed_vectors_are_what_the_merge_makes() {
     }
 }
 
+/// Readers refuse such a value, unless their program has chosen otherwise.
 #[test]
-#[should_panic(expected = "the choice of votes steers it")]
-fn a_leader_cannot_steer_a_value_that_is_not_drawn() {
-    let world = after(0);
-    let votes = votes(&world, &[]);
+fn a_value_that_a_leader_has_steered_says_that_it_was_not_drawn() {
+    let votes = votes(&after(0), &[]);
     let [one, other] = [6, 7].map(|count| {
         let mut world = after(0);
         world.advance(&votes[..count]);
-        advance(&mut world, &[]).random
+        advance(&mut world, &[])
     });
-    assert_eq!(one, other, "the choice of votes steers it");
+    assert_ne!(one.random, other.random);
+    assert!(!one.is_random_drawn() && !other.is_random_drawn());
 }

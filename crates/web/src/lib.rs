@@ -144,6 +144,7 @@ impl Core {
     }
 
     /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
+    /// It fails if the value wasn't drawn, unless the options accept that.
     #[wasm_bindgen(js_name = responsibleFor, unchecked_return_type = "Relay[]")]
     pub fn responsible_for(
         &self,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use lanternway_client::{ChoiceError, Client, Directory};
 use lanternway_format::testing::{self, TestNetwork, entry};
-use lanternway_format::{Body, Entry, Flags, Hash256, Period, Random, Role, Timestamp};
+use lanternway_format::{Body, DocumentId, Entry, Flags, Hash256, Period, Random, Role, Timestamp};
 
 use crate::world::PERIOD;
 
@@ -18,7 +18,12 @@ fn directory(edit: impl FnOnce(&mut Body)) -> Directory {
     };
     let test = TestNetwork::new(Timestamp::from_secs(60), PERIOD);
     let mut body = test.body(Period(1), None, (1..=40).map(relay).collect());
+    // The value is drawn if it names the parent's period.
     body.random = Some(Random::default());
+    body.parent = Some(DocumentId {
+        period: Period(0),
+        digest: Default::default(),
+    });
     edit(&mut body);
     let (now, list) = (body.valid_after, test.sign(body).lean());
     let client = Client::builder(test.network)
@@ -88,5 +93,19 @@ fn a_list_without_a_random_value_is_refused_by_name() {
     assert_eq!(
         old.responsible_for(b"key", 4),
         Err(ChoiceError::NoRandomValue)
+    );
+}
+
+#[test]
+fn a_value_that_was_not_drawn_is_used_only_by_the_call_that_says_so() {
+    let undrawn = directory(|body| body.parent = None);
+    assert_eq!(
+        undrawn.responsible_for(b"key", 4),
+        Err(ChoiceError::UndrawnValue)
+    );
+    let drawn = directory(|_| {});
+    assert_eq!(
+        undrawn.responsible_even_if_undrawn(b"key", 4),
+        drawn.responsible_for(b"key", 4)
     );
 }

@@ -31,6 +31,9 @@ pub struct Options {
     /// List only the eight relays that its random value makes responsible for this key, the first choice first
     #[arg(long, value_name = "KEY", conflicts_with_all = ["brief", "later"])]
     responsible_for: Option<String>,
+    /// List them even if the value wasn't drawn, so that a lying authority may have steered it
+    #[arg(long, requires = "responsible_for")]
+    even_if_undrawn: bool,
     /// A document. Nicknames are shown if its annex is beside it, as FILE.annex
     file: PathBuf,
     /// A later document, to show how it differs from the first
@@ -109,9 +112,16 @@ impl Shown {
         })
     }
 
-    fn responsible_rows(&self, key: &str) -> Result<Vec<Row<'_>>, ChoiceError> {
+    fn responsible_rows(
+        &self,
+        key: &str,
+        even_if_undrawn: bool,
+    ) -> Result<Vec<Row<'_>>, ChoiceError> {
         let body = self.lean.unverified_body();
         let random = body.random.ok_or(ChoiceError::NoRandomValue)?;
+        if !body.is_random_drawn() && !even_if_undrawn {
+            return Err(ChoiceError::UndrawnValue);
+        }
         let whole = |id| self.whole.as_ref()?.unverified_body().find(id);
         let relays = random
             .responsible_in(body, self.lean.entries(), key.as_bytes())
@@ -149,7 +159,7 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             verified,
             header: Header::new(&document.lean),
             entries: match &options.responsible_for {
-                Some(key) => Some(document.responsible_rows(key)?),
+                Some(key) => Some(document.responsible_rows(key, options.even_if_undrawn)?),
                 None => (!options.brief).then(|| document.rows(true).collect()),
             },
         };

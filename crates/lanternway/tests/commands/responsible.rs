@@ -7,7 +7,7 @@ use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Flags, Period, Random};
 use lanternway_net::system_time;
 
-use crate::support::succeed;
+use crate::support::{fail, succeed};
 
 #[test]
 fn of_two_keys_at_one_address_a_list_with_a_map_names_the_first_in_map_order() {
@@ -24,7 +24,14 @@ fn of_two_keys_at_one_address_a_list_with_a_map_names_the_first_in_map_order() {
     testing::prove_keys(&mut body);
     for (body, weight) in [(without_map, 10), (body, 20)] {
         fs::write(folder.path().join("list"), net.sign(body).text()).unwrap();
-        let shown = succeed(folder.path(), "show --responsible-for key list");
+        let line = "show --responsible-for key list";
+        fail(
+            folder.path(),
+            line,
+            1,
+            "didn't draw this list's random value",
+        );
+        let shown = succeed(folder.path(), &format!("{line} --even-if-undrawn"));
         assert_eq!(shown["entries"][0]["weight"], weight);
     }
 }

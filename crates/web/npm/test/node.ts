@@ -33,7 +33,7 @@ export function inNode({ text: network, file, servers }: Network): void {
   });
 
   it("gives paths, relays, nicknames, the random value and parameters", async () => {
-    const client = await open({ network, stateDir: null, dormant: true });
+    const client = await open({ network, stateDir: null, dormant: true, acceptsUndrawnRandom: true });
     assert.equal((await client.refresh()).via, "snapshot");
     const { guard, middle, exit } = await client.path({ port: 443 });
     assert.equal(new Set([guard.id, middle.id, exit.id]).size, 3);
