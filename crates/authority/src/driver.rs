@@ -73,6 +73,7 @@ impl Driver {
                 (self.node).handle(Input::Pace(self.links.pace()), machine_clocks());
             }
             self.node.handle(Input::Tick, machine_clocks());
+            self.state.told_time.send_replace(self.node.time());
             turn = (4 * (since_boot() - started)).clamp(SHORTEST_TURN, LONGEST_TURN);
             self.take_actions(Source::Uploads, &mut ordered)?;
             if !ordered.is_empty() {

@@ -6,6 +6,7 @@ use lanternway_format::{Body, Introduction, Network, PublicKey, Signer};
 use lanternway_judge::{History, Knowledge, Policy, prober::Findings};
 use lanternway_monitor::{Observed, record::Record};
 use lanternway_net::Clock;
+use lanternway_protocol::Now;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -14,6 +15,8 @@ use crate::{Config, inbox::Inbox};
 pub struct State {
     pub network: Arc<Network>,
     pub clock: Clock,
+    /// The latest [`Node::time`](lanternway_protocol::Node::time).
+    pub told_time: watch::Sender<Option<Now>>,
     /// The newest signing key.
     pub signer: watch::Sender<Signer>,
     /// The last good content of the configuration file.
@@ -38,6 +41,7 @@ impl State {
             observed: Observed::new(knowledge.clone(), signer.clone(), clock.clone()),
             network,
             clock,
+            told_time: watch::Sender::default(),
             signer,
             config: watch::Sender::new(Arc::new(config)),
             policy: knowledge.policy.clone(),

@@ -1,4 +1,4 @@
-//! `GET /v1/testimony/`: tells an agent which lists this authority holds, or asks another member for it.
+//! `GET /v1/testimony/`: tells an agent the time, or which lists this authority holds, or asks another member for it.
 //!
 //! A receipt waits for these answers, so they don't queue with downloads. Each costs one signature, which is
 //! less than anyone can cause with a forged upload.
@@ -7,12 +7,12 @@ use std::{collections::HashMap, net::IpAddr, sync::Arc, sync::Mutex, time::Durat
 
 use bytes::Bytes;
 use http::{Response, StatusCode};
-use lanternway_format::{Digest, Member, PublicKey, Testimony};
+use lanternway_format::{Digest, Member, Period, PublicKey, Testimony, ToldTime, revision};
 use lanternway_net::{Tcp, http::exchange, wire};
 use lanternway_server::{Allowance, Archive, Gate, text_reply};
 use tokio_util::sync::CancellationToken;
 
-use crate::{public::binary_reply, state::State};
+use crate::{driver::since_boot, public::binary_reply, state::State};
 
 /// How long another member has to answer. With the allowance, this bounds the connections that are open to it.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -66,12 +66,30 @@ impl Testimonies {
         {
             return text_reply(StatusCode::SERVICE_UNAVAILABLE, "catching up");
         }
+        if ToldTime::is_asked_by(nonce) {
+            return self.time(nonce);
+        }
         let testimony = Testimony {
             now_s: self.archive.now().as_secs(),
             in_use: self.archive.document_in_use().map(|it| it.id()),
             newest: self.archive.newest().map(|it| it.id()),
         };
         binary_reply(testimony.sign(&self.state.network, &self.state.signer.borrow(), nonce))
+    }
+
+    fn time(&self, nonce: &Digest) -> Response<Bytes> {
+        let Some(then) = *self.state.told_time.borrow() else {
+            let cause =
+                "it tells no time, since the authorities' clocks disagree or have been ahead";
+            return text_reply(StatusCode::SERVICE_UNAVAILABLE, cause);
+        };
+        let (network, in_use) = (&self.state.network, self.archive.document_in_use());
+        let told = ToldTime {
+            time: then.wall + since_boot().saturating_sub(then.monotonic),
+            lead_s: revision::lead(network).as_secs() as u32,
+            in_use: in_use.map_or(Period(0), |it| it.period()),
+        };
+        binary_reply(told.sign(network, &self.state.signer.borrow(), nonce))
     }
 
     /// The asker names only a member, whose address comes from the committee. What is sent on names none, so

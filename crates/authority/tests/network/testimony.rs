@@ -1,7 +1,7 @@
 //! What an authority tells agents of its lists, and the questions that it passes on.
 
 use futures_util::future::join_all;
-use lanternway_format::{Digest, Period, Seat, Testimony};
+use lanternway_format::{Digest, Period, Seat, Testimony, ToldTime};
 
 use super::*;
 
@@ -37,6 +37,24 @@ async fn it_names_its_newest_list_and_fetches_the_word_of_each_member_that_runs(
         ask(&network, Some(8)).await.status(),
         StatusCode::BAD_GATEWAY
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_marked_nonce_gets_the_time_also_from_another_member() {
+    let (network, nonce) = (Network::start(0..6), ToldTime::nonce([7; 32]));
+    let members = network.testnet.network().founders().members();
+    for (seat, about) in [(0, None), (3, Some(&members[3].identity))] {
+        let first = network.document_where(seat, "a list", |_| true).await;
+        let request = http::get(&wire::testimony_path(&nonce, about));
+        let before = lanternway_net::Clock::system().now() - Duration::from_millis(5);
+        let answer = network.request(0, request).await.into_body();
+        let after = lanternway_net::Clock::system().now() + Duration::from_millis(5);
+        let (trust, seat) = (network.trust(), Seat(seat as u8));
+        assert!(Testimony::verify(&answer, &trust, seat, &nonce, Period(1)).is_none());
+        let told = ToldTime::verify(&answer, &trust, seat, &nonce, Period(1)).unwrap();
+        assert!((before..=after).contains(&told.time), "{told:?}");
+        assert!(told.lead_s == 0 && told.in_use >= first.period());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
