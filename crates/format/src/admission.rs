@@ -1,5 +1,6 @@
 //! The rules on a descriptor's date, addresses and rank.
 
+mod departures;
 pub mod params;
 mod prefix;
 
@@ -10,6 +11,7 @@ use std::{
 };
 
 use crate::{Body, Descriptor, Network, Profile, Standing, Timestamp};
+pub use departures::{Bar, Departures, Left};
 use params::{PER_IPV4, PER_IPV6_64, Rules, UNLIMITED};
 pub use prefix::{Prefix, Width};
 

@@ -14,6 +14,7 @@ mod head;
 mod header;
 mod hits;
 mod keys;
+mod left;
 mod position;
 mod quiet;
 mod random;
@@ -144,6 +145,9 @@ fn draft<'a>(
         body.add_checkpoint_keys(&keys::stated(network, &old, &ballots, known, |it| {
             it.vote.settings.checkpoint_key
         }));
+    }
+    if version >= Version::V7 {
+        left::merge(&old, &mut body);
     }
     body.position_weights = position_weights(&body.entries);
     body

@@ -44,6 +44,11 @@ impl Size {
         entries.iter().fold(Self::default(), add)
     }
 
+    /// What entries of this size leave of the annex's bytes that they may take.
+    pub fn spare_annex_bytes(self) -> usize {
+        Self::READABLE.annex_bytes.saturating_sub(self.annex_bytes)
+    }
+
     /// What so many of an entry's [`Hit`]s add.
     pub fn of_hits(count: usize) -> Self {
         Self {

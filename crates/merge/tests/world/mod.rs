@@ -220,6 +220,7 @@ pub fn lift_range_sizes(body: &mut Body) {
 /// A body without what version 7 adds.
 fn as_version_6(mut body: Body) -> Body {
     body.merge_version = 6;
+    (body.unknown_annex_lines).retain(|line| !line.starts_with("left"));
     body.commit_to_parts();
     body
 }

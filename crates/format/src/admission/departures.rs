@@ -1,0 +1,144 @@
+//! What the annex remembers of the entries that the list has dropped.
+//!
+//! A list lacks a descriptor that was never listed just as it lacks one that was listed, replaced and dropped.
+//! Only the first may be admitted. So the annex names the last revision of each dropped entry, and says how far back
+//! that memory reaches. All of it is in the annex's room to grow, which readers of earlier releases carry.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Body, Descriptor, Fingerprint, Network, Period, Timestamp, limits::MAX_LINE_BYTES, revision,
+};
+
+const LEFT: &str = "left ";
+const SINCE: &str = "left-since ";
+
+/// No entry is dropped within this many periods of its last upload, even if a document is signed a little early.
+const LEAST_STAY_PERIODS: u64 = 12;
+
+/// The entries that one document dropped, or several in a row. It is one line of the annex.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Left {
+    /// The period of the last of those documents.
+    pub period: Period,
+    /// Each one's id and last revision.
+    pub entries: Vec<(Fingerprint, u32)>,
+}
+
+impl Left {
+    /// The most that one of its entries takes in the annex, were it alone on its line.
+    pub const MAX_ENTRY_BYTES: usize = Self::MAX_START_BYTES + Self::MAX_WORD_BYTES + 1;
+    /// The most entries that a line has.
+    pub const MAX_ENTRIES: usize = (MAX_LINE_BYTES - Self::MAX_START_BYTES) / Self::MAX_WORD_BYTES;
+
+    const MAX_START_BYTES: usize = LEFT.len() + 20;
+    const MAX_WORD_BYTES: usize = 1 + 22 + 1 + 10;
+
+    /// A later merge version may add fields to a word.
+    fn parse(line: &str) -> Option<Self> {
+        let entry = |word: &str| {
+            let mut fields = word.split(',');
+            Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
+        };
+        let mut words = line.strip_prefix(LEFT)?.split(' ');
+        Some(Self {
+            period: Period(words.next()?.parse().ok()?),
+            entries: words.filter_map(entry).collect(),
+        })
+    }
+
+    fn line(&self) -> String {
+        let words = (self.entries.iter()).map(|(id, revision)| format!(" {id},{revision}"));
+        format!("{LEFT}{}{}", self.period, String::from_iter(words))
+    }
+}
+
+impl Body {
+    /// Its `left` lines, oldest first.
+    pub fn left(&self) -> impl Iterator<Item = Left> {
+        (self.unknown_annex_lines.iter()).filter_map(|line| Left::parse(line))
+    }
+
+    /// The period after which those name every entry that was dropped. Merge versions before 7 record none.
+    pub fn left_since(&self) -> Option<Period> {
+        let mut lines = self.unknown_annex_lines.iter();
+        lines.find_map(|line| line.strip_prefix(SINCE)?.parse().ok().map(Period))
+    }
+
+    /// Records both in an annex that has neither. Keywords stay in byte order.
+    pub fn add_left(&mut self, since: Period, left: &[Left]) {
+        let at = (self.unknown_annex_lines).partition_point(|line| line.as_str() < LEFT);
+        let lines = (left.iter().map(Left::line)).chain([format!("{SINCE}{since}")]);
+        self.unknown_annex_lines.splice(at..at, lines);
+    }
+}
+
+/// A document's memory of who left, ready for looking up.
+#[derive(Clone, Debug, Default)]
+pub struct Departures {
+    since: Period,
+    revisions: BTreeMap<Fingerprint, u32>,
+}
+
+/// Why a document leaves no place for a descriptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bar {
+    /// Its key is listed with this revision, which is no lower.
+    Listed(u32),
+    /// Its key was dropped with this revision, which is no lower.
+    Left(u32),
+    /// It was signed so long ago that a later one may have come and gone, and been forgotten.
+    Floor,
+}
+
+impl Departures {
+    /// Those of this document. One that records none has forgotten all up to itself.
+    pub fn of(body: &Body) -> Self {
+        let entries = body.left().flat_map(|line| line.entries);
+        Self::new(body.left_since().unwrap_or(body.period), entries)
+    }
+
+    /// From the ids and last revisions of all entries that were dropped after a period.
+    pub fn new(since: Period, entries: impl IntoIterator<Item = (Fingerprint, u32)>) -> Self {
+        let mut revisions = BTreeMap::new();
+        for (id, revision) in entries {
+            let known = revisions.entry(id).or_default();
+            *known = revision.max(*known);
+        }
+        Self { since, revisions }
+    }
+
+    /// The highest revision that a key is known to have been dropped with.
+    pub fn revision(&self, id: Fingerprint) -> Option<u32> {
+        self.revisions.get(&id).copied()
+    }
+
+    /// All that was signed after this time is either unlisted so far, or still known.
+    ///
+    /// It follows from when entries were dropped and not from their revisions, which any key could set to the highest.
+    pub fn floor(&self, network: &Network) -> Timestamp {
+        let period = Period(self.since.0.saturating_sub(LEAST_STAY_PERIODS));
+        match period {
+            Period(0) => Timestamp(0),
+            _ => network.schedule().valid_after(period),
+        }
+    }
+
+    /// What keeps a descriptor out of the list after `body`, whose departures these are: its key's entry, or else its
+    /// `left` line, and the floor. A retirement is never kept out by these, so the caller asks only about others.
+    pub fn bar(&self, network: &Network, body: &Body, descriptor: &Descriptor) -> Option<Bar> {
+        let (id, own) = (
+            descriptor.profile.identity.id(),
+            descriptor.profile.revision,
+        );
+        let listed = body.find(id).map(|entry| entry.profile.revision);
+        let known = listed.or_else(|| self.revision(id));
+        if let Some(known) = known.filter(|known| *known >= own) {
+            return Some(listed.map_or(Bar::Left(known), Bar::Listed));
+        }
+        // Two times compare whatever is forgotten. But a counter begins again once its key is.
+        let is_later = known.and_then(revision::time_of).is_some();
+        let signed = revision::signed_at(network, descriptor).unwrap_or(descriptor.published);
+        (!is_later && signed < self.floor(network)).then_some(Bar::Floor)
+    }
+}
