@@ -40,7 +40,7 @@ pub fn public_text(authority: &Member, sealing_key: Option<PublicKey>) -> String
     toml::to_string(&file).expect("a public file has only TOML's types")
 }
 
-/// Reads what [`public_text`] wrote, and checks its addresses.
+/// Reads what [`public_text`] wrote, and checks its identity key and addresses.
 pub fn read_public(path: &Path) -> Result<Member, FileError> {
     read_founder(path).map(|(member, _)| member)
 }
@@ -53,6 +53,7 @@ pub fn read_founder(path: &Path) -> Result<(Member, Option<PublicKey>), FileErro
         sealing,
     } = config::read_toml(path)?;
     crate::keyring::check_format(path, format, FORMAT)?;
-    Committee::found(vec![authority.clone()], 1, 0).map_err(|error| FileError::new(path, error))?;
+    (Committee::found(vec![authority.clone()], 1, 0).and(authority.check_new()))
+        .map_err(|error| FileError::new(path, error))?;
     Ok((authority, sealing.map(|sealing| sealing.key)))
 }

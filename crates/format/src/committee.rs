@@ -113,9 +113,10 @@ impl Committee {
         Ok(())
     }
 
-    /// Checks all of a hand-over but its approvals, as an operator does before approving it.
+    /// Checks all of a new hand-over but its approvals, as an operator does before approving it.
     pub fn check_draft(&self, handover: &Handover) -> Result<(), HandoverError> {
-        self.preview(handover).map(drop)
+        self.preview(handover)?;
+        Ok(handover.member.check_new()?)
     }
 
     fn preview(&self, handover: &Handover) -> Result<Self, HandoverError> {
@@ -230,6 +231,19 @@ pub struct Member {
     pub url: String,
     /// Its listener for other authorities: `HOST:PORT`.
     pub peer: String,
+}
+
+impl Member {
+    /// Refuses an identity key of small order for a seat that is yet to be given. Recorded approvals follow
+    /// ZIP 215, by which anybody can sign for such a key. Nobody can sign for one that is no curve point.
+    ///
+    /// Network files and documents are read without this check, since those of earlier releases must stay good.
+    pub fn check_new(&self) -> Result<(), CommitteeError> {
+        match self.identity.has_small_order() {
+            true => Err(CommitteeError::Forgeable(self.name.clone())),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Gives one seat to another authority, or the same authority another address.
@@ -421,6 +435,10 @@ pub enum CommitteeError {
     },
     #[error("authority {0} repeats another's name or identity key")]
     Duplicate(Word),
+    #[error(
+        "the identity key of {0} has small order, so anybody could forge its approvals; `lanternway keys init` makes a good one"
+    )]
+    Forgeable(Word),
     #[error("authority {name}: {cause}")]
     Address { name: Word, cause: FieldError },
 }

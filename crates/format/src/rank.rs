@@ -53,8 +53,12 @@ impl RankedHandover {
     pub fn check(&self, before: &Committee, network: Digest) -> Result<(), HandoverError> {
         before.after(&self.handover, network)?;
         match self.rank.number {
+            // A newcomer is given the hand-overs that have taken effect, and those have no rank.
             0 => Ok(()),
-            _ => Ok(before.check_approvals(&self.statement(network), &self.rank.approvals)?),
+            _ => {
+                before.check_draft(&self.handover)?;
+                Ok(before.check_approvals(&self.statement(network), &self.rank.approvals)?)
+            }
         }
     }
 

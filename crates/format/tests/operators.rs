@@ -256,6 +256,25 @@ fn a_key_of_small_order_signs_only_in_format_1() {
 }
 
 #[test]
+fn a_list_that_has_seated_a_key_of_small_order_still_verifies() {
+    let test = network();
+    let mut handover = handover(&test, 1, 2, 0).handover;
+    handover.member.identity = PublicKey::default();
+    for (seat, identity) in (0..6).zip(&test.identities) {
+        handover.approve(test.network.id(), Seat(seat), identity);
+    }
+    assert!(test.network.founders().check_draft(&handover).is_err());
+    let mut body = test.body(Period(1), None, Vec::new());
+    body.keys.truncate(8);
+    body.handovers.push(handover.clone());
+    test.trust().verify(test.sign_by(body, 0..6)).unwrap();
+
+    let mut file = test.network.file().clone();
+    file.authorities[8] = handover.member;
+    lanternway_format::Network::new(file).unwrap();
+}
+
+#[test]
 fn an_approval_counts_once_and_for_one_handover() {
     let test = network();
     let (founders, good) = (test.network.founders(), handover(&test, 1, 2, 0).handover);

@@ -2,10 +2,11 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use lanternway_files::founding;
-use lanternway_files::keyring::Keyring;
+use lanternway_files::keyring::{Keyring, handover_text, read_handover};
+use lanternway_files::{config, founding};
 use tempfile::tempdir;
 
+use crate::handover::{CURRENT, write_document};
 use crate::support::{command, fail, run, succeed};
 
 #[path = "../support/ahead.rs"]
@@ -480,4 +481,34 @@ fn only_the_key_folder_itself_is_closed_to_other_users() {
         ["services", "services/keys"].map(mode),
         [mode("usual"), 0o700]
     );
+}
+
+#[test]
+fn no_command_seats_an_identity_key_of_small_order() {
+    let folder = tempdir().unwrap();
+    let dir = folder.path();
+    found(dir);
+    write_document(dir, |_| {});
+    succeed(dir, &init("j"));
+    let draft = format!("handover draft {CURRENT} --replace c --from 30");
+    succeed(dir, &format!("{draft} --with j.toml --out draft"));
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let mut ranked = read_handover(&dir.join("draft"), &network).unwrap();
+    ranked.handover.member.identity = Default::default();
+    let public = founding::public_text(&ranked.handover.member, None);
+    fs::write(dir.join("weak.toml"), public).unwrap();
+    for (seat, name) in network.founders().seats().zip(NAMES) {
+        let identity = config::read_key(&dir.join(name).join("offline/identity.key")).unwrap();
+        ranked.approve(network.id(), seat, &identity);
+    }
+    fs::write(dir.join("weak"), handover_text(&network, &ranked)).unwrap();
+    for line in [
+        format!("{ASSEMBLE} --out new a.toml weak.toml"),
+        format!("{draft} --with weak.toml --out new"),
+        format!("handover approve {CURRENT} --identity a/offline/identity.key --out new weak"),
+        format!("handover combine {CURRENT} --out new weak"),
+        format!("handover install {CURRENT} --keys a/keys weak"),
+    ] {
+        fail(dir, &line, 1, "the identity key of j has small order");
+    }
 }

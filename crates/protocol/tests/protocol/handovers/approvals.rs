@@ -1,7 +1,8 @@
 //! Operators approve a hand-over, and may replace it until a document names it.
 
 use lanternway_format::{
-    ApprovalError, Epoch, Handover, HandoverError, Period, testing::TestNetwork,
+    ApprovalError, CommitteeError, Epoch, Handover, HandoverError, Period, PublicKey,
+    testing::TestNetwork,
 };
 use lanternway_protocol::{
     Event, EvidenceError, Input, Message, Offence,
@@ -33,6 +34,30 @@ pub fn a_handover_and_its_rank_each_need_six_approvals() {
     assert_eq!(linked(&rig), Some(Epoch(0)));
     assert_eq!(install(&mut rig, &good), Ok(()));
     assert_eq!(linked(&rig), Some(Epoch(1)));
+}
+
+#[test]
+fn a_newcomer_whose_key_has_small_order_is_refused_and_never_named() {
+    let no_point = PublicKey([2; 32]);
+    for (identity, rank) in [
+        (no_point, 1),
+        (PublicKey::default(), 1),
+        (PublicKey::default(), 0),
+    ] {
+        let mut rig = Rig::new();
+        let mut handover = rig.handover(ROUND, rank).handover;
+        handover.member.identity = identity;
+        let ranked = rig.approved(handover, rank);
+        let refusal = HandoverError::from(CommitteeError::Forgeable(name(8)));
+        let expected = (identity != no_point && rank > 0).then_some(refusal.into());
+        assert_eq!(install(&mut rig, &ranked).err(), expected);
+        assert_eq!(rig.hear(1, Message::Approved(ranked)).err(), expected);
+        rig.wait_for_cut();
+        assert_eq!(
+            rig.opened_vote().next_handover.is_some(),
+            identity == no_point
+        );
+    }
 }
 
 /// Documents carry approvals that release 0.1 took by ZIP 215. No new one can get into a document.
