@@ -36,7 +36,6 @@ pub struct Assessment {
     /// The share of time that it was up, in thousandths.
     pub up_permille: u32,
     /// Whether it hasn't voted since its start. The next five are then the figures that are always enough.
-    #[serde(default)]
     pub is_before_first_vote: bool,
     /// The weight that its latest vote needed for `Fast`.
     pub fast_weight: u32,

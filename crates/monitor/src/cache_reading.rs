@@ -15,10 +15,8 @@ pub struct CacheReading {
     /// How many periods it was behind the reporter, or nothing if it didn't say.
     pub periods_behind: Option<u64>,
     /// Whether its newest list was of a round that is yet to open, and later than the reporter's.
-    #[serde(default)]
     pub is_in_the_future: bool,
     /// Whether it told clients that it had no list, though it held one that is in use.
-    #[serde(default)]
     pub withholds: bool,
     /// What its newest list was worth to clients.
     pub list: Option<Freshness>,

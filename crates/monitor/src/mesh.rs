@@ -163,7 +163,7 @@ impl LinkFaults {
         if !self.unreported.is_empty() {
             let names = Vec::from_iter(self.unreported.iter().map(Word::as_str)).join(", ");
             lines.push(format!(
-                "the links among {names} are unknown, since none of them has reported lately; release 0.4 never does"
+                "the links among {names} are unknown, since none of them has reported lately"
             ));
         }
         lines

@@ -19,26 +19,21 @@ pub struct Outlook {
     /// When clients refuse it.
     pub usable_until: Timestamp,
     /// The document that is signed and not yet in use, if there is one.
-    #[serde(default)]
     pub next: Option<NextList>,
     /// The most authorities that can vote, weren't missing in the last round, and have no link that is
     /// known to be broken, to the reporter or among themselves.
     pub working: usize,
-    /// The same, counting only authorities and links that are known to work. Release 0.4 reports on neither.
-    #[serde(default)]
+    /// The same, counting only authorities and links that are known to work.
     pub proven: usize,
     /// How many more would be working, but for broken links.
-    #[serde(default)]
     pub left_out: usize,
     /// How many more were away in that round, and have a link again.
-    #[serde(default)]
     pub returned: usize,
     /// How many it takes to publish.
     pub quorum: usize,
     /// Whether the others could be publishing without the reporter's knowing.
     pub is_cut_off: bool,
     /// Whether more peers than can lie say that they have a newer document.
-    #[serde(default)]
     pub is_behind: bool,
 }
 

@@ -45,10 +45,8 @@ pub struct Status {
     /// What a reboot would cost this authority now.
     pub reboot: Reboot,
     /// A file that a start needs, and that has a problem now.
-    #[serde(default)]
     pub unfit_file: Option<String>,
     /// Whether its system clock has jumped to a time that it doesn't believe, and would after a reboot.
-    #[serde(default)]
     pub clock_jumped: bool,
     /// The latest period that it holds a document for, or may have voted in before its start.
     pub used_through: Period,
@@ -58,8 +56,7 @@ pub struct Status {
     pub alerts: Vec<Alert>,
     /// The committee, itself included, in order of seat.
     pub authorities: Vec<Peer>,
-    /// The links between them that aren't known to work. Release 0.4 doesn't say.
-    #[serde(default)]
+    /// The links between them that aren't known to work.
     pub links: LinkFaults,
     /// The latest rounds, newest first.
     pub rounds: Vec<Round>,
@@ -72,10 +69,8 @@ pub struct Status {
     /// The caches that it asked last, the worst first.
     pub caches: Vec<CacheReading>,
     /// When it asked them.
-    #[serde(default)]
     pub caches_asked_at: Option<Timestamp>,
     /// Whether its public port can be reached, and how much that serves.
-    #[serde(default)]
     pub port: Vec<lanternway_server::Finding>,
     /// The proofs of equivocation that it holds.
     pub proofs: Vec<Proof>,
@@ -195,13 +190,10 @@ pub struct Peer {
     /// Whether the link to it is up.
     pub connected: bool,
     /// Whether it has lately said that it can't vote.
-    #[serde(default)]
     pub cannot_vote: bool,
     /// Whether the key that it last signed with is revoked. It may have a new one that nobody has seen.
-    #[serde(default)]
     pub key_revoked: bool,
     /// Whether its latest vote didn't offer the merge version of the next round.
-    #[serde(default)]
     pub cannot_merge: bool,
     /// How far its clock is ahead of the reporter's, if they were compared lately.
     pub clock_offset_ms: Option<i64>,
