@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard};
 pub use daemon::Archive;
 pub use follow::{check_votes, get};
 pub use index::{Found, Index, MAX_CHANGES, MAX_RELAYS, Point, Query, Relay};
-pub use store::{Catalog, Store};
+pub use store::{Catalog, Store, WAITING_LISTS};
 
 /// Where an archive says what it holds.
 pub const SUMMARY_PATH: &str = "/v1/archive";

@@ -1,5 +1,6 @@
 //! The `lanternway` command. It exits with 0 on success, 1 on a refusal and 2 on wrong usage.
 
+mod answer;
 mod archive;
 mod client;
 mod inspect;
@@ -97,7 +98,7 @@ fn main() -> ExitCode {
     let output = Output::new(cli.json);
     let code = match run(cli.command, &output) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => output.refusal(&error),
+        Err(error) => output.stop(&error),
     };
     spool::finish();
     code

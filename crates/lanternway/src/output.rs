@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::spool::Stream;
 
@@ -50,10 +50,16 @@ impl Output {
 
     /// Says why the command failed.
     pub fn refusal(&self, error: &anyhow::Error) -> ExitCode {
+        self.refusal_as("error", json!({}), error)
+    }
+
+    /// The same under another `label`, and with the fields of `object` in the JSON.
+    pub fn refusal_as(&self, label: &str, mut object: Value, error: &anyhow::Error) -> ExitCode {
         let cause = format!("{error:#}");
-        remark(format_args!("error: {cause}"));
+        remark(format_args!("{label}: {cause}"));
         if self.json && !self.reported.load(Ordering::Relaxed) {
-            let _ = print_line(json!({ "error": cause }));
+            object["error"] = cause.into();
+            let _ = print_line(object);
         }
         ExitCode::FAILURE
     }

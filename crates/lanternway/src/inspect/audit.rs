@@ -1,4 +1,4 @@
-//! `audit`. Each check exits with 1 if what it was given doesn't hold.
+//! `audit`. Each passes, fails on a finding, or says what it couldn't check.
 
 mod chain;
 mod log;
@@ -8,7 +8,7 @@ mod split;
 use std::path::PathBuf;
 
 use clap::Subcommand;
-use lanternway_format::Period;
+use lanternway_monitor::NoPass;
 use serde_json::json;
 
 use super::{
@@ -36,13 +36,12 @@ pub enum Command {
     Chain {
         #[command(flatten)]
         source: source::Options,
-        /// Go back to this period, and fail if that can't be done; by default, as far as is kept
-        #[arg(long, value_name = "N")]
-        to: Option<u64>,
+        #[command(flatten)]
+        reach: chain::Reach,
     },
     /// Check the log of all lists and each authority's checkpoint, and say whether a list is logged
     ///
-    /// Fails on a contradiction, or if it gets no log to check, as under merge version 4. A list in a gap was passed over, which an outage can cause.
+    /// Fails on a contradiction. It passes only if a quorum's checkpoints agree, and each FILE is logged or in a gap. A list in a gap was passed over, which an outage can cause.
     #[command(after_help = "Example:\n  lanternway audit log --network network.toml list.txt")]
     Log {
         #[command(flatten)]
@@ -73,14 +72,19 @@ pub enum Command {
 }
 
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
-    match command {
+    let outcome = match command {
         Command::Merge { source, period } => merge(&source, period, output).await,
-        Command::Chain { source, to } => chain::run(&source, to.map(Period), output).await,
+        Command::Chain { source, reach } => chain::run(&source, &reach, output).await,
         Command::Log { source, lists } => log::run(&source, &lists, output).await,
         Command::Proof(options) => proofs::run(&options, output).await,
         Command::Split(options) => split::run(&options, output).await,
         Command::Receipt { source, relay } => receipt::run(&source, &relay, output).await,
-    }
+    };
+    // A finding is always made on purpose. Whatever else has stopped an audit proves nothing.
+    outcome.map_err(|error| match error.is::<NoPass>() {
+        true => error,
+        false => NoPass::not_checked(error).into(),
+    })
 }
 
 async fn merge(
@@ -107,9 +111,10 @@ async fn merge(
     };
     let verdict = match bytes {
         Some(bytes) => format!("merge to the same {bytes} bytes that were signed"),
-        None => "are properly signed. Only the release that made it can repeat their merge".into(),
+        None => "are properly signed".into(),
     };
-    output.report(
+    let cause = "only the release that made this document can repeat its merge";
+    output.conclude(
         &json!({
             "period": period, "digest": digest, "voters": voters, "uploads": uploads,
             "repeated": bytes.is_some(), "body_bytes": bytes, "faults": source.faults(),
@@ -119,5 +124,6 @@ async fn merge(
             voters.len(),
             joined(&voters)
         ),
+        bytes.map(drop).ok_or_else(|| NoPass::not_checked(cause)),
     )
 }

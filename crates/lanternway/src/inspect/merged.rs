@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use lanternway_format::{Document, Period, Trust, UnverifiedDocument, Word};
 use lanternway_merge::{Merges, Version};
-use lanternway_monitor::Merged;
+use lanternway_monitor::{Merged, NoPass};
 use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
 use super::source::Source;
@@ -38,7 +38,8 @@ impl Audited {
             Trust::new(source.network.clone()),
             &document,
             parent.as_ref(),
-        )?;
+        )
+        .map_err(NoPass::failed)?;
 
         Ok(Self {
             document,
@@ -134,9 +135,9 @@ pub async fn repeat(source: &Source<'_>, audited: Audited) -> anyhow::Result<Mer
         let theirs = String::from_utf8_lossy(document.text());
         let mut pairs = theirs.lines().zip(ours.lines().chain([""])).zip(1..);
         let ((theirs, ours), line) = pairs.find(|((a, b), _)| a != b).expect("different texts");
-        bail!(
+        bail!(NoPass::Failed(format!(
             "the document of period {period} is not the merge of its votes: its line {line} is `{theirs}`, and the merge gives `{ours}`"
-        );
+        )));
     }
     Ok(Merged {
         document,

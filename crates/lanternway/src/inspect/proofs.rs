@@ -1,13 +1,14 @@
 //! `audit proof`: proofs that an authority signed two conflicting messages.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{anyhow, ensure};
 use clap::Args;
 use lanternway_files::config;
 use lanternway_format::{Digest, Epoch, Trust, binary};
-use lanternway_monitor::Proof;
-use lanternway_net::wire::PROOF_PREFIX;
+use lanternway_monitor::{NoPass, Proof};
+use lanternway_net::{Endpoint, wire::PROOF_PREFIX};
 use lanternway_protocol::Equivocation;
 use serde_json::json;
 
@@ -54,12 +55,11 @@ impl Conviction {
 }
 
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
-    let (convictions, faults, unanswered) = match &options.file {
-        Some(file) => (
-            vec![of_file(file, &options.servers).await?],
-            Vec::new(),
-            Vec::new(),
-        ),
+    let (convictions, faults, unanswered, is_heard) = match &options.file {
+        Some(file) => {
+            let conviction = of_file(file, &options.servers).await?;
+            (vec![conviction], Vec::new(), Vec::new(), true)
+        }
         None => {
             let accounts = Accounts::gather(&options.servers).await?;
             let (convictions, faults) = collect(&accounts, |_| true).await;
@@ -67,7 +67,13 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             let failed = accounts.0.iter().filter(|(_, answer)| answer.is_err());
             let names =
                 failed.filter_map(|(server, _)| Some(agreed.sitting_at(server)?.name.clone()));
-            (convictions, faults, names.collect())
+            let heard = accounts.answered().filter(|(server, _)| {
+                !faults.contains_key(server)
+                    && (options.servers.from.is_some() || agreed.sitting_at(server).is_some())
+            });
+            let is_heard = options.servers.are_enough(heard.count(), &agreed.sitting);
+            let faults = Vec::from_iter(faults.into_values());
+            (convictions, faults, names.collect(), is_heard)
         }
     };
     let (mut objects, mut lines) = (Vec::new(), Vec::new());
@@ -98,15 +104,21 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         lines.push("No authority that answered holds a good proof of equivocation".into());
     }
     let object = json!({ "proofs": objects, "faults": faults, "unanswered": unanswered });
-    output.report(&object, lines.join("\n"))
+    let check = match is_heard || !convictions.is_empty() {
+        true => Ok(()),
+        false => Err(NoPass::not_checked(
+            "too few authorities gave all the proofs that they hold",
+        )),
+    };
+    output.conclude(&object, lines.join("\n"), check)
 }
 
-/// Fetches and checks each wanted proof that any authority lists. Also names those that offer a bad one.
+/// Fetches and checks each wanted proof that any authority lists. Also says who offers a bad one, or doesn't give it.
 pub async fn collect(
     accounts: &Accounts,
     is_wanted: impl Fn(&Proof) -> bool,
-) -> (Vec<Conviction>, Vec<String>) {
-    let (mut convictions, mut faults) = (Vec::<Conviction>::new(), Vec::new());
+) -> (Vec<Conviction>, BTreeMap<&Endpoint, String>) {
+    let (mut convictions, mut faults) = (Vec::<Conviction>::new(), BTreeMap::new());
     for (server, account) in accounts.answered() {
         for listed in account.status.proofs.iter().take(MAX_PROOFS_PER_SERVER) {
             if !is_wanted(listed) || convictions.iter().any(|it| it.proof.id == listed.id) {
@@ -117,9 +129,8 @@ pub async fn collect(
                 Ok(conviction) if convictions.iter().any(|it| it.is_like(&conviction)) => {}
                 Ok(conviction) => convictions.push(conviction),
                 Err(error) => {
-                    faults.push(printable(format_args!(
-                        "{server} offers a bad proof: {error:#}"
-                    )));
+                    let fault = format_args!("{server} offers a bad proof: {error:#}");
+                    faults.insert(server, printable(fault));
                     break;
                 }
             }
@@ -129,16 +140,22 @@ pub async fn collect(
 }
 
 async fn of_file(file: &Path, servers: &Servers) -> anyhow::Result<Conviction> {
-    let refusal = || format!("{} proves nothing", file.display());
-    let founding = Trust::new(servers.network()?);
+    let refusal = |cause| NoPass::Failed(format!("{} proves nothing: {cause:#}", file.display()));
+    let mut trust = Trust::new(servers.network()?);
     let bytes = config::read_bytes(file, MAX_PROOF_BYTES)?;
-    let proof: Equivocation = binary::open(&bytes).with_context(refusal)?;
-    if proof.first.claim.epoch == Epoch::FOUNDING {
-        return convict(&proof, &founding).with_context(refusal);
+    let proof: Equivocation = binary::open(&bytes).map_err(|it| refusal(anyhow!(it)))?;
+    let epoch = proof.first.claim.epoch;
+    if epoch != Epoch::FOUNDING {
+        // Only to learn the hand-overs.
+        let accounts = Accounts::gather(servers).await?;
+        trust = accounts.most_agreed().1.trust.clone();
     }
-    // Only to learn the hand-overs.
-    let accounts = Accounts::gather(servers).await?;
-    convict(&proof, &accounts.most_agreed().1.trust).with_context(refusal)
+    ensure!(
+        trust.committee_at(epoch).is_some(),
+        "{} is from after hand-over {epoch}, which the authorities that answered don't know of",
+        file.display()
+    );
+    Ok(convict(&proof, &trust).map_err(refusal)?)
 }
 
 fn convict(proof: &Equivocation, trust: &Trust) -> anyhow::Result<Conviction> {

@@ -10,19 +10,20 @@ use lanternway_net::{Tcp, wire};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The URLs of the fallbacks and authorities that answer, but not under the file's key for them.
-pub async fn locked_out(network: &Network, committee: &Committee) -> Vec<String> {
+/// Of the fallbacks and authorities for which the file has a key, the URLs of those that answer, but not under that
+/// key, and of those that couldn't be tested.
+pub async fn locked_out(network: &Network, committee: &Committee) -> [Vec<String>; 2] {
     let authorities = committee.members().iter().map(|member| &member.url);
-    let urls: Vec<_> = network.fallbacks().iter().chain(authorities).collect();
+    let urls = network.fallbacks().iter().chain(authorities);
+    let urls = Vec::from_iter(urls.filter(|url| network.sealing_key(url).is_some()));
     let opens = join_all(urls.iter().map(|url| opens(network, url))).await;
-    let refusing = urls
-        .into_iter()
-        .zip(opens)
-        .filter(|(_, opens)| *opens == Some(false));
-    refusing.map(|(url, _)| url.clone()).collect()
+    [Some(false), None].map(|wanted| {
+        let found = urls.iter().zip(&opens).filter(|(_, it)| **it == wanted);
+        found.map(|(url, _)| (*url).clone()).collect()
+    })
 }
 
-/// `None` if the file has no key for it, or it is down or busy.
+/// `None` if it is down or busy.
 async fn opens(network: &Network, url: &str) -> Option<bool> {
     let Ok(question) = Question::new(&network.sealing_key(url)?, &Ask::nothing()) else {
         return Some(false);

@@ -25,7 +25,7 @@ use lanternway_format::{
     Committee, Document, DocumentId, LeanDocument, MAX_DOCUMENT_BYTES, Network, Period, Trust,
     UnverifiedDocument, UnverifiedLean,
 };
-use lanternway_monitor::{MAX_EVIDENCE_BYTES, newest_period};
+use lanternway_monitor::{MAX_EVIDENCE_BYTES, NoPass, newest_period};
 use lanternway_net::http::{HttpError, within};
 use lanternway_net::wire::{BEFORE_PREFIX, EVIDENCE_PREFIX, NOW_QUERY};
 use lanternway_net::{Endpoint, Tcp, wire};
@@ -69,10 +69,6 @@ pub struct Options {
     saved: Option<PathBuf>,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("the chain forks: {0}")]
-pub struct Fork(String);
-
 pub struct Source<'a> {
     pub network: Arc<Network>,
     pub save: Option<&'a Path>,
@@ -92,6 +88,12 @@ pub struct Source<'a> {
 impl Servers {
     pub fn network(&self) -> anyhow::Result<Arc<Network>> {
         Ok(Arc::new(lanternway_files::read_network(&self.network)?))
+    }
+
+    /// Whether so many members' word stands for the committee's. A quorum's must do, or one that is down could
+    /// withhold every pass. With `--from` the user asks for that server's word alone.
+    pub fn are_enough(&self, heard: usize, committee: &Committee) -> bool {
+        heard >= self.from.as_ref().map_or(committee.quorum(), |_| 1)
     }
 
     /// Where to ask the members of a committee.
@@ -333,8 +335,8 @@ impl<'a> Source<'a> {
             }
         };
         if let Some(parent) = parent.as_ref().filter(|parent| parent.id() != named) {
-            bail!(Fork(format!(
-                "period {} names {} as its parent, and a quorum signed {} for period {}",
+            bail!(NoPass::Failed(format!(
+                "the chain forks: period {} names {} as its parent, and a quorum signed {} for period {}",
                 child.period(),
                 named.digest,
                 parent.digest(),

@@ -25,6 +25,8 @@ pub struct Split {
     /// Those of the `signers` for whom one of those keys has expired or been revoked since. A signature doesn't show
     /// when it was made, so whoever has got that key may have made it.
     doubtful: Vec<String>,
+    /// The period of the later list that was read for revocations. Without one, `doubtful` may lack some.
+    revocations_as_of: Option<Period>,
     /// The two keys of each of the `signers`.
     #[serde(skip)]
     keys: Vec<[KeyCertificate; 2]>,
@@ -56,6 +58,7 @@ impl Split {
             identities: Vec::new(),
             revoked: Vec::new(),
             doubtful: Vec::new(),
+            revocations_as_of: None,
             keys: Vec::new(),
         };
         // Seats and names can change hands between the two, and signing keys can be renewed. Identities can't.
@@ -85,6 +88,7 @@ impl Split {
             (keys.iter()).any(|key| key.until <= now || key.serial < trust.revoked_below(identity))
         });
         self.doubtful = lapsed.map(|((name, _), _)| name.clone()).collect();
+        self.revocations_as_of = Some(trust.newest_period()).filter(|it| *it > self.period);
     }
 }
 

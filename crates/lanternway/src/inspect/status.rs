@@ -37,6 +37,8 @@ struct Report<'a> {
     answers: Vec<Answer<'a>>,
     /// The servers that can't open the network file's sealing key for them.
     wrong_sealing_keys: Vec<String>,
+    /// What it couldn't see, beside the `answers` that failed.
+    not_checked: Vec<String>,
     /// How far the authorities' clocks are ahead of this machine's, if that is enough to matter.
     clocks_ahead_ms: Option<i64>,
 }
@@ -83,8 +85,8 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             alerts: alerts.filter(|it| it.own && !it.is_accusation()).collect(),
         }
     });
-    let wrong_sealing_keys = match options.servers.from {
-        Some(_) => Vec::new(),
+    let [wrong_sealing_keys, untested] = match options.servers.from {
+        Some(_) => Default::default(),
         None => super::sealing::locked_out(agreed.trust.network(), &agreed.sitting).await,
     };
     // Authorities whose clocks are wrong together notice nothing. This machine's clock needn't be as good as
@@ -95,31 +97,42 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         .filter(|ms| u128::from(ms.unsigned_abs()) > slack.as_millis());
     let mut status = shared::status(agreed, &accounts);
     (status.alerts).extend(splits::alerts(&accounts, agreed.trust.network()).await);
+    // A member that is down has a warning already.
+    let is_named = |url: &String| {
+        (accounts.0.iter())
+            .any(|(server, answer)| answer.is_err() && url.parse().ok().as_ref() == Some(server))
+    };
+    let untested = untested.into_iter().filter(|url| !is_named(url));
+    let mut not_checked = Vec::from_iter(
+        untested.map(|url| format!("the sealing key of {url}, which is down or busy")),
+    );
+    not_checked.extend(add_all_proofs(&mut status, agreed, &accounts).await);
     let report = Report {
+        not_checked,
         wrong_sealing_keys,
         clocks_ahead_ms,
         source,
-        status: &with_all_proofs(status, agreed, &accounts).await,
+        status: &status,
         answers: answers.collect(),
     };
     output.report(&report, &report)
 }
 
 /// A proof speaks for itself, so one holder is enough. One that can't be fetched counts only on the word of more
-/// members than can lie, even if it is in the account that is shown.
-async fn with_all_proofs(mut status: Status, agreed: &Account, accounts: &Accounts) -> Status {
+/// members than can lie, even if it is in the account that is shown. Returns why any other wasn't checked.
+async fn add_all_proofs(status: &mut Status, agreed: &Account, accounts: &Accounts) -> Vec<String> {
     let members =
         || (accounts.answered()).filter(|(server, _)| agreed.sitting_at(server).is_some());
     status.proofs.retain(|proof| {
         let accusers = members().filter(|(_, it)| has_like(&it.status, proof));
         accusers.count() > agreed.sitting.liars()
     });
-    let (convictions, _) = proofs::collect(accounts, |it| !has_like(&status, it)).await;
+    let (convictions, faults) = proofs::collect(accounts, |it| !has_like(status, it)).await;
     (status.proofs).extend(convictions.into_iter().map(|it| it.proof));
     status.alerts.retain(|it| !it.is_accusation());
     status.alerts.extend(status.accusations());
     status.alerts.sort_by_key(|alert| alert.level);
-    status
+    faults.into_values().collect()
 }
 
 fn has_like(status: &Status, proof: &Proof) -> bool {
@@ -258,12 +271,15 @@ impl Report<'_> {
         // A notice asks for nothing, and some last for good, as that of a former member's lie does.
         let are_notices = alerts.iter().all(|(level, _)| *level == Level::Notice);
         if are_notices && self.status.outlook.level().is_none() {
-            writeln!(f, "Nothing needs attention")?;
+            match self.not_checked.is_empty() {
+                true => writeln!(f, "Nothing needs attention")?,
+                false => writeln!(f, "Nothing that was checked needs attention")?,
+            }
         }
         for (level, text) in alerts {
             writeln!(f, "{level}: {}", printable(text))?;
         }
-        Ok(())
+        (self.not_checked.iter()).try_for_each(|what| writeln!(f, "not checked: {what}"))
     }
 
     fn authority(&self, peer: &Peer) -> Vec<String> {

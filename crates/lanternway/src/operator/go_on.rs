@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::ErrorKind,
     path::PathBuf,
     thread,
     time::{Duration, Instant},
@@ -49,9 +50,13 @@ pub fn run(options: Options, output: &Output) -> anyhow::Result<()> {
     while path.exists() && given.elapsed() < PATIENCE {
         thread::sleep(Duration::from_millis(50));
     }
-    if fs::remove_file(&path).is_ok() {
-        let keys = options.keys.display();
-        bail!("no running authority took the order from {keys}, so nothing was changed");
+    match fs::remove_file(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        // The authority takes the order by removing the file.
+        _ => bail!(
+            "no running authority took the order from {}, so nothing was changed",
+            options.keys.display()
+        ),
     }
     let may_be_lost = WHAT_MAY_BE_LOST;
     let text = format!(

@@ -16,11 +16,12 @@ use lanternway_format::{
     Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
     PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
+use lanternway_monitor::{Check, NoPass};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::system_time;
 use lanternway_protocol::{Authority, StoragePlace};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::{check_absent, consent::Consent};
@@ -29,6 +30,9 @@ use crate::output::{Output, remark};
 
 /// How long `install` waits for the newest document. Three downloads of it may share the operator's link.
 const PATIENCE: Duration = Duration::from_secs(45);
+
+/// How often it asks for the document of a round that is still open.
+const PAUSE: Duration = Duration::from_millis(250);
 
 pub const EXAMPLE: &str = "Example:
   lanternway handover draft --network network.toml --document current.txt \\
@@ -146,6 +150,7 @@ impl Start {
 }
 
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    let mut is_in_time = None;
     let (trust, handover, written) = match command {
         Command::Draft {
             committee,
@@ -205,7 +210,8 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let keyring = Keyring::new(&keys);
             // A folder without a signing key is no authority's.
             let owner = keyring.signer()?.identity;
-            check_no_later_naming(&trust, &document, &keys, &handover.handover).await?;
+            is_in_time =
+                Some(check_no_later_naming(&trust, &document, &keys, &handover.handover).await?);
             // A newcomer learns from the earlier ones who its peers are.
             for earlier in trust.handovers() {
                 keyring.add_past_handover(trust.network(), earlier)?;
@@ -230,7 +236,11 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             (trust, handover, written)
         }
     };
-    describe(&trust, &handover.handover, &written, output)
+    let (object, text) = describe(&trust, &handover.handover, &written);
+    match is_in_time {
+        Some(check) => output.conclude(&object, text, check),
+        None => output.report(&object, text),
+    }
 }
 
 impl Current {
@@ -313,12 +323,14 @@ fn check_not_too_late(document: &LeanDocument, handover: Option<&Handover>) -> a
 
 /// The document may be from when the draft was made, or be the one in use while a newer one is signed. The
 /// authority notes in its key folder which later ones have named a hand-over. It may have been down, so the others are asked too.
+///
+/// An outage must not prevent a withdrawal, so silence refuses nothing. It only leaves the answer unchecked.
 async fn check_no_later_naming(
     trust: &Trust,
     document: &LeanDocument,
     keys: &Path,
     handover: &Handover,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Check> {
     let network = trust.network();
     let records = pledges::files(keys)?
         .into_iter()
@@ -330,31 +342,71 @@ async fn check_no_later_naming(
     // A naming in a round that is still to come is a rehearsal's. Any other is answered by a newer document.
     let round = network.schedule().round_at(system_time());
     let is_later = |period: &Period| document.period() < *period && *period <= round;
-    let mut naming = namings.into_iter().rfind(is_later);
-    if naming.is_none() && is_later(&round) {
-        naming = published_rival(trust, handover).await.filter(is_later);
-    }
-    if let Some(period) = naming {
-        bail!(
+    let too_late = |period: Period| {
+        NoPass::Failed(format!(
             "the document of period {period} names another hand-over, so this one may be too late, and is not installed. \
              Yours is of period {}; fetch /v1/document/{period} or a later one, and try again with that",
             document.period()
-        );
+        ))
+    };
+    if let Some(period) = namings.into_iter().rfind(is_later) {
+        bail!(too_late(period));
     }
-    Ok(())
+    let mut seen = Naming::of(document, handover);
+    let asking = async {
+        while !seen.settles(round)
+            && let Ok(newest) = newest_of_committee(trust).await
+        {
+            let is_signed_early = newest.period() > network.schedule().round_at(system_time());
+            if newest.period() > seen.period && !is_signed_early {
+                seen = Naming::of(&newest.lean(), handover);
+            }
+            // The votes of an open round may name another already.
+            if seen.settles(round)
+                || is_signed_early
+                || system_time() > network.schedule().deadline(round)
+            {
+                break;
+            }
+            sleep(PAUSE).await;
+        }
+    };
+    let _or_gave_up = timeout(PATIENCE, asking).await;
+    if seen.is_ours == Some(false) {
+        bail!(too_late(seen.period));
+    }
+    Ok(match seen.settles(round) {
+        true => Ok(()),
+        false => Err(NoPass::NotChecked(format!(
+            "the hand-over is installed, but no authority gave a document after period {}, and a later one may name another. \
+             Run this again once they publish",
+            seen.period
+        ))),
+    })
 }
 
-/// The period of the authorities' newest document, if that has another hand-over for this one's epoch. An outage must
-/// not prevent a withdrawal, so silence refuses nothing.
-async fn published_rival(trust: &Trust, handover: &Handover) -> Option<Period> {
-    let Ok(Ok(newest)) = timeout(PATIENCE, newest_of_committee(trust)).await else {
-        warn!("no authority gave its newest document; `status` shows which hand-over is pending");
-        return None;
-    };
-    let named = newest.body().next_handover.iter().map(|it| &it.handover);
-    let mut all = newest.body().handovers.iter().chain(named);
-    all.any(|it| it.epoch == handover.epoch && it.digest() != handover.digest())
-        .then(|| newest.period())
+/// What a document says of one epoch's hand-over.
+struct Naming {
+    period: Period,
+    /// Whether the one that it names or records is the one in hand, if there is one.
+    is_ours: Option<bool>,
+}
+
+impl Naming {
+    fn of(document: &LeanDocument, handover: &Handover) -> Self {
+        let named = document.body().next_handover.iter().map(|it| &it.handover);
+        let mut all = document.body().handovers.iter().chain(named);
+        let of_epoch = all.find(|it| it.epoch == handover.epoch);
+        Self {
+            period: document.period(),
+            is_ours: of_epoch.map(|it| it.digest() == handover.digest()),
+        }
+    }
+
+    /// Whether no document up to this round can say otherwise.
+    fn settles(&self, round: Period) -> bool {
+        self.is_ours.is_some() || self.period >= round
+    }
 }
 
 fn check_finished(trust: &Trust, ranked: &RankedHandover) -> Result<(), HandoverError> {
@@ -517,12 +569,7 @@ fn terms(trust: &Trust, handover: &Handover) -> String {
     text + &format!("Digest {}", handover.digest())
 }
 
-fn describe(
-    trust: &Trust,
-    handover: &Handover,
-    written: &Path,
-    output: &Output,
-) -> anyhow::Result<()> {
+fn describe(trust: &Trust, handover: &Handover, written: &Path) -> (serde_json::Value, String) {
     let before = committee_before(trust, handover);
     let approvers = handover
         .approvals
@@ -547,5 +594,5 @@ fn describe(
         "approved_by": approvers,
         "file": written,
     });
-    output.report(&object, text)
+    (object, text)
 }

@@ -9,6 +9,7 @@ use lanternway_net::{system_time, wire};
 use lanternway_protocol::{Claim, Equivocation, Topic};
 use tempfile::TempDir;
 
+use crate::checks::not_checked;
 use crate::stand_in::{GONE, StandIn};
 use crate::support::{run, succeed};
 
@@ -257,6 +258,28 @@ fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_ha
 }
 
 #[test]
+fn no_proof_is_a_pass_only_on_the_word_of_a_quorum() {
+    let nine = Nine::new();
+    let dir = nine.folder.path();
+    (0..5).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
+    not_checked(dir, PROOFS, "too few authorities");
+    succeed(dir, &format!("{PROOFS} --from {}", nine.servers[0].url));
+
+    let withheld = Proof::of(&nine.net.trust(), &nine.two_votes(0));
+    nine.tell(5, &[], 0, |it| it.proofs.extend(withheld));
+    not_checked(dir, PROOFS, "too few authorities");
+    nine.tell(6, &[], 0, |_| {});
+    succeed(dir, PROOFS);
+
+    (7..9).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
+    let text = nine.status();
+    assert!(
+        !text.contains(WELL) && text.contains("not checked: "),
+        "{text}"
+    );
+}
+
+#[test]
 fn an_authority_that_moves_is_expected_only_where_it_sits() {
     let nine = Nine::new();
     (0..9).for_each(|seat| nine.tell(seat, &[nine.handover(1, 8, GONE)], 0, |_| {}));
@@ -297,7 +320,8 @@ fn a_fallback_tells_whom_to_ask_once_the_founders_have_gone() {
     nine.servers[0].serve_newest(&document.unwrap());
     nine.write_network(|_| GONE, std::slice::from_ref(&nine.servers[0].url));
     assert!(nine.status().contains("as authority9 sees it"));
-    succeed(nine.folder.path(), PROOFS);
+    let audit = not_checked(nine.folder.path(), PROOFS, "too few authorities");
+    assert!(!audit["unanswered"].to_string().contains("authority9"));
 }
 
 #[test]

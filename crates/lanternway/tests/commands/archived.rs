@@ -1,11 +1,12 @@
 //! Audits of an archive's folder.
 
 use lanternway_archive::{Store, check_votes};
-use lanternway_format::{BatchHeader, Epoch, Flags, Seat, binary, testing};
+use lanternway_format::{BatchHeader, Epoch, Flags, Period, Seat, binary, testing};
 use lanternway_protocol::message::{Acceptance, Batch, Certificate};
 
+use crate::checks::{failed, not_checked};
 use crate::saved::{PARENT, SAVED, Saved};
-use crate::support::{fail, succeed};
+use crate::support::succeed;
 
 #[test]
 fn a_period_of_a_year_ago_whose_keys_have_expired_is_audited_and_explained_offline() {
@@ -31,11 +32,64 @@ fn a_period_of_a_year_ago_whose_keys_have_expired_is_audited_and_explained_offli
     let twin = saved.doctored(child, |body| body.entries.clear());
     store.add(&net.trust().verify(twin).unwrap()).unwrap();
     assert_eq!(then("audit merge")["digest"], child.digest().to_string());
-    fail(dir, &line("audit chain"), 1, "two lists for period 101");
+    failed(dir, &line("audit chain"), "two lists for period 101");
     assert_eq!(
         succeed(dir, &line("audit split 101.txt"))["signers"][5],
         "authority5"
     );
+}
+
+/// An archive of so many lists, with the votes of some, and the command that audits it.
+fn with_votes(lists: u64, held: impl Fn(u64) -> bool) -> (Saved, &'static str) {
+    let saved = Saved::round(Flags::VALID, |_| {});
+    let (net, mut parent) = (&saved.net, None);
+    let store = Store::open(&saved.dir().join("archive"), net.network.clone()).unwrap();
+    for period in 1..=lists {
+        let list = net.sign(net.body(Period(period), parent.as_ref(), Vec::new()));
+        let list = parent.insert(list);
+        store.add(list).unwrap();
+        if held(period) {
+            store.add_votes(list.id(), b"votes").unwrap();
+        }
+    }
+    (saved, "audit chain --network network.toml --saved archive")
+}
+
+#[test]
+fn an_archive_whose_votes_are_gone_is_not_checked_unless_none_are_expected() {
+    let (saved, line) = with_votes(12, |_| false);
+    let audit = not_checked(saved.dir(), line, "votes of 11 of these lists");
+    assert_eq!(audit["documents"], 12);
+    let audit = succeed(saved.dir(), &format!("{line} --votes-from 12"));
+    assert!(audit["votes_from"].is_null());
+
+    not_checked(
+        saved.dir(),
+        &format!("{line} --save kept"),
+        "lacks the votes",
+    );
+    not_checked(
+        saved.dir(),
+        "audit chain --network network.toml --saved kept",
+        "didn't finish",
+    );
+}
+
+#[test]
+fn only_votes_that_parity_would_have_named_may_be_older_than_an_archive() {
+    let (saved, line) = with_votes(40, |period| period > 3 && period < 40);
+    assert_eq!(succeed(saved.dir(), line)["votes_from"], 4);
+    succeed(saved.dir(), &format!("{line} --to 4"));
+    not_checked(
+        saved.dir(),
+        &format!("{line} --to 3"),
+        "the latest of period 3",
+    );
+
+    let (saved, line) = with_votes(40, |period| period > 4 && period < 40);
+    not_checked(saved.dir(), line, "the latest of period 4");
+    let (saved, line) = with_votes(40, |period| period != 2);
+    not_checked(saved.dir(), line, "the latest of period 2");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use lanternway_format::{Body, Document, NextHandover, Period, Trust};
 use lanternway_net::system_time;
 use tempfile::{TempDir, tempdir};
 
+use crate::checks::not_checked;
 use crate::founding::{NAMES, found, init};
 use crate::stand_in::{NO_REPLY, StandIn};
 use crate::support::{fail, run, succeed};
@@ -105,10 +106,9 @@ fn six_approvals_make_a_handover() {
             approvals(dir, &NAMES[3..], "draft")
         ),
     );
-    succeed(
-        dir,
-        &format!("handover install {CURRENT} --keys a/keys done"),
-    );
+    write_document_ahead(dir, -2, |_| {});
+    let install = format!("handover install {CURRENT} --keys a/keys done");
+    not_checked(dir, &install, "the hand-over is installed, but");
 
     let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let installed = Keyring::new(dir.join("a/keys"))
@@ -226,8 +226,9 @@ fn an_operator_approves_no_draft_after_its_replacement() {
 
 #[test]
 fn a_draft_made_under_a_clock_that_was_ahead_can_be_replaced() {
-    let folder = drafted_in_an_outage();
+    let folder = drafted();
     let dir = folder.path();
+    write_newest(dir, |_| {});
     let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let mut ahead = read_handover(&dir.join("draft"), &network).unwrap();
     ahead.rank.number *= 2;
@@ -392,8 +393,9 @@ fn a_hand_over_that_a_document_names_can_no_longer_be_replaced() {
 
 #[test]
 fn a_newcomer_with_a_network_file_from_before_a_voiding_cannot_install_its_handover() {
-    let folder = drafted_in_an_outage();
+    let folder = drafted();
     let dir = folder.path();
+    write_newest(dir, |_| {});
     succeed(
         dir,
         "network void --first 900000 --last 900001 --out new.toml network.toml",
@@ -453,4 +455,25 @@ fn two_slow_authorities_hide_no_naming_from_install() {
     fs::write(dir.join("network.toml"), file.to_toml()).unwrap();
     let install = format!("handover install {CURRENT} --keys a/keys late-done");
     fail(dir, &install, 1, "names another hand-over");
+}
+
+#[test]
+#[ignore = "long"]
+fn an_install_does_not_pass_on_authorities_that_lag() {
+    let folder = drafted();
+    let dir = folder.path();
+    let files = approvals(dir, &NAMES[..6], "draft");
+    succeed(
+        dir,
+        &format!("handover combine {CURRENT} --out done {files}"),
+    );
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let (mut file, server) = (network.file().clone(), StandIn::start(1, 404));
+    (file.authorities.iter_mut()).for_each(|it| it.url.clone_from(&server.url));
+    fs::write(dir.join("network.toml"), file.to_toml()).unwrap();
+    let older = write_document_ahead(dir, -1, |_| {});
+    server.serve_newest(&older);
+    write_document_ahead(dir, -3, |_| {});
+    let install = format!("handover install {CURRENT} --keys a/keys done");
+    not_checked(dir, &install, &format!("after period {}", older.period()));
 }

@@ -3,6 +3,8 @@
 mod accounts;
 mod archived;
 mod audit;
+#[path = "../support/checks.rs"]
+mod checks;
 mod explain;
 mod fixtures;
 mod founding;

@@ -10,6 +10,7 @@ use lanternway_files::config::read_network;
 use lanternway_format::{Height, Period};
 use lanternway_testnet::{Ports, Process};
 
+use crate::checks::not_checked;
 use crate::net::{await_document, await_some, document};
 use crate::support::{command, succeed};
 
@@ -67,7 +68,11 @@ fn its_chain_its_hand_over_and_its_promise_go_on() {
 
     let source = format!("--network network.toml --from {url}");
     succeed(dir, &format!("audit chain {source} --to 1"));
-    succeed(dir, &format!("audit merge {source} --period 5"));
+    not_checked(
+        dir,
+        &format!("audit merge {source} --period 5"),
+        "only the release",
+    );
     let receipt = succeed(dir, &format!("audit receipt {source} relay"));
     assert_eq!(receipt["verdict"], "honoured");
     // The pledge has got a checksum and a second copy.

@@ -4,6 +4,8 @@
 
 mod admission;
 mod archive;
+#[path = "../support/checks.rs"]
+mod checks;
 mod clocks;
 mod damage;
 mod embedding;

@@ -1,49 +1,62 @@
 //! `audit chain`: walks back from the newest document.
 
+mod votes;
+
 use std::collections::BTreeMap;
 
-use anyhow::{Context, bail, ensure};
-use lanternway_archive::check_votes;
-use lanternway_files::config::FileError;
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::Args;
 use lanternway_format::{Document, DocumentId, Period};
+use lanternway_monitor::{Check, NoPass};
 use lanternway_net::system_time;
 use serde_json::json;
 
 use crate::inspect::source::{self, Source};
 use crate::inspect::table::joined;
 use crate::output::Output;
+use votes::Votes;
 
 const AUDIT: &str = "chain";
 
 /// The documents that were checked, by period, each with the parent that it names.
 type Walked = BTreeMap<Period, (DocumentId, Option<DocumentId>)>;
 
-pub async fn run(
-    options: &source::Options,
-    to: Option<Period>,
-    output: &Output,
-) -> anyhow::Result<()> {
+#[derive(Args)]
+pub struct Reach {
+    /// Go back to this period, and pass only if that can be done; by default, as far as is kept
+    #[arg(long, value_name = "N")]
+    to: Option<u64>,
+    /// In an archive's folder, expect votes only from this period on; by default, from `--to`, or from the oldest that it has
+    #[arg(long, value_name = "N")]
+    votes_from: Option<u64>,
+}
+
+pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> anyhow::Result<()> {
+    let to = reach.to.map(Period);
     options.begin(AUDIT)?;
     let (source, mut oldest) = options.open_for(AUDIT).await?;
     let newest = oldest.period();
     // A finding is saved as a pass is. A walk that the servers cut short is neither.
     let save = || source.save_start(AUDIT, newest);
-    let found = |finding: anyhow::Error| save().map_or_else(Into::into, |()| finding);
-    let (mut walked, mut votes_saved, mut gaps, mut holes) =
-        (Walked::new(), 0, Vec::new(), Vec::new());
+    let found = |finding: anyhow::Error| match save() {
+        Ok(()) => anyhow::Error::new(NoPass::failed(finding)),
+        Err(error) => error.into(),
+    };
+    ensure!(
+        to.is_none_or(|to| to <= newest),
+        "the newest document is of period {newest}, which is earlier than was asked for"
+    );
+    let (mut walked, mut votes, mut gaps, mut holes) =
+        (Walked::new(), Votes::default(), Vec::new(), Vec::new());
     loop {
         let named = oldest.body().parent;
         walked.insert(oldest.period(), (oldest.id(), named));
-        ensure!(
-            !source.has_damaged_votes(oldest.id()),
-            "the archive's votes of period {} are damaged; `lanternway archive` makes them again if it can",
-            oldest.period()
-        );
+        votes.look_for(&source, &oldest)?;
         let Some(named) = named.filter(|_| Some(oldest.period()) > to) else {
             break;
         };
         let parent = match source.parent(&oldest).await {
-            Err(fork) if fork.is::<source::Fork>() => return Err(found(fork)),
+            Err(fork) if fork.is::<NoPass>() => return Err(found(fork)),
             parent => parent?,
         };
         let Some(parent) = parent else {
@@ -58,14 +71,15 @@ pub async fn run(
         };
         check_link(&source, &parent, &oldest).map_err(found)?;
         check_parts(&oldest).map_err(found)?;
-        votes_saved += u64::from(save_votes(&source, &oldest, Some(&parent)).await?);
+        votes.save(&source, &oldest, Some(&parent)).await?;
         if parent.period().next() < oldest.period() {
             gaps.insert(0, (parent.period().next(), oldest.period().previous()));
         }
         oldest = parent;
     }
     check_parts(&oldest).map_err(found)?;
-    check_rivals(&source, &walked, to).await.map_err(found)?;
+    let rivals = check_rivals(&source, &walked, to).await?;
+    rivals.map_err(|finding| found(finding.into()))?;
     let documents = walked.len();
     if !holes.is_empty() {
         save()?;
@@ -76,7 +90,7 @@ pub async fn run(
     }
     let unseen = oldest.body().parent.map(|parent| parent.period);
     if unseen.is_none() {
-        votes_saved += u64::from(save_votes(&source, &oldest, None).await?);
+        votes.save(&source, &oldest, None).await?;
     }
     let (is_first, oldest) = (unseen.is_none(), oldest.period());
     // A repeated audit must cover what the saved one did.
@@ -87,21 +101,24 @@ pub async fn run(
     let unseen = unseen.filter(|_| is_cut_short);
     // Servers set a void document aside, so it would pass for one that they no longer keep.
     if let Some(void) = unseen.filter(|period| source.network.is_void(*period)) {
-        save()?;
-        bail!(
+        return Err(found(anyhow!(
             "period {oldest} builds on period {void}, which the network file declares void; a voiding must cover every document that follows from a void one"
-        );
+        )));
     }
+    if let Some(period) = source.latest_loss()?.filter(|it| Some(*it) >= to) {
+        bail!(NoPass::Failed(format!(
+            "the archive has lost files, the latest of period {period}; `lanternway archive` makes them again if it can"
+        )));
+    }
+    // A single document shows no link, so it is a chain only for one who asked for no more.
     ensure!(
-        unseen.is_none() || to.is_none(),
+        unseen.is_none() || to.is_none() && documents > 1,
         "the chain holds back to period {oldest}, whose parent is not to be had"
     );
-    if let Some(period) = source.latest_loss()?.filter(|it| Some(*it) >= to) {
-        bail!(
-            "the archive has lost files, the latest of period {period}; `lanternway archive` makes them again if it can"
-        );
+    let votes_from = votes.held_from(reach.votes_from.or(reach.to).map(Period));
+    if votes_from.is_ok() {
+        save()?;
     }
-    save()?;
     let mut text =
         format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
     if is_first {
@@ -119,16 +136,21 @@ pub async fn run(
     for (first, last) in &gaps {
         text += &format!("\nNo document from period {first} to {last}");
     }
+    text += &match &votes_from {
+        Ok(Some(period)) => format!("\nThe archive has their votes from period {period} on"),
+        _ => "\nThis says nothing of their votes".into(),
+    };
     if source.save.is_some() {
         text += &format!(
-            "\nThey are saved, with the votes that were to be had, of {votes_saved} of them"
+            "\nThey are saved, with the votes that were to be had, of {} of them",
+            votes.saved
         );
     }
     let object = json!({
         "documents": documents, "oldest": oldest, "newest": newest, "reaches_first": is_first,
-        "gaps": gaps, "faults": source.faults(),
+        "gaps": gaps, "votes_from": votes_from.as_ref().ok(), "faults": source.faults(),
     });
-    output.report(&object, text)
+    output.conclude(&object, text, votes_from.map(drop))
 }
 
 /// Fails if a list that an archive has beside the chain is a twin, or shows that the chain has left out a final one.
@@ -136,7 +158,7 @@ async fn check_rivals(
     source: &Source<'_>,
     walked: &Walked,
     to: Option<Period>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Check> {
     for period in source
         .off_chain()
         .await?
@@ -146,45 +168,22 @@ async fn check_rivals(
         let list = source.document(period).await?;
         if source.claimed_twin(list.id()).await?.is_some() {
             source.twin(list.id(), source::TWIN).await?;
-            bail!(
+            return Ok(Err(NoPass::Failed(format!(
                 "the archive has two lists for period {period}; `audit split` names those who signed both"
-            );
+            ))));
         }
         // The chain's next list says whether it may have come by way of this parent.
         if let Some(parent) = list.body().parent.filter(|_| list.body().follows_at_once())
             && let Some((next, (_, named))) = walked.range(period..).next()
+            && !named.is_some_and(|it| it == parent || it.period > parent.period)
         {
-            ensure!(
-                named.is_some_and(|it| it == parent || it.period > parent.period),
+            return Ok(Err(NoPass::Failed(format!(
                 "the network has had two chains: the list of period {} was final, and that of period {next} doesn't build on it",
                 parent.period
-            );
+            ))));
         }
     }
-    Ok(())
-}
-
-/// Returns whether they were asked for, and to be had.
-async fn save_votes(
-    source: &Source<'_>,
-    document: &Document,
-    parent: Option<&Document>,
-) -> anyhow::Result<bool> {
-    if source.save.is_none() {
-        return Ok(false);
-    }
-    let check = |votes: &[u8]| check_votes(&source.network, votes, document, parent);
-    match source.evidence(document.id(), check).await {
-        // The chain holds without them.
-        Err(error) if !error.is::<FileError>() => {
-            tracing::warn!(
-                "no votes of period {} are saved: {error:#}",
-                document.period()
-            );
-            Ok(false)
-        }
-        found => Ok(found?.is_some()),
-    }
+    Ok(Ok(()))
 }
 
 fn check_parts(document: &Document) -> anyhow::Result<()> {

@@ -9,8 +9,9 @@ use std::{
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use lanternway_files::config;
-use lanternway_format::{Body, Document, DocumentId, Height, Member, Seat, Trust};
+use lanternway_format::{Body, Document, DocumentId, Height, Log, Member, Seat, Trust};
 use lanternway_log::{Bundle, FalseLeaves, Leaves, Origin, Verdict};
+use lanternway_monitor::{Check, NoPass};
 use lanternway_net::{Endpoint, system_time, wire};
 use serde::Serialize;
 use serde_json::json;
@@ -37,6 +38,13 @@ struct Held<'a> {
     id: DocumentId,
     #[serde(flatten)]
     verdict: Verdict,
+}
+
+/// A [`Checkpoint`] that is yet to be compared with the log.
+struct Note {
+    authority: String,
+    key: Option<String>,
+    signed: anyhow::Result<(Log, String)>,
 }
 
 #[derive(Serialize)]
@@ -77,7 +85,19 @@ pub async fn run(
     output: &Output,
 ) -> anyhow::Result<()> {
     let start = Instant::now();
-    let (source, newest) = options.open_for(AUDIT).await?;
+    let (mut source, mut newest) = options.open_for(AUDIT).await?;
+    let only = (options.servers.from).as_ref();
+    let notes = notes(&source, only, &newest).await;
+    let most_leaves = most_leaves(&source, &newest, start);
+    // A list may have come out meanwhile. No honest checkpoint is longer than the log of one that is fetched after it.
+    let newer = newest.body().final_leaves() + 1..=most_leaves;
+    let mut heads = notes.iter().flat_map(|it| &it.signed);
+    if heads.any(|(head, _)| newer.contains(&head.size)) {
+        let again = options.open_for(AUDIT).await?;
+        if again.1.body().log_start() == newest.body().log_start() {
+            (source, newest) = again;
+        }
+    }
     let mut faults = source.faults();
     let mut leaves = find_leaves(&source, newest.body(), &mut faults).await?;
     if let Some(folder) = source.save {
@@ -89,14 +109,12 @@ pub async fn run(
         .iter()
         .map(|file| judge(&source, newest.body(), &leaves, file));
     let lists = lists.collect::<anyhow::Result<Vec<_>>>()?;
-    let checkpoints = checkpoints(
-        &source,
-        options.servers.from.as_ref(),
-        &newest,
-        &leaves,
-        start,
-    )
-    .await;
+    let compare = |note: Note| note.compare(&leaves, most_leaves);
+    let checkpoints = Vec::from_iter(notes.into_iter().map(compare));
+    let agrees = |it: &&Checkpoint| matches!(it.finding, Finding::Agrees { .. });
+    let agreeing = checkpoints.iter().filter(agrees).count();
+    let has_witnesses = checkpoints.is_empty()
+        || (options.servers).are_enough(agreeing, source.trust_at(&newest).committee());
 
     let (head, period) = (leaves.head(), newest.period());
     let mut text = format!("Period {period} commits to {} final lists", head.size);
@@ -105,25 +123,45 @@ pub async fn run(
         text += &format!(", from period {from} to {to}");
     }
     text.extend(checkpoints.iter().map(|each| format!("\n{each}")));
+    if checkpoints.is_empty() {
+        text += "\nNo authority was asked, so this says nothing of their checkpoints";
+    }
     text.extend(lists.iter().map(|each| format!("\n{each}")));
     let object = json!({
         "period": period, "first_height": leaves.first(), "size": head.size, "root": head.root,
         "from": from, "to": to, "checkpoints": checkpoints, "lists": lists, "faults": faults,
     });
-    output.report(&object, text)?;
-    ensure!(
-        !(lists.iter()).any(|it| matches!(it.verdict, Verdict::Contradicted { .. })),
-        "a quorum signed two lists for one period; keep the file, which is the proof"
-    );
-    ensure!(
-        !(checkpoints.iter()).any(|it| matches!(it.finding, Finding::Contradicts { .. })),
-        "an authority signed another history; --json gives its checkpoint, which is the proof"
-    );
-    ensure!(
-        !(checkpoints.iter()).any(|it| matches!(it.finding, Finding::Overlong { .. })),
-        "a checkpoint has more lists than there can be, if this machine's clock is right; --json gives it"
-    );
-    Ok(())
+    output.conclude(&object, text, check(&lists, &checkpoints, has_witnesses))
+}
+
+fn check(lists: &[Held], checkpoints: &[Checkpoint], has_witnesses: bool) -> Check {
+    let any_list = |is: fn(&Verdict) -> bool| lists.iter().any(|it| is(&it.verdict));
+    let any_checkpoint = |is: fn(&Finding) -> bool| checkpoints.iter().any(|it| is(&it.finding));
+    Err(
+        if any_list(|it| matches!(it, Verdict::Contradicted { .. })) {
+            NoPass::failed(
+                "a quorum signed two lists for one period; keep the file, which is the proof",
+            )
+        } else if any_checkpoint(|it| matches!(it, Finding::Contradicts { .. })) {
+            NoPass::failed(
+                "an authority signed another history; --json gives its checkpoint, which is the proof",
+            )
+        } else if any_checkpoint(|it| matches!(it, Finding::Overlong { .. })) {
+            NoPass::failed(
+                "a checkpoint has more lists than there can be, if this machine's clock is right; --json gives it",
+            )
+        } else if any_list(|it| matches!(it, Verdict::Later)) {
+            NoPass::not_checked("a list isn't final yet; ask again once the next is out")
+        } else if any_list(|it| matches!(it, Verdict::Earlier)) {
+            NoPass::not_checked("a list is from before the log began")
+        } else if !has_witnesses {
+            NoPass::not_checked(
+                "too few authorities gave a checkpoint that could be compared with the log",
+            )
+        } else {
+            return Ok(());
+        },
+    )
 }
 
 /// Anyone can make up a list that the log lacks, so only a signed one gets a verdict.
@@ -227,13 +265,10 @@ fn most_leaves(source: &Source<'_>, newest: &Document, start: Instant) -> u64 {
 }
 
 /// Of all members. But none is asked offline, and no other than `only`.
-async fn checkpoints(
-    source: &Source<'_>,
-    only: Option<&Endpoint>,
-    newest: &Document,
-    leaves: &Leaves,
-    start: Instant,
-) -> Vec<Checkpoint> {
+async fn notes(source: &Source<'_>, only: Option<&Endpoint>, newest: &Document) -> Vec<Note> {
+    let Some(first) = newest.body().log_start() else {
+        return Vec::new();
+    };
     let (trust, keys) = (source.trust_at(newest), &newest.body().checkpoint_keys());
     let ask = |(seat, member): (Seat, &Member)| {
         let server = member
@@ -241,34 +276,23 @@ async fn checkpoints(
             .parse()
             .ok()
             .filter(|it| source.saved.is_none() && only.is_none_or(|only| only == it))?;
-        let mut origin = Origin::new(&source.network, &member.identity, leaves.first());
+        let mut origin = Origin::new(&source.network, &member.identity, first);
         let (authority, key) = (member.name.to_string(), keys.get(&seat));
         Some(async move {
-            let found = async {
+            let signed = async {
                 ensure!(source.has_answered(&server), "it didn't answer");
                 let key = key.context("the annex lists no key of its yet")?;
-                let note =
-                    source::small(&server, &wire::log_path(leaves.first(), wire::CHECKPOINT))
-                        .await?;
+                let note = source::small(&server, &wire::log_path(first, wire::CHECKPOINT)).await?;
                 if origin.for_later_key(key).open(&note, key).is_ok() {
                     origin = origin.for_later_key(key);
                 }
-                let head = origin.open(&note, key)?;
-                let note = String::from_utf8_lossy(&note).into();
-                anyhow::Ok(match head.size {
-                    size if size > most_leaves(source, newest, start) => {
-                        Finding::Overlong { size, note }
-                    }
-                    size if size > leaves.size() => Finding::Ahead { size },
-                    size if leaves.extends(head) => Finding::Agrees { size },
-                    _ => Finding::Contradicts { note },
-                })
+                Ok((
+                    origin.open(&note, key)?,
+                    String::from_utf8_lossy(&note).into(),
+                ))
             };
-            let missing = |error| Finding::Missing {
-                cause: printable(format_args!("{error:#}")),
-            };
-            Checkpoint {
-                finding: found.await.unwrap_or_else(missing),
+            Note {
+                signed: signed.await,
                 key: key.map(|key| origin.verifier_key(key)),
                 authority,
             }
@@ -276,6 +300,27 @@ async fn checkpoints(
     };
     let committee = trust.committee();
     join_all(committee.seats().zip(committee.members()).filter_map(ask)).await
+}
+
+impl Note {
+    fn compare(self, leaves: &Leaves, most_leaves: u64) -> Checkpoint {
+        let finding = match self.signed {
+            Ok((head, note)) => match head.size {
+                size if size > most_leaves => Finding::Overlong { size, note },
+                size if size > leaves.size() => Finding::Ahead { size },
+                size if leaves.extends(head) => Finding::Agrees { size },
+                _ => Finding::Contradicts { note },
+            },
+            Err(error) => Finding::Missing {
+                cause: printable(format_args!("{error:#}")),
+            },
+        };
+        Checkpoint {
+            authority: self.authority,
+            key: self.key,
+            finding,
+        }
+    }
 }
 
 impl fmt::Display for Checkpoint {

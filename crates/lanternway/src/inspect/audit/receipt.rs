@@ -4,9 +4,10 @@ use std::path::Path;
 
 use anyhow::{bail, ensure};
 use lanternway_format::{
-    BatchHeader, Document, Entry, Height, MAX_BATCH_LEAD, Period, Receipt, Revoked,
-    SignedDescriptor, Standing,
+    BatchHeader, Document, Height, MAX_BATCH_LEAD, Period, Receipt, Revoked, SignedDescriptor,
+    Standing, revision,
 };
+use lanternway_monitor::{Check, NoPass};
 use serde_json::json;
 
 use crate::{
@@ -35,14 +36,18 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         }
         Ok(())
     };
-    descriptor.verify(&source.network)?;
+    descriptor.verify(&source.network).map_err(NoPass::failed)?;
     let from = receipt.listed_from();
     // One that was given just before the voiding names the period after the last that had been used.
     let is_voided = [from.previous(), from]
         .iter()
         .any(|it| source.network.is_void(*it));
+    let upload = Upload {
+        descriptor: &descriptor,
+        is_voided,
+    };
     let (shown, unseen) = match is_voided {
-        true => first_to_show(&source, &newest, &descriptor, &receipt).await?,
+        true => first_to_show(&source, &newest, upload, &receipt).await?,
         false => (None, None),
     };
     let trust = source.trust_at(shown.as_ref().unwrap_or(&newest));
@@ -68,35 +73,43 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         let revoked = Revoked::BeforeBatch(least_height(&receipt.batch, beside));
         match is_uncheckable {
             true => Ok(from),
-            false => receipt.verify_at(height, &trust, &descriptor, revoked),
+            false => {
+                (receipt.verify_at(height, &trust, &descriptor, revoked)).map_err(NoPass::failed)
+            }
         }
     };
     verify(shown.as_ref().unwrap_or(&newest))?;
     let profile = descriptor.profile();
     let (id, revision) = (profile.identity, profile.revision);
-    let report = |verdict, period: Option<Period>, text: String| {
-        let object = json!({
+    let object = |verdict, period: Option<Period>, shown_in: Option<Period>| {
+        json!({
             "verdict": verdict, "id": id, "revision": revision, "listed_from": from,
-            "period": period, "faults": source.faults(),
-        });
-        output.report(&object, text)
+            "period": period, "shown_in": shown_in, "faults": source.faults(),
+        })
     };
-    let due = match shown {
-        Some(shown) => first_from(&source, shown, from).await?,
-        None if newest.period() >= from => first_from(&source, newest, from).await?,
-        None if is_voided && is_surely_later(&newest, &receipt) => newest,
+    let (due, shown_in) = match shown {
+        Some(shown) => first_from(&source, shown, from, upload).await?,
+        None if newest.period() >= from => first_from(&source, newest, from, upload).await?,
+        None if is_voided && is_surely_later(&newest, &receipt) => (newest, None),
         None => {
             let newest = newest.period();
-            let text = match is_voided {
-                true => format!(
-                    "The receipt is good, and was given among void periods. It is due in the first document after the voiding. The newest, of period {newest}, lacks the upload: if that was made after the voiding, the receipt was not honoured"
+            let (text, cause) = match is_voided {
+                true => (
+                    "The receipt is good, and was given among void periods",
+                    format!(
+                        "it is due in the first document after the voiding. The newest, of period {newest}, lacks the upload: if that was made after the voiding, the receipt was not honoured"
+                    ),
                 ),
-                false => format!(
-                    "The receipt is good, and not yet due: it promises period {from}, and the newest document is of period {newest}"
+                false => (
+                    "The receipt is good",
+                    format!(
+                        "it is not yet due: it promises period {from}, and the newest document is of period {newest}"
+                    ),
                 ),
             };
             save()?;
-            return report("pending", None, text);
+            let check = Err(NoPass::NotChecked(cause));
+            return output.conclude(&object("pending", None, None), text, check);
         }
     };
     verify(&due)?;
@@ -108,7 +121,7 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     };
     let found = match due.body().entry(&id) {
         _ if due.body().retired.contains_key(&id.id()) => "its key as retired".into(),
-        Some(_) if has_twin(&due, &descriptor) => "another descriptor of that revision".into(),
+        Some(_) if upload.has_twin(&due) => "another descriptor of that revision".into(),
         Some(entry) => format!("revision {}", entry.profile.revision),
         None => "no such relay".into(),
     };
@@ -119,20 +132,31 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     let facts = format!(
         "promised to {promised} from period {from}{voided}, and the signed document of period {period} has {found}"
     );
+    let conclude = |verdict, summary: &str, check: Check| {
+        let text = format!("{summary}: the authorities {facts}");
+        output.conclude(&object(verdict, Some(period), shown_in), text, check)
+    };
+    let is_honoured = upload.is_honoured_by(&due);
     if let Some(lacking) = due.body().parent.filter(|_| !is_first_from(&due, from)) {
         let too_old = too_old(lacking.period);
-        ensure!(honours(&due, &descriptor), too_old);
-        let text = format!(
-            "The upload is listed: the authorities {facts}. As to whether that was in time, {too_old}"
+        ensure!(is_honoured, too_old);
+        let cause = format!("nothing shows that it was listed in time, since {too_old}");
+        return conclude(
+            "listed",
+            "The upload is listed",
+            Err(NoPass::NotChecked(cause)),
         );
-        return report("listed", Some(period), text);
     }
-    if honours(&due, &descriptor) {
-        let mut text = format!("The receipt was honoured: the authorities {facts}");
-        if is_uncheckable {
-            text += "\nIts stamps were not checked, since only void documents had seated their committee";
-        }
-        return report("honoured", Some(period), text);
+    if is_honoured && is_uncheckable {
+        let cause = "only void documents had seated the committee that stamped the receipt, so its stamps can't be checked";
+        return conclude(
+            "listed",
+            "The upload is listed",
+            Err(NoPass::not_checked(cause)),
+        );
+    }
+    if is_honoured {
+        return conclude("honoured", "The receipt was honoured", Ok(()));
     }
     if let Some(lacking) = unseen {
         bail!(too_old(lacking));
@@ -149,10 +173,24 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         due.body().parent.is_some() || receipt.batch.height == Height::ZERO || period == from,
         "the receipt can't be judged: it was given on a chain of documents from before period {period}, in which the present chain began"
     );
-    ensure!(
-        !(is_voided && has_twin(&due, &descriptor)),
-        "the upload is not listed, though no authority need be at fault: the voiding may have brought back an entry that had been dropped. Run the relay's agent again. The authorities {facts}"
-    );
+    // The promise allows any descriptor of the key that ranks as high.
+    if upload.is_outranked_in(&due) || is_uncheckable {
+        let (verdict, check) = match shown_in {
+            Some(late) => (
+                "late",
+                NoPass::Failed(format!(
+                    "the upload was listed late, though no authority need be at fault: it was due in period {period}, and is first shown in period {late}"
+                )),
+            ),
+            None => (
+                "rival",
+                NoPass::NotChecked(format!(
+                    "nothing shows which of the two descriptors came later, so no authority need be at fault. Run the relay's agent again. The document of period {period} has {found}"
+                )),
+            ),
+        };
+        return conclude(verdict, "Another descriptor had its place", Err(check));
+    }
     let committee = trust
         .committee_at(receipt.batch.epoch)
         .expect("it was verified");
@@ -161,26 +199,68 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         .iter()
         .filter_map(|stamp| committee.member(stamp.endorsement.seat));
     let names = joined(stampers.map(|member| &member.name));
-    bail!("the receipt was not honoured: {names} {facts}")
-}
-
-fn honours(document: &Document, descriptor: &SignedDescriptor) -> bool {
-    document.body().supersedes(descriptor.profile()) && !has_twin(document, descriptor)
-}
-
-/// Whether it lists another descriptor of the same revision.
-fn has_twin(document: &Document, descriptor: &SignedDescriptor) -> bool {
-    let (body, profile) = (document.body(), descriptor.profile());
-    let is_twin = |entry: &Entry| {
-        let mut entry = entry.clone();
-        // The receipt may be from just before an order back to a merge that lists none.
-        if !body.takes_extras() {
-            entry.profile.extras = profile.extras.clone();
-        }
-        entry.profile.rank() == profile.rank() && !descriptor.is_shown_by(&entry)
+    let broken = format!("the receipt was not honoured: {names} {facts}");
+    let (verdict, summary, cause) = match shown_in {
+        Some(late) => (
+            "late",
+            "The upload was listed late",
+            format!("{broken}. It is first shown in period {late}"),
+        ),
+        None => ("broken", "The upload is missing", broken),
     };
-    !body.retired.contains_key(&profile.identity.id())
-        && body.entry(&profile.identity).is_some_and(is_twin)
+    conclude(verdict, summary, Err(NoPass::Failed(cause)))
+}
+
+/// What a receipt promises to list.
+#[derive(Clone, Copy)]
+struct Upload<'a> {
+    descriptor: &'a SignedDescriptor,
+    /// Whether the receipt was given among void periods.
+    is_voided: bool,
+}
+
+impl Upload<'_> {
+    /// Whether the document has it, or what surely came after it.
+    fn is_honoured_by(self, document: &Document) -> bool {
+        let profile = self.descriptor.profile();
+        // A counter begins again after a drop. So a higher one may be the former entry's, whose drop was voided.
+        let is_ordered = !self.is_voided || revision::time_of(profile.revision).is_some();
+        self.is_shown_by(document)
+            || document.body().retired.contains_key(&profile.identity.id())
+            || is_ordered && self.is_outranked_in(document) && !self.has_twin(document)
+    }
+
+    /// Whether the document has this very descriptor.
+    fn is_shown_by(self, document: &Document) -> bool {
+        let (body, profile) = (document.body(), self.descriptor.profile());
+        match profile.standing {
+            Standing::Retired => body.retired.contains_key(&profile.identity.id()),
+            Standing::Active | Standing::Leaving => {
+                body.entry(&profile.identity).is_some_and(|entry| {
+                    let mut entry = entry.clone();
+                    // The receipt may be from just before an order back to a merge that lists none.
+                    if !body.takes_extras() {
+                        entry.profile.extras = profile.extras.clone();
+                    }
+                    self.descriptor.is_shown_by(&entry)
+                })
+            }
+        }
+    }
+
+    /// Whether the key's entry ranks at least as high.
+    fn is_outranked_in(self, document: &Document) -> bool {
+        let profile = self.descriptor.profile();
+        let entry = document.body().entry(&profile.identity);
+        entry.is_some_and(|it| it.profile.rank() >= profile.rank())
+    }
+
+    /// Whether the document lists another descriptor of the same revision.
+    fn has_twin(self, document: &Document) -> bool {
+        let profile = self.descriptor.profile();
+        let entry = document.body().entry(&profile.identity);
+        entry.is_some_and(|it| it.profile.rank() == profile.rank()) && !self.is_shown_by(document)
+    }
 }
 
 /// Whether a document was made after a receipt, whatever the clocks said.
@@ -197,15 +277,15 @@ fn is_surely_later(document: &Document, receipt: &Receipt) -> bool {
 async fn first_to_show(
     source: &Source<'_>,
     newest: &Document,
-    descriptor: &SignedDescriptor,
+    upload: Upload<'_>,
     receipt: &Receipt,
 ) -> anyhow::Result<(Option<Document>, Option<Period>)> {
-    let made = (source.network.schedule()).period_at(descriptor.descriptor().published);
+    let made = (source.network.schedule()).period_at(upload.descriptor.descriptor().published);
     let (mut document, mut shown) = (newest.clone(), None);
     loop {
         let is_earlier =
             document.period() <= made && document.body().height <= receipt.batch.height;
-        if honours(&document, descriptor) {
+        if upload.is_honoured_by(&document) {
             shown = Some(document.clone());
         } else if is_earlier && !source.network.is_void(made) {
             return Ok((shown, None));
@@ -236,17 +316,25 @@ fn least_height(batch: &BatchHeader, document: &Document) -> Height {
 
 /// The first document of this period or later, or else the oldest that is to be had. A server may also hold one
 /// that was passed over, so only the newest's ancestors count.
+///
+/// Also the period of the earliest on the way that shows the upload itself.
 async fn first_from(
     source: &Source<'_>,
     mut document: Document,
     period: Period,
-) -> anyhow::Result<Document> {
+    upload: Upload<'_>,
+) -> anyhow::Result<(Document, Option<Period>)> {
+    let shown_by = |it: &Document| upload.is_shown_by(it).then(|| it.period());
+    let mut shown_in = shown_by(&document);
     // Behind a hole, a document is known to be an ancestor only from a final one on.
     let mut after_hole = None;
     while let Some(named) = document.body().parent.filter(|it| it.period >= period) {
         if let Some(parent) = source.parent(&document).await? {
             after_hole.take_if(|_| document.body().follows_at_once());
             document = parent;
+            if after_hole.is_none() {
+                shown_in = shown_by(&document).or(shown_in);
+            }
             continue;
         }
         match source.earlier(named.period).await? {
@@ -256,12 +344,14 @@ async fn first_from(
             }
             // Release 0.3 saved none of the documents between.
             None if source.saved.is_some() && after_hole.is_none() => {
-                return Ok(source.document_if_held(period).await?.unwrap_or(document));
+                let due = source.document_if_held(period).await?.unwrap_or(document);
+                let shown_in = shown_by(&due).or(shown_in);
+                return Ok((due, shown_in));
             }
             _ => break,
         }
     }
-    Ok(after_hole.unwrap_or(document))
+    Ok((after_hole.unwrap_or(document), shown_in))
 }
 
 fn is_first_from(document: &Document, period: Period) -> bool {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
+use lanternway_monitor::NoPass;
 
 use crate::client::read_document;
 use crate::inspect::{Split, source};
@@ -26,7 +27,8 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let network = options.source.servers.network()?;
     let read = |path: &Path| {
         let list = Split::verify(&network, read_document(path)?);
-        list.with_context(|| format!("{} proves nothing", path.display()))
+        let list = list.with_context(|| format!("{} proves nothing", path.display()));
+        anyhow::Ok(list.map_err(NoPass::failed)?)
     };
     let list = read(&options.list)?;
     let (twin, trust) = match &options.twin {
@@ -39,7 +41,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             )
         }
     };
-    let mut split = Split::of(&network, [&list, &twin])?;
+    let mut split = Split::of(&network, [&list, &twin]).map_err(NoPass::failed)?;
     let caveat = match trust.filter(|it| it.newest_period() > list.period()) {
         Some(trust) => {
             split.doubt(&trust);
@@ -50,10 +52,11 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         }
     };
     let [first, second] = split.digests;
-    output.report(
+    output.conclude(
         &split,
         format_args!(
             "This is a split: {split}\nThe lists' digests are:\n  {first}\n  {second}{caveat}"
         ),
+        Ok(()),
     )
 }

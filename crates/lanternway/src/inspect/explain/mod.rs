@@ -39,6 +39,8 @@ struct Report {
     /// What each authority that answered says now. Unlike the rest, this is unsigned.
     #[serde(rename = "grounds")]
     assessments: Vec<Witness>,
+    /// The others, any of which may know why an upload was refused.
+    unanswered: Vec<Word>,
     faults: Vec<String>,
 }
 
@@ -62,9 +64,13 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         .members()
         .iter()
         .map(|member| ask(&source, member, id));
+    let assessments = Vec::from_iter(join_all(witnesses).await.into_iter().flatten());
+    let names = committee.members().iter().map(|it| it.name.clone());
+    let unanswered = names.filter(|name| assessments.iter().all(|it| it.authority != *name));
     let report = Report {
+        unanswered: unanswered.collect(),
         explanation: merged.explain(id),
-        assessments: join_all(witnesses).await.into_iter().flatten().collect(),
+        assessments,
         faults: source.faults(),
     };
     output.report(&report, &report)

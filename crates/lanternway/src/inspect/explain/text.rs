@@ -6,7 +6,7 @@ use lanternway_format::Flags;
 use lanternway_monitor::{Assessment, Ballot};
 
 use super::{Report, Witness};
-use crate::inspect::table::{or_dash, printable, table};
+use crate::inspect::table::{joined, or_dash, printable, table};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -88,6 +88,10 @@ impl Report {
                     "\n{authority} says it refused revision {revision} at {at}: {cause}"
                 )?;
             }
+        }
+        if !self.unanswered.is_empty() {
+            let names = joined(&self.unanswered);
+            write!(f, "\nnot checked: what {names} would say now")?;
         }
         Ok(())
     }

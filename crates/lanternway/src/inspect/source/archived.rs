@@ -109,11 +109,6 @@ impl Source<'_> {
         Ok(lists.map(|it| it.digest).find(|it| *it != of.digest))
     }
 
-    /// Whether an archive's folder has a file of this list's votes that can't be read.
-    pub fn has_damaged_votes(&self, list: DocumentId) -> bool {
-        (self.archive.as_ref()).is_some_and(|it| it.has_damaged_votes(list))
-    }
-
     /// The latest period of which an archive's folder shows that it has lost a file.
     pub fn latest_loss(&self) -> Result<Option<Period>, FileError> {
         (self.archive.as_ref()).map_or(Ok(None), |it| Ok(it.losses()?.pop_last()))

@@ -70,7 +70,10 @@ fn a_hole_or_a_forsaken_final_list_fails_the_chain_unless_it_is_older_than_was_a
     ] {
         both_ways(&folder, |source| {
             fail(folder.path(), &format!("audit chain {source}"), 1, cause);
-            succeed(folder.path(), &format!("audit chain {source} --to 3"));
+            succeed(
+                folder.path(),
+                &format!("audit chain {source} --to 3 --votes-from 999"),
+            );
         });
     }
 }
@@ -126,7 +129,8 @@ fn behind_a_hole_only_a_final_list_honours_a_receipt() {
     });
 }
 
-const OF_FOLDER: &str = "audit chain --network network.toml --saved archive";
+/// These archives have no votes.
+const OF_FOLDER: &str = "audit chain --network network.toml --saved archive --votes-from 999";
 
 /// Removes the files of a period's list.
 fn remove(folder: &TempDir, period: u64) {

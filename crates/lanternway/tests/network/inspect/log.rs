@@ -3,6 +3,7 @@ use std::fs;
 use lanternway_format::{Body, Digest, Period};
 
 use super::{NETWORK, assert_has, get, items};
+use crate::checks::not_checked;
 use crate::net::{Net, await_some};
 use crate::support::{fail, run, succeed};
 
@@ -20,9 +21,14 @@ fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
     net.cluster.start(&all).unwrap();
     let report = await_some("nine checkpoints from after the gap", || {
         net.await_document(&all[0], "a final list", |it| it.body().follows_at_once());
-        let report = succeed(net.dir(), &format!("audit log {NETWORK} --save saved"));
+        let outcome = run(
+            net.dir(),
+            &format!("audit log {NETWORK} --save saved --json"),
+        );
+        let report: serde_json::Value = serde_json::from_str(&outcome.stdout).unwrap();
+        assert_ne!(report["check"], "failed", "{report}");
         let agree = items(&report["checkpoints"]).filter(|it| it["finding"] == "agrees");
-        (agree.count() == 9).then_some(report)
+        (agree.count() == 9 && outcome.code == Some(0)).then_some(report)
     });
     let (status, note) = get(&all[0], "/v1/log/checkpoint");
     let key = report["checkpoints"][0]["key"].as_str().unwrap();
@@ -52,7 +58,12 @@ fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
     write("forged", held.period(), 5);
     for source in ["", "--saved saved"] {
         let audit = format!("audit log {NETWORK} {source}");
-        let report = succeed(net.dir(), &format!("{audit} held hidden future"));
+        succeed(net.dir(), &format!("{audit} held hidden"));
+        let report = not_checked(
+            net.dir(),
+            &format!("{audit} held hidden future"),
+            "isn't final",
+        );
         let verdicts = Vec::from_iter(items(&report["lists"]).map(|it| &it["verdict"]));
         assert_eq!(verdicts, ["logged", "gap", "later"]);
         let twin = run(net.dir(), &format!("{audit} twin --json"));
