@@ -446,11 +446,12 @@ impl Archive {
         let mut index = self.shared.index();
         let excess = index.parents.len().saturating_sub(HISTORY_DOCUMENTS);
         let dropped: Vec<_> = (0..excess)
-            .filter_map(|_| index.parents.pop_first())
+            .filter_map(|_| Some((index.parents.pop_first()?.0, *index.parents.keys().next()?)))
             .collect();
         drop(index);
         self.shared.forget_missing();
-        for (period, _) in dropped {
+        for (period, next) in dropped {
+            self.shared.disk.keep_before_gap(period, next);
             self.shared.disk.expire(period);
             self.shared.forget_past(period);
         }

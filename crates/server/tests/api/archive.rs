@@ -229,6 +229,49 @@ fn a_folder_of_format_1_opens() {
     assert_eq!(stored.body().entries, same.body().entries);
 }
 
+fn open_with_void(folder: &TempDir, first: u64, last: u64) -> Archive {
+    let (first, last) = (Period(first), Period(last));
+    let voided = TestNetwork::with(Timestamp::from_secs(1_800_000_000), HOUR, |file| {
+        file.void.push(VoidPeriods { first, last });
+    });
+    Archive::open(folder.path(), &voided.network, Clock::system()).unwrap()
+}
+
+#[test]
+fn a_voiding_of_more_than_a_week_goes_back_to_the_document_before_its_gap() {
+    let (folder, documents) = stored((1..=3).chain(400..600));
+    assert_eq!(open(&folder).unwrap().periods()[0], Period(432));
+    for _ in 0..2 {
+        let archive = open_with_void(&folder, 400, 600);
+        assert_eq!(archive.periods(), [Period(3)]);
+        assert_eq!(archive.newest().as_ref(), Some(&documents[2]));
+    }
+}
+
+#[test]
+fn it_goes_back_past_no_true_document() {
+    let (folder, _) = stored((1..=3).chain(400..600));
+    assert_eq!(open_with_void(&folder, 401, 600).periods(), []);
+}
+
+#[test]
+fn only_the_four_longest_gaps_of_over_twelve_periods_keep_a_document() {
+    let kept = |periods: &[u64]| {
+        let week = (1..=HISTORY_DOCUMENTS as u64).map(|it| periods[periods.len() - 1] + it);
+        let (folder, _) = stored(periods.iter().copied().chain(week));
+        let names = fs::read_dir(folder.path()).unwrap();
+        let names = names.map(|it| it.unwrap().file_name().into_string().unwrap());
+        let mut names = Vec::from_iter(names.filter(|it| it.contains("before")));
+        names.sort();
+        names.join(" ")
+    };
+    assert_eq!(kept(&[1, 13, 26]), "13.before-26");
+    assert_eq!(
+        kept(&[1, 100, 113, 130, 150, 170]),
+        "1.before-100 113.before-130 130.before-150 150.before-170"
+    );
+}
+
 #[test]
 fn void_documents_are_set_aside_at_the_start_and_removed_a_week_later() {
     let (folder, documents) = stored(1..=5);

@@ -5,6 +5,7 @@
 
 mod bases;
 mod file;
+mod gaps;
 
 use std::fs::{self, File};
 use std::io::{self, Write as _};
@@ -70,6 +71,8 @@ impl Disk {
                 }
             }
         }
+        let is_empty = index.parents.is_empty();
+        (index.parents).extend(disk.go_back_before_gap(network, is_empty)?);
         index.read_doubt(folder);
         Ok((disk, index))
     }
