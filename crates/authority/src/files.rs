@@ -224,7 +224,8 @@ impl Files {
         let committee = (list.as_ref()).and_then(|list| trust.committee_at(list.epoch()));
         let committee = committee.unwrap_or(trust.committee());
         let approved = order.as_approved_by(committee, network.id());
-        match plan_after(list.as_deref()).allows(&approved, committee) {
+        let plan = plan_after(list.as_deref());
+        match (plan.allows(&approved, committee)).and(plan.check_return(order.version)) {
             Err(lanternway_format::OrderError::CarriedOut) => return Ok(()),
             // Without a document we can't tell yet, and each vote checks the order anew.
             Err(cause) if list.is_some() => return Err(FileError::new(&path, cause.to_string())),

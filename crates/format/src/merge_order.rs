@@ -5,8 +5,8 @@ use std::{cmp::Reverse, fmt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApprovalError, Committee, Digest, FieldError, Period, Purpose, Seat, SecretKey, Signature,
-    Statement, committee::add_approval, text::Fields,
+    ApprovalError, Committee, Digest, Extras, FieldError, Period, Purpose, Seat, SecretKey,
+    Signature, Statement, committee::add_approval, text::Fields,
 };
 
 /// What a document records once its network has changed merge versions, or is about to.
@@ -20,7 +20,8 @@ pub struct MergePlan {
     pub highest: u32,
     /// The [`MergeOrder::from`] of the last order that was carried out, or 0.
     pub ordered_from: Period,
-    /// The version from which the network moved up to `next`, if its last move was up.
+    /// The version to which the network can go back, if its last move was up. It is the one that it left, or from
+    /// merge version 7 on, 6 in place of one that [lacks something](Self::check_return).
     pub before: Option<u32>,
 }
 
@@ -40,6 +41,17 @@ impl MergePlan {
             Ok(committee.quorum())
         } else {
             Err(OrderError::NotUsedBefore(version))
+        }
+    }
+
+    /// Refuses a return to a version that lists no [`Extras`], since it would drop those of every relay.
+    ///
+    /// No such order is made or carried any more. One that an authority of release 0.5 carries is still
+    /// [carried out](Self::allows), or the two releases would merge different lists.
+    pub fn check_return(&self, version: u32) -> Result<(), OrderError> {
+        match version < self.next.min(Extras::MERGE_VERSION) {
+            true => Err(OrderError::LossyReturn(version)),
+            false => Ok(()),
         }
     }
 
@@ -81,8 +93,14 @@ impl fmt::Display for MergePlan {
 pub enum OrderError {
     #[error("this order, or a later one, has been carried out already")]
     CarriedOut,
-    #[error("an order can go down only to the merge version used before, and {0} is not that one")]
+    #[error(
+        "an order can go down only to the version on the list's `merge-before` line, and {0} is not that one"
+    )]
     NotUsedBefore(u32),
+    #[error(
+        "no order can go back to merge version {0}, which would drop relays' capabilities and second keys"
+    )]
+    LossyReturn(u32),
     #[error("the order has {got} approvals and needs {needed}")]
     TooFewApprovals { got: usize, needed: usize },
 }

@@ -124,6 +124,12 @@ impl Merges {
         if let Some(higher) = offered_by_all(network, ballots).filter(|all| *all > plan.highest) {
             (plan.next, plan.highest, plan.before) = (higher, higher, Some(version));
         }
+        // A network that skipped versions still needs a way back, and all who can run version 7 can run 6.
+        if version >= Version::V7 as u32
+            && (plan.before).is_some_and(|before| plan.check_return(before).is_err())
+        {
+            plan.before = Some(Version::V6 as u32);
+        }
         let body = match *rules {
             Rules::Own(version) => {
                 let uploads = uploads.iter().copied();

@@ -216,25 +216,11 @@ impl Settings {
             self.void.clear();
         }
         if parent.map(Version::of) < Some(Version::V5) {
-            self.leave_out_version_5();
+            self.int_params.clear();
+            self.checkpoint_key = None;
+            self.random = Contribution::default();
         }
         self
-    }
-
-    /// Those that all can read who can carry out its order. One of the last six may run release 0.4, and a
-    /// merge of an earlier version uses none of the rest.
-    #[must_use]
-    pub fn for_its_order(mut self) -> Self {
-        if (self.merge.order.as_ref()).is_some_and(|it| it.version < Version::V5 as u32) {
-            self.leave_out_version_5();
-        }
-        self
-    }
-
-    fn leave_out_version_5(&mut self) {
-        self.int_params.clear();
-        self.checkpoint_key = None;
-        self.random = Contribution::default();
     }
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Digest, MergeOrder, MergePlan, Period, Seat, Signature, Timestamp, UnverifiedDocument,
-    testing::TestNetwork,
+    Body, Digest, Extras, Flags, Hit, MergeOrder, MergePlan, Period, Seat, Selectors, Signature,
+    Timestamp, UnverifiedDocument,
+    testing::{self, TestNetwork},
 };
 use lanternway_merge::{Ballot, MERGE_VERSION, MergeOffer, Merges, UnknownVersion, Vote, merge};
 
@@ -45,6 +46,11 @@ impl Chain {
     fn next(&mut self, highest: &[u32], orders: &[&MergeOrder]) -> Result<u32, UnknownVersion> {
         let vote = |(seat, highest): (usize, &u32)| {
             let mut vote = Vote::new(self.test.signers[seat].certificate);
+            let listed = self
+                .newest
+                .iter()
+                .flat_map(|it| &it.unverified_body().entries);
+            vote.listed = listed.map(|_| Default::default()).collect();
             vote.settings.merge = MergeOffer {
                 versions: (3..=*highest).collect(),
                 order: orders.get(seat).copied().cloned(),
@@ -247,4 +253,55 @@ fn the_log_goes_on_through_a_move_to_version_6_and_back() {
     assert_eq!(chain.next(&[6; 9], &[&order(5, 4, 6)]), Ok(5));
     let newest = chain.newest.unwrap();
     assert_eq!(newest.unverified_body().log.unwrap().size, 3);
+}
+
+#[test]
+fn a_network_that_skipped_to_version_7_can_go_back_only_to_one_that_lists_capabilities() {
+    for (from, back) in [(3, 6), (4, 6), (5, 5), (6, 6)] {
+        for is_ordered_up in [false, true] {
+            let mut chain = Chain::unfounded(7);
+            assert_eq!(chain.next(&[from; 9], &[]), Ok(from));
+            if is_ordered_up {
+                assert_eq!(chain.next(&[7; 8], &[&order(7, 1, 8)]), Ok(7));
+            } else {
+                assert_eq!(chain.next(&[7; 9], &[]), Ok(from));
+                assert_eq!(chain.next(&[7; 9], &[]), Ok(7));
+            }
+            for other in (3..7).filter(|it| *it != back) {
+                assert_eq!(chain.next(&[7; 9], &[&order(other, 2, 9)]), Ok(7));
+            }
+            assert_eq!(chain.next(&[7; 9], &[&order(back, 2, 6)]), Ok(back));
+            assert_eq!(chain.next(&[7; 9], &[&order(4, 3, 9)]), Ok(back));
+        }
+    }
+}
+
+#[test]
+fn no_order_back_that_is_offered_loses_anything_of_a_relay() {
+    for (first, highest, back) in [(4, 7, 6), (5, 7, 5), (6, 7, 6), (5, 6, 5)] {
+        let mut chain = Chain::unfounded(7);
+        for offer in [first, highest, highest] {
+            chain.next(&[offer; 9], &[]).unwrap();
+        }
+        let mut body = Body::clone(chain.newest.as_ref().unwrap().unverified_body());
+        let mut relay = testing::entry(1);
+        let second_key = Some(relay.profile.onion_key);
+        relay.profile.extras = Extras::new(&"rare.1".parse().unwrap(), second_key);
+        relay.profile.revision = u32::MAX - 1;
+        relay.flags |= Flags::BAD_EXIT | Flags::STABLE;
+        relay.set_measured(true);
+        let selectors = Selectors::of(&relay.profile);
+        relay.add_hits(&[Hit { selectors, age: 1 }]);
+        body.entries.push(relay.clone());
+        body.retired.insert(testing::entry(2).id(), 5);
+        let retired = body.retired.clone();
+        chain.newest = Some(UnverifiedDocument::new(body, Vec::new()));
+        for order in [order(back, 1, 6), order(highest, 2, 8)] {
+            assert_eq!(chain.next(&[highest; 9], &[&order]), Ok(order.version));
+            let body = chain.newest.as_ref().unwrap().unverified_body();
+            // That holds the `parts` line.
+            relay.extension = body.entries[0].extension.clone();
+            assert_eq!((&body.entries[0], &body.retired), (&relay, &retired));
+        }
+    }
 }

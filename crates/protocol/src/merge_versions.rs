@@ -22,9 +22,11 @@ impl MergeVersions {
         // Peers refuse a vote with a bad order, and a hand-over can void one of its approvals, so
         // it is checked anew for each vote. We carry none that we can't run: if nobody could, it
         // would stop every round that it got into.
+        let plan = plan_after(parent);
         let is_good = |order: &MergeOrder| {
             order.covers(period)
-                && plan_after(parent).allows(order, committee).is_ok()
+                && plan.allows(order, committee).is_ok()
+                && plan.check_return(order.version).is_ok()
                 && self.merges.can_run(order.version)
                 && order.check(committee, network).is_ok()
         };

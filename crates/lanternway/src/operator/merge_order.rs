@@ -28,7 +28,7 @@ const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 
 pub const EXAMPLE: &str = "Example:
   lanternway merge-order draft --network network.toml --document current.txt \\
-      --merge 3 --out draft.toml";
+      --merge 6 --out draft.toml";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -223,6 +223,7 @@ fn check_usable(
         merges.versions()
     );
     let plan = plan_after(Some(&document.body().with_entries(Vec::new())));
+    plan.check_return(order.version)?;
     // The merge takes up by itself any version that it has never had, once all offer it.
     let unused = merges
         .versions()
@@ -231,7 +232,7 @@ fn check_usable(
         .filter(|it| *it > plan.highest);
     if let Some(unused) = unused.filter(|it| order.version < *it && order.version == plan.next) {
         bail!(
-            "the network has merge version {} already, and this order wouldn't keep it there: it moves to {unused} once all authorities offer that. Order it back after that move",
+            "the network has merge version {} already, and this order wouldn't keep it there: it moves to {unused} once all authorities offer that. Order it back after that move, to version 5 or later",
             order.version
         );
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use lanternway_files::merge_order;
+use lanternway_files::{config::read_key, merge_order};
 use lanternway_format::{MergePlan, Period, Seat, testing};
 use tempfile::{TempDir, tempdir};
 
@@ -14,23 +14,28 @@ use crate::support::{fail, succeed};
 fn founded() -> TempDir {
     let folder = tempdir().unwrap();
     found(folder.path());
-    write_document(folder.path(), |body| {
-        body.merge_version = 3;
+    write_move(folder.path(), 6, 7);
+    folder
+}
+
+/// Writes the document of a network that has moved from one version to another.
+fn write_move(dir: &Path, before: u32, next: u32) {
+    write_document(dir, |body| {
+        body.merge_version = next;
         body.merge_plan = Some(MergePlan {
-            next: 4,
-            highest: 4,
+            next,
+            highest: next,
             ordered_from: Period(0),
-            before: Some(3),
+            before: Some(before),
         });
     });
-    folder
 }
 
 /// Drafts an order, and moves its first and last periods.
 fn draft(dir: &Path, file: &str, later: u64, longer: u64) {
     succeed(
         dir,
-        &format!("merge-order draft {CURRENT} --merge 3 --out {file}"),
+        &format!("merge-order draft {CURRENT} --merge 6 --out {file}"),
     );
     let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let mut order = merge_order::read(&dir.join(file), &network).unwrap();
@@ -125,4 +130,35 @@ fn an_order_that_would_not_keep_the_network_at_its_version_is_refused() {
     write_document(folder.path(), |body| body.merge_version = 3);
     let draft = format!("merge-order draft {CURRENT} --merge 3 --out early");
     fail(folder.path(), &draft, 1, "wouldn't keep it there");
+}
+
+#[test]
+fn no_command_takes_an_order_back_to_a_version_that_would_drop_capabilities() {
+    let folder = founded();
+    let dir = folder.path();
+    // As release 0.5 drafted it.
+    draft(dir, "old", 0, 0);
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let mut order = merge_order::read(&dir.join("old"), &network).unwrap();
+    for (before, next) in [(3, 4), (3, 6), (4, 5), (4, 6)] {
+        write_move(dir, before, next);
+        (order.version, order.approvals) = (before, Vec::new());
+        for (seat, name) in (0..).zip(NAMES) {
+            let key = read_key(&dir.join(name).join("offline/identity.key")).unwrap();
+            order.approve(network.id(), Seat(seat), &key);
+        }
+        merge_order::write(&dir.join("old"), &network, &order).unwrap();
+        for line in [
+            format!("merge-order draft {CURRENT} --merge {before} --out new"),
+            approve("a", "old"),
+            format!("merge-order install {CURRENT} --keys a/keys old"),
+        ] {
+            fail(dir, &line, 1, "would drop relays' capabilities");
+        }
+    }
+    write_move(dir, 5, 6);
+    succeed(
+        dir,
+        &format!("merge-order draft {CURRENT} --merge 5 --out new"),
+    );
 }

@@ -150,8 +150,7 @@ impl Round {
                     .filter(Settings::fit)
                     .unwrap_or_default()
             }
-            .allowed_on(body)
-            .for_its_order(),
+            .allowed_on(body),
         };
         let (content, parent) = (
             vote.encode(entries),

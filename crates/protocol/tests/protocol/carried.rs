@@ -271,25 +271,22 @@ fn a_leader_proposes_no_such_body_and_an_order_to_go_back_ends_the_fault() {
 }
 
 #[test]
-fn a_vote_that_orders_a_move_back_has_nothing_that_release_0_4_can_not_read() {
-    for is_ordered in [false, true] {
+fn its_own_vote_carries_no_order_back_to_a_version_that_drops_capabilities() {
+    for before in [4, 5] {
         let mut rig = Rig::with(|body| {
-            body.merge_version = MERGE_VERSION;
-            let plan = lanternway_merge::plan_after(None);
+            body.merge_version = 6;
             body.merge_plan = Some(MergePlan {
-                before: Some(4),
-                ..plan
+                next: 6,
+                highest: 6,
+                ordered_from: Period(0),
+                before: Some(before),
             });
         });
-        rig.operator.desk().settings.checkpoint_key = Some(rig.identity(0));
-        rig.operator.desk().settings.int_params = [(name(0), Some(-1))].into();
-        let order = is_ordered.then(|| order(&rig, 4, (6, ROUND), 6));
-        rig.give(Input::MergeOrder(order)).unwrap();
+        let order = order(&rig, before, (6, ROUND), 6);
+        rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
-        let said = rig.opened_vote().settings;
-        assert_eq!(said.merge.order.is_some(), is_ordered);
-        assert_eq!(said.checkpoint_key.is_none(), is_ordered);
-        assert_eq!(said.int_params.is_empty(), is_ordered);
+        let carried = rig.opened_vote().settings.merge.order;
+        assert_eq!(carried.is_some(), before == 5);
     }
 }
 
