@@ -1,4 +1,4 @@
-//! What the annex remembers of a sanctioned identity, so that it can't shed the sanction by changing its
+//! What the annex remembers of an identity that operators have named, so that it can't shed a sanction by changing its
 //! family or address. All of it is in the annex's room to grow, which readers of release 0.4 carry.
 //!
 //! It is only a record of what the relay itself signed. Each operator's lists decide what follows from it.

@@ -1,4 +1,4 @@
-//! Whom the operator's lists name: a relay by what it states, and a sanctioned one by what it had too.
+//! Whom the operator's lists name: a relay by what it states, and one with hits by what it had too.
 
 use lanternway_format::{Body, Entry, Flags, Profile, Selectors};
 use lanternway_merge::sanctions;
@@ -22,10 +22,10 @@ pub struct Past {
 pub enum Naming {
     /// By its identity, or by a family or address that it states.
     Now,
-    /// By what it is listed with, and is about to change before any sanction. It can learn of a pattern before
-    /// the next vote, so that counts. Its upload is still taken, or four operators could tie it to an address.
-    AsListed,
-    /// By this pattern, which it matched when it was sanctioned.
+    /// By what it is listed with, or had at a hit, before any sanction. It can learn of a pattern before the
+    /// next vote, so that counts. Its upload is still taken, or four operators could tie it to an address.
+    Unsanctioned(Pattern),
+    /// By this pattern, which it matched before or under its sanction.
     Earlier(Pattern),
 }
 
@@ -50,7 +50,7 @@ impl Past {
         }
     }
 
-    /// Whether any pattern has hit it. The merge forgets that as soon as it is under no sanction.
+    /// Whether any pattern has hit it. The merge forgets that once nobody but liars can want a sanction for it.
     pub fn has_hits(&self) -> bool {
         !self.hits.is_empty()
     }
@@ -74,23 +74,25 @@ impl Past {
         let by_hit = (self.hits.iter())
             .find_map(|hit| list.matching(*hit).find(|it| !is_a_tenants(hit, it)));
         let as_listed = self.listed.and_then(|it| list.matching(it).next());
-        let naming = match by_hit.or(as_listed)? {
-            // A relay that was sanctioned as it arrived has no hit on record until the next document.
-            pattern if by_hit.is_some() || self.imposed.contains(sanction) => {
-                Naming::Earlier(pattern)
-            }
-            _ => Naming::AsListed,
+        let pattern = by_hit.or(as_listed)?;
+        // A relay that was sanctioned as it arrived has no hit on record until the next document.
+        let is_sanctioned =
+            self.imposed.contains(sanction) || by_hit.is_some() && !self.imposed.is_empty();
+        let naming = match is_sanctioned {
+            true => Naming::Earlier(pattern),
+            false => Naming::Unsanctioned(pattern),
         };
         (!policy.pardoned.have_id(profile.identity.id())).then_some(naming)
     }
 
     /// Whether a pattern names it as it is listed, and names none of its recorded hits.
-    pub fn is_hit(&self, policy: &Policy) -> bool {
+    /// One of `bad_exits` counts only if it `can_be_bad`, since a hit lets even a cache be marked.
+    pub fn is_hit(&self, policy: &Policy, can_be_bad: bool) -> bool {
         let has_new = |list: &Patterns| {
             let recorded = || self.hits.iter().flat_map(|hit| list.matching(*hit));
             let mut naming = self.listed.into_iter().flat_map(|it| list.matching(it));
             naming.any(|pattern| recorded().all(|known| known != pattern))
         };
-        has_new(&policy.reject) || has_new(&policy.bad_exits)
+        has_new(&policy.reject) || can_be_bad && has_new(&policy.bad_exits)
     }
 }

@@ -84,7 +84,7 @@ impl Policy {
             ),
         ];
         let mut opinion = Opinion {
-            is_hit: case.past.is_hit(self),
+            is_hit: case.past.is_hit(self, can_be_bad),
             ..Opinion::default()
         };
         for (flag, verdict) in verdicts {

@@ -99,7 +99,9 @@ pub(crate) fn merge<'a>(
         // One that was dropped under a sanction returns under it, so lifting that takes as many as ever.
         let flags = parent.map(|_| entry.flags).or(last_flags);
         claims.push(merger.vote_on(parent, flags, &mut entry));
-        if version >= Version::V5 && !tally::sanctions(entry.flags).is_empty() {
+        if version >= Version::V5 && !tally::sanctions(entry.flags).is_empty()
+            || version >= Version::V7 && !hits::is_cleared(network, &merger.opinions)
+        {
             let of_listed = |(index, before)| merger.hits(index, before, &mut size);
             entry.add_hits(&parent.map_or(last_hits, of_listed));
         }

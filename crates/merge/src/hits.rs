@@ -1,10 +1,12 @@
-//! Records what a sanctioned relay was named by, so that operators' lists go on naming it when it changes that.
+//! Records what a relay was named by, so that operators' lists go on naming it when it changes that.
 
 use std::cmp::Reverse;
 
-use lanternway_format::{Body, Entry, Hit, Sanctioned, Selectors, admission::params::Rules};
+use lanternway_format::{
+    Body, Entry, Flags, Hit, Network, Sanctioned, Selectors, admission::params::Rules,
+};
 
-use crate::{Ballot, tally};
+use crate::{Ballot, Opinion, tally};
 
 /// The hit to record of the parent's entry at this index. It takes more votes than there can be liars, so
 /// those can't tie a relay to its address, and nor can the loss of `Valid` on a crowded one.
@@ -22,6 +24,17 @@ pub(crate) fn voted(
     })
 }
 
+/// Whether so many votes want no sanction for an entry that only liars can still want one. Until then it has hits
+/// even without a sanction, from merge version 7 on, since operators take days to agree and the relay sees their votes.
+///
+/// A missing vote clears nothing, or a lying leader could erase a hit by leaving out those who made it.
+pub(crate) fn is_cleared(network: &Network, opinions: &[Opinion]) -> bool {
+    let clears =
+        |it: &&Opinion| it.on(Flags::VALID) == Some(true) && it.on(Flags::BAD_EXIT) == Some(false);
+    let committee = network.founders();
+    opinions.iter().filter(clears).count() + committee.liars() >= committee.members().len()
+}
+
 /// Adds a hit. If there are too many it replaces the latest, so that moving on never sheds the first.
 pub(crate) fn add(hits: &mut Vec<Hit>, hit: Hit) {
     if hits.iter().all(|known| known.selectors != hit.selectors) {
@@ -32,7 +45,9 @@ pub(crate) fn add(hits: &mut Vec<Hit>, hit: Hit) {
 
 /// The records of unlisted identities in `body`: the parent's, and those of the entries just `dropped`.
 pub(crate) fn of_unlisted(old: &Body, body: &Body, dropped: &[Entry]) -> Vec<Sanctioned> {
-    let added = dropped.iter().map(|entry| Sanctioned {
+    // One that was only named returns at age 0, as a new identity could. So it takes no room from the sanctioned.
+    let sanctioned = (dropped.iter()).filter(|it| !tally::sanctions(it.flags).is_empty());
+    let added = sanctioned.map(|entry| Sanctioned {
         id: entry.id(),
         flags: entry.flags & tally::SANCTIONS,
         hits: entry.hits().collect(),

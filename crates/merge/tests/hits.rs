@@ -47,7 +47,7 @@ impl World {
 }
 
 #[test]
-fn a_hit_takes_version_5_a_sanction_and_more_votes_than_there_can_be_liars() {
+fn a_hit_takes_more_votes_than_there_can_be_liars_and_before_version_7_a_sanction() {
     let hits = |entry, version, votes| {
         let mut world = World::new([entry]);
         world.vote_hit(version, votes);
@@ -58,6 +58,9 @@ fn a_hit_takes_version_5_a_sanction_and_more_votes_than_there_can_be_liars() {
     assert_eq!(hits(rejected(0), Version::V5, 2), 0);
     assert_eq!(hits(rejected(0), Version::V4, 9), 0);
     assert_eq!(hits(testing::entry(0), Version::V5, 9), 0);
+    assert_eq!(hits(testing::entry(0), Version::V6, 9), 0);
+    assert_eq!(hits(testing::entry(0), Version::V7, 3), 1);
+    assert_eq!(hits(testing::entry(0), Version::V7, 2), 0);
 }
 
 #[test]

@@ -11,7 +11,10 @@ pub fn of(state: &Observed, entry: &Entry, flag: Flags, now: Timestamp) -> Optio
     let naming = |sanction| state.knowledge.naming(sanction, profile);
     let named = |list| {
         Some(match naming(flag)? {
-            Naming::Now | Naming::AsListed => format!("its `{list}` list names it"),
+            Naming::Now => format!("its `{list}` list names it"),
+            Naming::Unsanctioned(pattern) => {
+                format!("its `{list}` list has {pattern}, which names what it had")
+            }
             Naming::Earlier(pattern) => {
                 format!("its `{list}` list has {pattern}, which named it when it was sanctioned")
             }

@@ -256,7 +256,7 @@ impl<'a> Trace<'a> {
         match Vec::from_iter(hits.map(describe)).join(", and again with ") {
             had if had.is_empty() => had,
             had => format!(
-                "; it was sanctioned with {had}, and lists that name any of that go on naming it, whatever it changes, unless it is `pardoned`"
+                "; operators named it when it had {had}, and lists that name any of that go on naming it, whatever it changes, unless it is `pardoned`"
             ),
         }
     }

@@ -40,6 +40,7 @@ fn a_real_network_is_told_of_its_founding_window_while_that_is_open() {
 #[test]
 fn the_cause_of_a_sanction_is_the_pattern_that_hit_the_relay() {
     let (scene, mut entry) = (Scene::new(), testing::entry(0));
+    entry.flags -= Flags::VALID;
     let mut earlier = entry.profile.clone();
     earlier.ipv4 = "127.222.0.1:1".parse().ok();
     entry.add_hits(&[Hit {

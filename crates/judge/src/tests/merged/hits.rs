@@ -92,7 +92,11 @@ async fn a_relay_that_sheds_what_named_it_stays_sanctioned_until_the_pattern_is_
             name(&chain, 8..9, sanction, &[]);
             chain.round(&[]).await;
             assert!(is_good(chain.entry(RELAY)));
-            assert_eq!(chain.entry(RELAY).hits().count(), 0);
+            for (seats, hits) in [(7..8, 1), (6..7, 0)] {
+                name(&chain, seats, sanction, &[]);
+                chain.round(&[]).await;
+                assert_eq!(chain.entry(RELAY).hits().count(), hits);
+            }
         }
     }
 }
@@ -203,11 +207,11 @@ async fn a_sanction_does_not_spread_to_the_family_or_the_address_that_a_relay_ta
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_that_left_a_range_before_a_majority_named_it_is_free() {
+async fn a_relay_that_left_a_range_before_three_named_it_is_free() {
     for sanction in SANCTIONS {
         let mut chain = Chain::new([]);
         chain.round(&[chain.arrival(RELAY, into_range)]).await;
-        name(&chain, 5..9, sanction, &[RANGE]);
+        name(&chain, 7..9, sanction, &[RANGE]);
         chain.rounds(2).await;
         let moved = chain.revise(RELAY, 1, shed_all);
         assert!(!chain.judges[8].rejects(moved.profile()));
@@ -270,15 +274,78 @@ async fn a_bad_exit_by_its_family_stays_valid_when_its_former_address_is_rejecte
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has escaped")]
 async fn a_relay_that_moves_while_operators_come_to_agree_is_sanctioned() {
+    for (sanction, first) in SANCTIONS
+        .into_iter()
+        .flat_map(|it| [(it, 5..9), (it, 6..9)])
+    {
+        for (pattern, edit) in selectors() {
+            let mut chain = Chain::new([]);
+            chain.round(&[chain.arrival(RELAY, edit)]).await;
+            name(&chain, first.clone(), sanction, &[&pattern]);
+            chain.change(shed_all).await;
+            chain.lose_all_disks();
+            // A lying leader leaves out those who name it.
+            chain.voters = 0..6;
+            chain.round(&[]).await;
+            chain.voters = ALL;
+            chain.rounds(2).await;
+            let entry = chain.entry(RELAY).clone();
+            assert!(is_good(&entry), "fewer than five have sanctioned it");
+            assert!(!chain.judges[8].rejects(&entry.profile));
+            name(&chain, 4..9, sanction, &[&pattern]);
+            chain.round(&[]).await;
+            assert!(!is_good(chain.entry(RELAY)), "it has escaped {pattern}");
+        }
+    }
+}
+
+/// The next tenant's sanction must not reach it.
+#[tokio::test(start_paused = true)]
+async fn two_liars_neither_make_a_hit_nor_keep_one() {
+    for was_named in [false, true] {
+        let mut chain = Chain::new([]);
+        chain.round(&[chain.arrival(RELAY, into_range)]).await;
+        chain.lie = |opinion| {
+            (opinion.is_hit, opinion.known) = (true, Flags::all());
+            opinion.set = (opinion.set | Flags::BAD_EXIT) - Flags::VALID;
+        };
+        let hits = |chain: &Chain| chain.body().entries.iter().flat_map(Entry::hits).count();
+        if was_named {
+            name(&chain, 8..9, Flags::VALID, &[RANGE]);
+        }
+        chain.change(shed_all).await;
+        assert_eq!(hits(&chain), usize::from(was_named));
+        name(&chain, 8..9, Flags::VALID, &[]);
+        chain.round(&[]).await;
+        assert_eq!(hits(&chain), 0);
+        name(&chain, HONEST, Flags::VALID, &[RANGE]);
+        chain.round(&[]).await;
+        assert!(is_good(chain.entry(RELAY)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_was_never_sanctioned_leaves_no_record() {
     let mut chain = Chain::new([]);
     chain.round(&[chain.arrival(RELAY, into_range)]).await;
     name(&chain, 5..9, Flags::VALID, &[RANGE]);
-    chain.change(shed_all).await;
-    name(&chain, ALL, Flags::VALID, &[RANGE]);
-    chain.rounds(2).await;
-    assert!(!is_good(chain.entry(RELAY)), "it has escaped");
+    chain.leave_until_dropped().await;
+    assert_eq!(chain.body().all_sanctioned().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_in_a_range_of_bad_exits_is_not_marked() {
+    let mut chain = Chain::new([]);
+    name(&chain, ALL, Flags::BAD_EXIT, &[RANGE]);
+    let cache = chain.arrival(RELAY, |it| {
+        into_range(it);
+        it.profile.role = Role::Cache;
+    });
+    chain.round(&[cache]).await;
+    chain.voters = 0..6;
+    chain.rounds(3).await;
+    assert!(!chain.entry(RELAY).flags.contains(Flags::BAD_EXIT));
 }
 
 #[tokio::test(start_paused = true)]
