@@ -107,6 +107,9 @@ impl Client {
             memory.path_guards.locate(stored.body());
             saved.periods.push(stored.period());
         }
+        if let Some(stored) = lists.newest() {
+            memory.path_guards.date(stored);
+        }
         (settings.holding).keep_stored(&mut lists, &mut earlier_base, settings.clock.now());
         let given = given.and_then(|given| settings.holding.keep(given));
         if let Some(first) = &settings.first {

@@ -94,17 +94,17 @@ impl Directory {
     /// Anyone can claim an address, and an old identity stays listed for a time. Neither is `Running`, and
     /// neither may stand for a guard: it could put that guard out of reach, and so have another drawn.
     pub(crate) fn listed_at(&self, address: SocketAddr) -> Option<&LeanEntry> {
-        self.best_at(address, |_| false)
+        self.best_of(self.all_at(address), |_| false)
     }
 
-    /// The same, where a relay that `is_known` comes before a heavier one.
-    pub(crate) fn best_at(
+    /// The best of some relays at one address, where one that `is_known` comes before a heavier one.
+    pub(crate) fn best_of<'a>(
         &self,
-        address: SocketAddr,
+        relays: impl Iterator<Item = &'a LeanEntry>,
         is_known: impl Fn(&LeanEntry) -> bool,
-    ) -> Option<&LeanEntry> {
+    ) -> Option<&'a LeanEntry> {
         let merit = |it: &&LeanEntry| (self.admits(Hop::Guard, it), is_known(it), it.weight);
-        self.all_at(address).max_by_key(merit)
+        relays.max_by_key(merit)
     }
 
     /// The usable relays with this first address.

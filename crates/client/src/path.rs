@@ -186,8 +186,7 @@ impl Directory {
         }
         let mut error = ChoiceError::NoGuard;
         // A later guard is used only if no path at all goes on from this one.
-        let guards = self.guards.usable(self).flat_map(|it| self.with_twins(it));
-        for guard in guards.filter(fits) {
+        for guard in self.guards.with_twins(self).filter(fits) {
             match self.complete(guard, route) {
                 Ok(path) => return Ok(path),
                 Err(cause) => error = cause,

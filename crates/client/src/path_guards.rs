@@ -7,13 +7,15 @@
 //! a path starts there, and a client that is cut off from the first few can't be made to draw others,
 //! however often it restarts.
 //!
-//! A map has no ids, so there a guard is the relay at its address, and its key proof must show its id. It is never
+//! A map has no ids, so there a guard is the relay at its address, and its key proof must show its id. Until
+//! that is known, the relay must have held the address since the guard was drawn. A guard is never
 //! followed by its place in a delta: a cache chooses which old entry becomes which new one.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{Fingerprint, Form, LeanBody, LeanEntry};
+use lanternway_format::parts::TENURE_PERIODS;
+use lanternway_format::{Fingerprint, Form, LeanBody, LeanDocument, LeanEntry, Period};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +27,9 @@ pub(crate) const FIRST_GUARDS: usize = 3;
 const MAX_TRIED: usize = 16;
 /// Guards out of the program's reach are kept for when it is back, up to this many in all.
 const MAX_KEPT: usize = 4 * MAX_TRIED;
-/// A guard is kept for this many periods, or up to twice as many: three to six months of hours.
-const MIN_LIFETIME_PERIODS: u64 = 2160;
+/// A guard is kept for this many periods, or up to twice as many: three to six months of hours. After
+/// that, a list would no longer show who has come to its address.
+const MIN_LIFETIME_PERIODS: u64 = TENURE_PERIODS / 2;
 
 /// How an alias starts. The rest is random.
 const ALIAS: &[u8; 10] = b"by address";
@@ -44,6 +47,9 @@ struct Guard {
     /// Where it was last listed, if that is known. It is stored in a file of its own.
     #[serde(skip)]
     addresses: Arc<[SocketAddr]>,
+    /// For an alias, the period of the list that it was drawn from. That has a file of its own too.
+    #[serde(skip)]
+    drawn_in: Option<Period>,
 }
 
 impl Guard {
@@ -51,10 +57,26 @@ impl Guard {
         match (directory.map(), directory.pins.id_of(self.id)) {
             (None, Some(id)) => directory.choices().find(id),
             // A heavier relay could otherwise draw the client to a second address of its own.
-            _ => directory.best_at(*self.addresses.first()?, |relay| {
-                relay.addresses().eq(self.addresses.iter().copied())
-            }),
+            _ => {
+                let there = directory.all_at(*self.addresses.first()?);
+                directory.best_of(there.filter(|it| self.may_be(directory, it)), |relay| {
+                    relay.addresses().eq(self.addresses.iter().copied())
+                })
+            }
         }
+    }
+
+    /// The entry that it is found as, and then its twins.
+    fn entries<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a LeanEntry> {
+        let found = self.find(directory).into_iter();
+        (found.flat_map(|it| directory.with_twins(it))).filter(|it| self.may_be(directory, it))
+    }
+
+    /// Whether a relay at its address can be the one that was drawn. If its id is known, the proof decides, and so
+    /// a guard that has been off the list can return.
+    fn may_be(&self, directory: &Directory, relay: &LeanEntry) -> bool {
+        self.drawn_in.is_none_or(|it| relay.has_held_since(it))
+            || directory.pins.id_of(self.id).is_some()
     }
 }
 
@@ -72,6 +94,9 @@ fn new_alias(rng: &mut impl RngExt) -> Fingerprint {
 /// Where guards were last listed.
 pub(crate) type Addresses = Vec<(Fingerprint, Arc<[SocketAddr]>)>;
 
+/// When aliases were drawn.
+pub(crate) type Periods = Vec<(Fingerprint, Period)>;
+
 impl PathGuards {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -84,10 +109,7 @@ impl PathGuards {
 
     /// Those of the guards that this entry stands for. An address may have had two in turn.
     pub fn names_of(&self, directory: &Directory, relay: &LeanEntry) -> Vec<Fingerprint> {
-        let is_it = |guard: &&Guard| {
-            (guard.find(directory))
-                .is_some_and(|found| directory.with_twins(found).any(|it| it == relay))
-        };
+        let is_it = |guard: &&Guard| guard.entries(directory).any(|it| it == relay);
         self.0.iter().filter(is_it).map(|guard| guard.id).collect()
     }
 
@@ -102,6 +124,32 @@ impl PathGuards {
             let lacks_them = |guard: &&mut Guard| guard.id == id && guard.addresses.is_empty();
             if let Some(guard) = self.0.iter_mut().find(lacks_them) {
                 guard.addresses = addresses;
+            }
+        }
+    }
+
+    pub fn periods(&self) -> Periods {
+        Vec::from_iter(self.0.iter().filter_map(|it| Some((it.id, it.drawn_in?))))
+    }
+
+    /// Takes back what [`periods`](Self::periods) gave. Of two periods, the earlier lets fewer relays pass.
+    pub fn recall_periods(&mut self, known: Periods) {
+        for (id, period) in known {
+            if let Some(guard) = self.0.iter_mut().find(|guard| guard.id == id) {
+                guard.drawn_in = Some(guard.drawn_in.map_or(period, |own| own.min(period)));
+            }
+        }
+    }
+
+    /// Counts the aliases that have no period as drawn from this list. Release 0.5 stored none, and could draw a
+    /// relay that had only just come, so such a one is left until a later list.
+    pub fn date(&mut self, list: &LeanDocument) {
+        let is_undated = |guard: &Guard| is_alias(guard.id) && guard.drawn_in.is_none();
+        if self.0.iter().any(is_undated) {
+            let taken = list.entries().taken_after(list.period());
+            for guard in self.0.iter_mut().filter(|it| is_undated(it)) {
+                let is_taken = guard.addresses.first().is_some_and(|it| taken.contains(it));
+                guard.drawn_in = (!is_taken).then_some(list.period());
             }
         }
     }
@@ -129,6 +177,11 @@ impl PathGuards {
         let period = directory.period().0;
         let after = |periods| period.saturating_add(periods);
         let lifetimes = MIN_LIFETIME_PERIODS..2 * MIN_LIFETIME_PERIODS;
+        self.date(&directory.document);
+        // A later period is that of a list which has been given up.
+        for drawn_in in self.0.iter_mut().flat_map(|it| &mut it.drawn_in) {
+            *drawn_in = directory.period().min(*drawn_in);
+        }
         let were_first: Vec<_> = self.usable(directory).take(FIRST_GUARDS).collect();
         // An alias without an address names nothing.
         let is_lost = |guard: &Guard| is_alias(guard.id) && guard.addresses.is_empty();
@@ -144,7 +197,7 @@ impl PathGuards {
             if let Some(relay) = listed {
                 guard.addresses = relay.addresses().collect();
                 if has_ids {
-                    guard.id = relay.id;
+                    (guard.id, guard.drawn_in) = (relay.id, None);
                 }
             }
             // A later date was drawn from a list of the far future.
@@ -162,7 +215,11 @@ impl PathGuards {
         if free == 0 {
             return;
         }
-        let is_free = |relay: &LeanEntry| directory.can_be(Hop::Guard, relay, &usable);
+        // A map couldn't tell a relay that has only just come from the next one at its address.
+        let is_free = |relay: &LeanEntry| {
+            directory.can_be(Hop::Guard, relay, &usable)
+                && (has_ids || relay.has_held_since(directory.period()))
+        };
         let (mut lot, mut drawn) = (directory.lot(Hop::Guard, is_free), Vec::new());
         for _ in 0..free {
             let fits = |relay: &&LeanEntry| {
@@ -181,6 +238,7 @@ impl PathGuards {
                 id: if has_ids { relay.id } else { new_alias(rng) },
                 until,
                 addresses: relay.addresses().collect(),
+                drawn_in: (!has_ids).then_some(directory.period()),
             });
         }
     }
@@ -200,19 +258,34 @@ impl PathGuards {
     }
 
     pub fn usable<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a LeanEntry> {
+        self.admitted(directory).map(|(_, relay)| relay)
+    }
+
+    /// The same, each followed by its twins.
+    pub fn with_twins<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a LeanEntry> {
+        (self.admitted(directory)).flat_map(|(guard, _)| guard.entries(directory))
+    }
+
+    fn admitted<'a>(
+        &self,
+        directory: &'a Directory,
+    ) -> impl Iterator<Item = (&Guard, &'a LeanEntry)> {
         let listed = self.places(directory).flatten();
-        listed.filter(|relay| directory.admits(Hop::Guard, relay))
+        listed.filter(|(_, relay)| directory.admits(Hop::Guard, relay))
     }
 
     /// The guards that may be tried. One that has left the list holds its place, as `None`, if it was
     /// within reach.
-    fn places<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = Option<&'a LeanEntry>> {
+    fn places<'a>(
+        &self,
+        directory: &'a Directory,
+    ) -> impl Iterator<Item = Option<(&Guard, &'a LeanEntry)>> {
         let reach = &directory.reach;
         let within_reach = self
             .0
             .iter()
             .filter_map(|guard| match guard.find(directory) {
-                Some(relay) => reach.includes(relay).then_some(Some(relay)),
+                Some(relay) => reach.includes(relay).then_some(Some((guard, relay))),
                 None => (guard.addresses.iter().any(|it| reach.allows(*it))).then_some(None),
             });
         within_reach.take(MAX_TRIED)

@@ -107,8 +107,10 @@ impl Client {
                 (path_guards, guarded) = (stored.path_guards.clone(), None);
             }
             path_guards.take_moves(&saved.memory.path_guards, &stored.path_guards);
-            path_guards.recall(stored.path_guards.addresses());
-            path_guards.recall(held.memory.path_guards.addresses());
+            for known in [&stored.path_guards, &held.memory.path_guards] {
+                path_guards.recall(known.addresses());
+                path_guards.recall_periods(known.periods());
+            }
             saved.memory = stored.clone();
         }
         let undrawn = held.memory.directory_guards.clone();

@@ -10,6 +10,7 @@ mod held;
 mod key_tree;
 mod map;
 mod midstate;
+mod tenure;
 
 use std::borrow::Cow;
 
@@ -19,6 +20,7 @@ pub use self::{
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
     map::{Map, MapBuilder, MapError},
     midstate::Midstate,
+    tenure::{TENURE_PERIODS, stated_since},
 };
 use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};
 

@@ -20,6 +20,7 @@ mod quiet;
 mod random;
 mod retired;
 mod tally;
+mod tenure;
 mod versions;
 mod voidings;
 mod vote;
@@ -147,6 +148,7 @@ fn draft<'a>(
         }));
     }
     if version >= Version::V7 {
+        tenure::record(network, &old, &mut body);
         left::merge(&old, &mut body);
     }
     body.position_weights = position_weights(&body.entries);

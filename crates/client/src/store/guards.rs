@@ -1,13 +1,13 @@
-//! The files `guards`, `guard-addresses` and `guard-pins`, which are read and written as one.
+//! The files `guards`, `guard-addresses`, `guard-periods` and `guard-pins`, which are read and written as one.
 //!
-//! The last two have records under the names in the first. A save puts them in place before `guards`, with
+//! The last three have records under the names in the first. A save puts them in place before `guards`, with
 //! the records of the old guards and of the new. So wherever it is cut short, and whenever another client
-//! reads, each stored guard has its address and its pin. They stay three files since earlier releases, which
+//! reads, each stored guard has its address, period and pin. They stay four files since earlier releases, which
 //! may share the folder, would take a longer `guards` for damage.
 
 use lanternway_files::config::{self, FileError};
 use lanternway_files::{Draft, checked, fs};
-use lanternway_format::binary;
+use lanternway_format::{Fingerprint, binary};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Store, Unsaved};
@@ -17,8 +17,9 @@ use crate::pins::Pinned;
 
 const MEMORY_FILE: &str = "guards";
 const ADDRESSES_FILE: &str = "guard-addresses";
+const PERIODS_FILE: &str = "guard-periods";
 const PINS_FILE: &str = "guard-pins";
-const FILES: [&str; 3] = [MEMORY_FILE, PINS_FILE, ADDRESSES_FILE];
+const FILES: [&str; 4] = [MEMORY_FILE, PINS_FILE, ADDRESSES_FILE, PERIODS_FILE];
 /// Far above what the guards and every server of a network file take.
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
@@ -28,6 +29,8 @@ impl Store {
         let mut memory = self.load_record(MEMORY_FILE)?.unwrap_or_else(Memory::lost);
         let addresses = self.load_record(ADDRESSES_FILE)?;
         memory.path_guards.recall(addresses.unwrap_or_default());
+        let periods = self.load_record(PERIODS_FILE)?;
+        (memory.path_guards).recall_periods(periods.unwrap_or_default());
         memory.pins = self.load_pins()?;
         Ok(memory)
     }
@@ -69,11 +72,12 @@ impl Store {
     /// This is the slow half of a write, so it cancels nobody else's. On a slow disk, none would ever end.
     fn draft_memory(&self, stored: &Memory, memory: &Memory) -> Result<Vec<Draft>, FileError> {
         let (old, new) = (&stored.path_guards, &memory.path_guards);
-        let (known, mut addresses) = (old.addresses(), new.addresses());
         let mut drafts = Vec::new();
-        if addresses.iter().any(|it| !known.contains(it)) {
-            addresses.extend((known.into_iter()).filter(|it| new.names().all(|name| name != it.0)));
+        if let Some(addresses) = records_to_write(old, new, PathGuards::addresses) {
             drafts.push(self.draft_record(ADDRESSES_FILE, &addresses)?);
+        }
+        if let Some(periods) = records_to_write(old, new, PathGuards::periods) {
+            drafts.push(self.draft_record(PERIODS_FILE, &periods)?);
         }
         let pinned = |name| Some((name, *memory.pins.get(&name)?));
         let pins = Pinned::from_iter(old.names().chain(new.names()).filter_map(pinned));
@@ -166,6 +170,18 @@ impl Store {
             self.with_room(|| Draft::write_private(&path, &content))
         })
     }
+}
+
+/// The records of the new guards and of the old ones, unless all of the former are stored.
+fn records_to_write<T: PartialEq>(
+    old: &PathGuards,
+    new: &PathGuards,
+    of: impl Fn(&PathGuards) -> Vec<(Fingerprint, T)>,
+) -> Option<Vec<(Fingerprint, T)>> {
+    let (known, mut records) = (of(old), of(new));
+    records.iter().find(|it| !known.contains(it))?;
+    records.extend((known.into_iter()).filter(|it| new.names().all(|name| name != it.0)));
+    Some(records)
 }
 
 #[cfg(test)]

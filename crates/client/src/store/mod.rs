@@ -2,7 +2,7 @@
 //!
 //! | Other file | Has |
 //! |---|---|
-//! | `guards`, `guard-addresses`, `guard-pins` | The [guards] |
+//! | `guards`, `guard-addresses`, `guard-periods`, `guard-pins` | The [guards] |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The start of a download that was cut short |
 //! | `bucket` | What mirrors have been told of the list held |

@@ -11,7 +11,7 @@ use lanternway_format::testing::key;
 
 use crate::proofs::{at, first_hop, guards, holding, list, proof, relays, start};
 
-const FILES: [&str; 3] = ["guards", "guard-addresses", "guard-pins"];
+const FILES: [&str; 4] = ["guards", "guard-addresses", "guard-pins", "guard-periods"];
 
 /// Has the first guard prove its id.
 fn greet(client: &Client, list: &LeanDocument) -> Result<(), ProofError> {
@@ -213,14 +213,6 @@ fn a_client_of_whole_lists_takes_the_guard_that_it_drew() {
     greet(&holding(&whole).whole_lists().build().unwrap(), &whole).unwrap();
 }
 
-/// See "A guard that a map never named" in docs/promises.md.
-#[test]
-#[should_panic(expected = "OtherGuard")]
-fn a_client_of_maps_refuses_a_stranger_at_a_guard_that_it_never_contacted() {
-    let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
-    assert_refuses_the_stranger(&usurped(&start(&map, folder.path()).0), folder.path());
-}
-
 #[test]
 fn only_those_who_may_write_the_folder_can_read_the_guards() {
     let chmod =
@@ -237,11 +229,11 @@ fn only_those_who_may_write_the_folder_can_read_the_guards() {
         let (client, directory) = start(&map, folder.path());
         greet(&client, &map).unwrap();
         // The umask may allow less.
-        assert_eq!(modes().map(|it| it | expected), [expected; 3]);
+        assert_eq!(modes().map(|it| it | expected), [expected; 4]);
         // As earlier releases left them.
         files.iter().for_each(|it| chmod(it, 0o644));
         assert_eq!(guards(&start(&map, folder.path()).1), guards(&directory));
-        assert_eq!(modes(), [expected; 3]);
+        assert_eq!(modes(), [expected; 4]);
     }
 }
 

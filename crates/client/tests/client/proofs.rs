@@ -1,5 +1,7 @@
 //! Paths and guards where relays prove their keys.
 
+mod strangers;
+
 use std::net::SocketAddr;
 use std::path::Path;
 
