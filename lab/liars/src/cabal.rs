@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use lanternway_format::{
     Digest, DocumentId, Epoch, Height, Network, Period, PublicKey, RankedHandover, Schedule, Seat,
-    SecretKey, Signer, Trust, UnverifiedDocument,
+    SecretKey, SignedDescriptor, Signer, Trust, UnverifiedDocument,
 };
 use lanternway_protocol::{
     Action, Certified, Message, Now, Signed, Timing, View,
@@ -21,6 +21,8 @@ use crate::{Lie, withheld::Withheld};
 const ROUND_MEMORY: u64 = 3;
 /// Certificates are remembered for this many periods: long enough to outlive a dropped relay.
 const CERTIFICATE_MEMORY: u64 = 40;
+/// So many descriptors are kept, which is more than a run without a flood signs.
+const DESCRIPTOR_MEMORY: usize = 512;
 /// Views past this one are an accomplice's flood, and not worth remembering.
 const MAX_VIEW: View = View(64);
 
@@ -75,6 +77,8 @@ pub(crate) struct Cabal {
     pub rng: ChaCha8Rng,
     pub rounds: BTreeMap<Period, Round>,
     pub certificates: BTreeMap<Digest, Certificate>,
+    /// What relays have signed, oldest first.
+    pub descriptors: Vec<SignedDescriptor>,
     documents: BTreeMap<DocumentId, UnverifiedDocument>,
     /// Each that a quorum approved, replaced or not.
     pub handovers: Vec<RankedHandover>,
@@ -105,6 +109,7 @@ impl Cabal {
             period: Period(0),
             rounds: BTreeMap::new(),
             certificates: BTreeMap::new(),
+            descriptors: Vec::new(),
             documents: BTreeMap::new(),
             handovers: Vec::new(),
             epoch: Epoch(0),
@@ -158,6 +163,7 @@ impl Cabal {
             Message::Hold(certificate) | Message::Certificate(certificate) => {
                 self.note_certificate(certificate)
             }
+            Message::Admit(batch) => batch.descriptors.iter().for_each(|it| self.note_upload(it)),
             Message::Approved(ranked) => {
                 let before = self.trust.committee_at(ranked.handover.epoch.previous());
                 if !self
@@ -176,6 +182,15 @@ impl Cabal {
                 }
             }
             _ => self.note_round(message),
+        }
+    }
+
+    /// Keeps an upload, if there is room.
+    pub fn note_upload(&mut self, bytes: &Bytes) {
+        if self.descriptors.len() < DESCRIPTOR_MEMORY
+            && self.descriptors.iter().all(|it| it.bytes() != bytes)
+        {
+            (self.descriptors).extend(SignedDescriptor::parse(bytes.clone()));
         }
     }
 

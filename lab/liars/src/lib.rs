@@ -264,6 +264,7 @@ impl Node for Liar {
             Input::Message { from, bytes } => self.hear(*from, bytes),
             Input::Upload { ticket, bytes, .. } => {
                 self.uploads.insert(*ticket, bytes.clone());
+                self.cabal.note_upload(bytes);
                 self.let_each(|behaviour, cabal| behaviour.upload(cabal, bytes));
             }
             Input::NewKey(signer) => self.cabal.take_up(signer.clone()),

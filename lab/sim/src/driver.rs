@@ -11,6 +11,7 @@ use crate::{
     Check, Class, Disk, Hosts, Restart, Trigger,
     costs::thread_time,
     lines::Parcel,
+    plan::ORIGIN,
     process::{Role, Source},
     verdict::{Verdict, ensure},
     world::{Happening, World},
@@ -140,7 +141,11 @@ impl World<'_> {
                     )
                 });
                 self.answer_post(host, ticket, &result)?;
-                return self.checks.replied(&self.facts, host, ticket, result);
+                if let Some(upload) = self.checks.replied(&self.facts, host, ticket, result)? {
+                    self.facts
+                        .relays
+                        .acknowledge(&upload, ORIGIN + self.facts.now);
+                }
             }
             Action::Probe {
                 identity, address, ..

@@ -4,6 +4,7 @@
 //! [`Plan::run`] plays it in virtual time on one thread, so the same plan always does exactly the
 //! same. A [`search`] makes plans of its own. `lab/simulator.md` describes the faults and the checks.
 
+mod agents;
 mod check;
 mod costs;
 mod diary;

@@ -4,17 +4,19 @@ use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddrV4},
     ops::RangeInclusive,
+    sync::LazyLock,
     time::Duration,
 };
 
+use lanternway_agents::{Relay, Signing};
 use lanternway_format::{
-    Descriptor, Digest, Flags, Network, Profile, PublicKey, SecretKey, SignedDescriptor, Timestamp,
-    admission::params::PRODUCTION_RULES, testing,
+    Descriptor, Digest, Flags, Network, Profile, PublicKey, SecretKey, SignedDescriptor, Standing,
+    Timestamp, admission::params::PRODUCTION_RULES, testing,
 };
 use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::{Judge, Now, Subject};
 
-use crate::{Content, Plan, plan::ORIGIN, search::population};
+use crate::{Plan, plan::ORIGIN, search::population};
 
 /// Enough that each founder can be wrong about one of its own.
 pub(crate) const RELAYS: u32 = 9;
@@ -24,11 +26,16 @@ const CROWD_RANGE: [u8; 3] = [127, 2, 0];
 /// Every honest opinion of a weight.
 pub(crate) const HONEST_WEIGHTS: RangeInclusive<u32> = 900..=999;
 
+/// The number of a relay that has several folders, and that no other uploads of a plan are for.
+pub(crate) fn shared_key(index: u32) -> u32 {
+    3 * (RELAYS + index)
+}
+
 /// Relays upload only when the plan says so, and never retry: a lost upload stays lost.
 pub(crate) struct Relays {
     keys: BTreeMap<u32, SecretKey>,
-    /// By identity, the relay's number and its descriptors in the order of their signing.
-    sent: BTreeMap<PublicKey, (u32, Vec<SignedDescriptor>)>,
+    /// By identity, the relay's number and its commands.
+    sent: BTreeMap<PublicKey, (u32, Relay)>,
     stops: Option<Duration>,
     /// Whether the run starts with a script's list.
     has_population: bool,
@@ -47,13 +54,10 @@ impl Relays {
         }
     }
 
-    /// Takes an upload of one of a script's honest relays.
-    pub fn register(&mut self, descriptor: &SignedDescriptor) {
-        let known = self.sent.entry(descriptor.profile().identity);
-        known
-            .or_insert((u32::MAX, Vec::new()))
-            .1
-            .push(descriptor.clone());
+    /// One of a script's honest relays.
+    pub fn listed(&mut self, profile: &Profile) -> &mut Relay {
+        let new = || (u32::MAX, Relay::above(profile.revision));
+        &mut self.sent.entry(profile.identity).or_insert_with(new).1
     }
 
     fn first_profile(&self, identity: &PublicKey) -> Option<&Profile> {
@@ -61,32 +65,43 @@ impl Relays {
             .then(|| population::first_profile(identity))?
     }
 
-    pub fn descriptor(
+    pub fn last(&self, relay: u32) -> Option<SignedDescriptor> {
+        let commands = self.of(&self.keys.get(&relay)?.public());
+        commands.signed().next_back().cloned()
+    }
+
+    /// Begins a command with a new onion key.
+    pub fn sign(
         &mut self,
-        relay: u32,
-        content: Content,
+        (relay, standing): (u32, Standing),
+        signing: Signing,
         network: &Network,
         now: Timestamp,
     ) -> SignedDescriptor {
         let key = (self.keys.entry(relay)).or_insert_with(|| testing::key("relay", relay.into()));
-        let (_, sent) = self.sent.entry(key.public()).or_insert((relay, Vec::new()));
-        if let Some(last) = sent.last().filter(|_| content == Content::Repeat) {
-            return last.clone();
-        }
+        let (_, sent) = (self.sent.entry(key.public())).or_insert((relay, Relay::default()));
         let mut descriptor = testing::descriptor(relay, now);
-        descriptor.profile.revision = match content {
-            Content::Revision(revision) => revision,
-            Content::Next | Content::Repeat => sent.len() as u32 + 1,
-        };
-        descriptor.profile.onion_key = PublicKey(Digest::of_value(&(relay, sent.len())).0);
+        descriptor.profile.standing = standing;
+        let onion_key = Digest::of_value(&(relay, sent.signed().count()));
+        descriptor.profile.onion_key = PublicKey(onion_key.0);
         if relay >= FIRST_OF_CROWD {
             let [a, b, c] = CROWD_RANGE;
             let ip = Ipv4Addr::new(a, b, c, relay as u8);
             descriptor.profile.ipv4 = Some(SocketAddrV4::new(ip, relay as u16));
         }
-        let signed = descriptor.sign(network, key);
-        sent.push(signed.clone());
-        signed
+        sent.sign(network, (key, descriptor), signing, now)
+    }
+
+    pub fn acknowledge(&mut self, descriptor: &SignedDescriptor, now: Timestamp) {
+        if let Some((_, relay)) = self.sent.get_mut(&descriptor.profile().identity) {
+            relay.acknowledge(descriptor.digest(), now);
+        }
+    }
+
+    /// A key's commands. A script's uploaders have none, so only their revisions order them.
+    pub fn of(&self, identity: &PublicKey) -> &Relay {
+        static NONE: LazyLock<Relay> = LazyLock::new(Relay::default);
+        self.sent.get(identity).map_or(&NONE, |(_, relay)| relay)
     }
 
     pub fn is_running(&self, identity: &PublicKey, now: Duration) -> bool {
@@ -96,30 +111,9 @@ impl Relays {
             || self.first_profile(identity).is_some()
     }
 
-    pub fn has_superseded(&self, profile: &Profile) -> bool {
-        self.sent
-            .get(&profile.identity)
-            .is_some_and(|(_, sent)| sent.len() > profile.revision as usize)
-    }
-
-    /// Whether a relay signed one of its profiles before the other.
-    pub fn is_earlier(&self, profile: &Profile, other: &Profile) -> bool {
-        let place = |of| {
-            self.sent
-                .get(&profile.identity)?
-                .1
-                .iter()
-                .position(|it| it.profile() == of)
-        };
-        place(profile).is_some_and(|it| Some(it) < place(other))
-    }
-
     pub fn has_sent(&self, profile: &Profile) -> bool {
-        let sent = self.sent.get(&profile.identity);
-        sent.is_some_and(|(_, sent)| {
-            sent.iter()
-                .any(|descriptor| descriptor.profile() == profile)
-        }) || self.first_profile(&profile.identity) == Some(profile)
+        (self.of(&profile.identity).signed()).any(|it| it.profile() == profile)
+            || self.first_profile(&profile.identity) == Some(profile)
     }
 }
 

@@ -35,7 +35,10 @@ pub enum Check {
     RandomValue,
     /// An honest origin's receipt verifies, and names no period after the next that it votes in.
     TrueReceipt,
-    /// A receipt's upload is in every document from the period that it names, unless its relay's later choice is.
+    /// Whatever answers an agent is shown, it gets a higher revision than one that asked a skew and a second earlier.
+    TimeRises,
+    /// A receipt's upload is in every document from the period that it names, until its entry is dropped. Only a
+    /// retirement, or as high a revision from no earlier command, takes its place.
     ReceiptHonoured,
     /// An honest authority deletes its last copy of a stamped upload only once a final document has shown it, and then
     /// only for a later upload of that relay, or 168 documents on.

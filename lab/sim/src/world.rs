@@ -24,9 +24,9 @@ use crate::{
     gauges::Gauges,
     host::Host,
     lines::{Channel, Lines},
-    plan::{HOSTS, ORIGIN, SEATS},
+    plan::{HOSTS, SEATS},
     process::{Role, Source},
-    relays::{Relays, is_in_crowd},
+    relays::Relays,
     search::{Post, Uploads, population},
     verdict::{Verdict, ensure},
 };
@@ -331,27 +331,7 @@ impl<'a> World<'a> {
             Happening::Start(host, restart) => self.start(host, restart),
             Happening::Begin(index) => self.begin(index),
             Happening::End(index) => self.end(index),
-            Happening::Upload(Upload {
-                relay,
-                origin,
-                content,
-                ..
-            }) => {
-                let origin = self.holder(origin);
-                let descriptor =
-                    self.facts
-                        .relays
-                        .descriptor(relay, content, &self.network, ORIGIN + now);
-                let profile = descriptor.profile();
-                let newest = self.checks.documents.newest();
-                if is_in_crowd(profile)
-                    && newest.is_some_and(|newest| newest.unverified_body().supersedes(profile))
-                {
-                    return Ok(());
-                }
-                self.upload(origin, descriptor, None);
-                Ok(())
-            }
+            Happening::Upload(upload) => self.run_command(upload),
             Happening::Deadline(period) => self.checks.at_deadline(&self.facts, period),
             Happening::Watch(period) => {
                 let plan = self.facts.plan;
@@ -362,6 +342,7 @@ impl<'a> World<'a> {
                     next,
                     Happening::Watch(if is_over { period.next() } else { period }),
                 );
+                self.check_told_time()?;
                 self.checks.in_round(&self.facts, period)
             }
             Happening::RoundEnds(period) => {

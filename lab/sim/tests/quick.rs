@@ -76,7 +76,11 @@ fn a_burst_that_meets_idle_thin_links_at_the_cut_delays_no_period() {
 /// One upload comes within 10 s of a cut only by its origin's clock.
 #[test]
 fn an_origin_leaves_thin_links_to_the_round_by_its_own_clock() {
-    assert_every_period_on_time(&run(Family::ThinLinks, [410_007]));
+    let plan = Plan {
+        has_only_old_agents: true,
+        ..Family::ThinLinks.plan(410_007)
+    };
+    assert_every_period_on_time(&plan.run(false).unwrap().counts);
 }
 
 /// A known issue: uploads of a new network's first seconds fill five links of 100 kbit/s, and two views fail.
@@ -177,6 +181,14 @@ fn no_rival_upload_displaces_one_with_a_receipt() {
     ] {
         assert!(counts.get(name) > 0, "no {name}");
     }
+}
+
+#[test]
+#[ignore = "long"]
+fn nothing_that_liars_keep_displaces_a_later_command_or_brings_a_dropped_relay_back() {
+    let counts = run(Family::SharedKeys, [0, 2]);
+    assert!(counts.get(Counter::StoppedRelaysDropped) > counts.get(Counter::Returns));
+    assert!(counts.get(Counter::Returns) > 0);
 }
 
 #[test]

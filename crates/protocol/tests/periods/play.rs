@@ -16,6 +16,7 @@ pub fn assert_free_of(faults: &[Fault], script: &str) {
         (faults.iter()).any(|it| matches!(it, Fault::Stopped | Fault::Late | Fault::RoundLost));
     found.retain(|fault, _| {
         faults.contains(fault)
+            || faults.contains(&Fault::Receipt) && matches!(fault, Fault::Lost | Fault::Displaced)
             || must_publish && matches!(fault, Fault::Stopped | Fault::AwaitsPeers)
     });
     assert!(found.is_empty(), "{found:#?}");

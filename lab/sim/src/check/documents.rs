@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Body, Document, Entry, Flags, Network, Period, Trust, UnverifiedDocument};
+use lanternway_agents::last_entry;
+use lanternway_format::{
+    Body, Document, Entry, Flags, Network, Period, Standing, Trust, UnverifiedDocument,
+};
 
 use super::{budgets, facts::Facts};
 use crate::{
@@ -17,7 +20,7 @@ use crate::{
 };
 
 /// How many documents list a relay after it stopped.
-pub(super) const IDLE_DOCUMENTS: u64 = 24;
+const IDLE_DOCUMENTS: u64 = 24;
 
 /// Receipts go on while at most so many documents aren't final: one, and six that each follow a gap.
 const MAX_OPEN_DOCUMENTS: u64 = 7;
@@ -50,6 +53,12 @@ impl Documents {
 
     pub fn newest(&self) -> Option<&UnverifiedDocument> {
         self.all().last().map(|document| &**document)
+    }
+
+    /// A document's body, and then those of its ancestors.
+    pub fn chain<'a>(&'a self, body: &'a Body) -> impl Iterator<Item = &'a Body> {
+        let parent = |it: &&Body| Some(&**self.by_period.get(&it.parent?.period)?.0.body());
+        std::iter::successors(Some(body), parent)
     }
 
     /// The newest document's epoch.
@@ -184,15 +193,28 @@ impl Documents {
             let is_due = was
                 .idle_since
                 .is_some_and(|since| body.height.0 - since.0 >= IDLE_DOCUMENTS);
+            let is_gone = was.profile.standing != Standing::Active
+                || !facts.relays.is_running(&was.profile.identity, facts.now);
             ensure!(
-                is_due && !facts.relays.is_running(&was.profile.identity, facts.now),
+                is_due && is_gone,
                 HonestList,
                 "period {period} drops {was:?}"
             );
             counts.add(Counter::StoppedRelaysDropped, 1);
         }
         for entry in &body.entries {
-            let fault = fault_in(facts, period, entry, parent.entry(&entry.profile.identity));
+            let identity = &entry.profile.identity;
+            let was = parent.entry(identity);
+            if let (None, Some(dropped)) = (was, last_entry(self.chain(parent), identity)) {
+                ensure!(
+                    !(facts.relays.of(identity)).is_revived(&dropped.profile, &entry.profile),
+                    HonestList,
+                    "period {period} revives {entry:?}, after revision {} was dropped",
+                    dropped.profile.revision
+                );
+                counts.add(Counter::Returns, 1);
+            }
+            let fault = fault_in(facts, period, entry, was);
             ensure!(
                 fault.is_none(),
                 HonestList,
@@ -216,7 +238,7 @@ fn fault_in(
     }
     let runs_at = |time| facts.relays.is_running(&entry.profile.identity, time);
     let mut lost = was.map_or(Flags::empty(), |was| was.flags - entry.flags);
-    if !runs_at(facts.now) {
+    if !runs_at(facts.now) || entry.profile.standing != Standing::Active {
         lost -= Flags::RUNNING;
     }
     // A new relay that most voters hadn't heard of starts at weight 0.

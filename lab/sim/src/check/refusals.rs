@@ -115,7 +115,7 @@ impl Checks {
                 true
             }
             UploadError::TooOften if has_uploaded_often(facts, *at) => true,
-            _ => facts.relays.has_superseded(profile),
+            _ => facts.relays.of(&profile.identity).has_rival(profile),
         };
         if is_relays_own_doing || !facts.relays.is_running(&profile.identity, facts.now) {
             return Ok(());

@@ -7,6 +7,7 @@ mod membership;
 mod network;
 mod restarts;
 mod rivals;
+mod shared_keys;
 mod upgrades;
 
 use std::time::Duration;
@@ -60,6 +61,8 @@ pub enum Family {
     /// An upload is cut short, its acceptors lose disks or seats in turn, and its relay uploads from another machine.
     /// Odd seeds have two liars.
     Rivals,
+    /// Blank folders of one key change it, leave and return within seconds, while liars post all that they have kept.
+    SharedKeys,
     /// A document reaches few or none, and the next may pass over it.
     Forks,
     /// New and revoked keys.
@@ -94,6 +97,7 @@ impl Family {
             Self::Upgrades => upgrades::PERIODS,
             Self::Budgets => budgets::PERIODS,
             Self::Rivals => rivals::PERIODS,
+            Self::SharedKeys => shared_keys::PERIODS,
             Self::Operators => 20,
             Self::Handovers | Self::Replacements | Self::Everything => 14,
             _ => PERIODS,
@@ -125,6 +129,9 @@ impl Family {
         }
         if self == Self::Rivals {
             draw.rivals();
+        }
+        if self == Self::SharedKeys {
+            draw.shared_keys();
         }
         if self == Self::Expiry {
             draw.stop_a_relay();
@@ -180,6 +187,7 @@ impl Draw {
                 .clamp(-spread, spread)
         });
         self.plan.has_caches = self.rng.random();
+        self.plan.relay_clock_error_ms = [0, 3_600_000, -3_600_000][self.plan.seed as usize % 3];
         self.plan.has_slow_caches = self.plan.seed % 16 == 7;
         for period in (1..=self.plan.periods).map(Period) {
             for _ in 0..self.rng.random_range(0..4) {
@@ -220,6 +228,7 @@ impl Draw {
             Family::Rivals if seed.is_multiple_of(2) => placement(0, 0),
             Family::Split
             | Family::Rivals
+            | Family::SharedKeys
             | Family::Receipts
             | Family::Forks
             | Family::Expiry
@@ -289,12 +298,17 @@ impl Draw {
             Family::Rivals => (
                 &[],
                 &[
+                    KeptUploads,
                     HoardedUploads,
                     SplitAcceptances,
                     StaleCertificates,
                     FalseStamps,
                     FalseCatchUp,
                 ],
+            ),
+            Family::SharedKeys => (
+                &[KeptUploads],
+                &[CensoringProposal, FalseCatchUp, FalseClock, HiddenDocument],
             ),
             Family::Expiry if self.plan.seed.is_multiple_of(2) => {
                 (&[InventedRelays], &[Replay, CensoringProposal])
@@ -417,6 +431,13 @@ impl Draw {
                 Self::uploads_at_the_cut,
                 Self::lose_a_holder,
                 Self::lose_steps,
+            ],
+            // Half of the seeds are spared, so that enough documents come for a farewell to be dropped.
+            Family::SharedKeys if self.plan.seed % 2 == 1 => &[
+                Self::partition,
+                Self::hide_document,
+                Self::lose_a_holder,
+                Self::clock_step,
             ],
             Family::Replacements if self.plan.seed % 4 >= 2 => &[
                 Self::hide_document,

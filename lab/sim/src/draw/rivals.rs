@@ -2,14 +2,14 @@
 
 use std::{ops::Range, time::Duration};
 
-use lanternway_format::Period;
+use lanternway_format::{Period, Standing};
 use rand::Rng as _;
 
 use super::draft::Draw;
 use crate::{
     Class, Content, Disk, Fault, Hosts, LinkFault, Restart, Trigger, Upload,
     plan::{QUORUM, SEATS, cut},
-    relays::RELAYS,
+    relays::shared_key,
     schedule,
 };
 
@@ -37,7 +37,7 @@ impl Draw {
     /// The second upload comes so many whole periods after the first.
     fn rival(&mut self, period: Period, periods: u32) {
         let (relay, start) = (
-            RELAYS + period.0 as u32,
+            shared_key(period.0 as u32),
             cut(period) + Duration::from_secs(5),
         );
         let liar = self.plan.liars.iter().next().filter(|_| self.rng.random());
@@ -80,9 +80,9 @@ impl Draw {
         at += schedule().length * periods;
         let away = LinkFault::around(Hosts::from_iter([origin]));
         (self.plan.link_faults).push((cut_off..at + Duration::from_secs(4), away));
-        let (second, revision) = (self.pick(&Vec::from_iter(peers.iter())), self.pick(&[1, 2]));
-        for (at, origin, revision) in [(start, origin, revision), (at, second, 1)] {
-            let content = Content::Revision(revision);
+        let second = self.pick(&Vec::from_iter(peers.iter()));
+        for (at, origin) in [(start, origin), (at, second)] {
+            let content = Content::Elsewhere(Standing::Active);
             self.plan.uploads.push(Upload {
                 at,
                 relay,
@@ -93,7 +93,13 @@ impl Draw {
     }
 
     /// Messages of this class pass between an origin and only these of its peers.
-    fn narrow(&mut self, span: Range<Duration>, origin: usize, class: Class, peers: Hosts) {
+    pub(super) fn narrow(
+        &mut self,
+        span: Range<Duration>,
+        origin: usize,
+        class: Class,
+        peers: Hosts,
+    ) {
         let is_lost = |from, to| from == origin && !peers.contains(to);
         let fault = LinkFault {
             links: std::array::from_fn(|a| {

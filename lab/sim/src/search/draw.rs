@@ -14,7 +14,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    Answers, Data, Keys, Links, Move, Renewal, Script, Uploader,
+    Answers, Data, Keys, Links, Move, Renewal, Revisions, Script, Uploader,
     children::{MANY_COPIES, most_at},
 };
 use crate::plan::SEATS;
@@ -287,6 +287,7 @@ impl Dice {
             pace_ms: self.maybe(3, 1, 200),
             again_ms: self.maybe(2, 200, 20_000),
             renews: self.pick(&RENEWALS),
+            revisions: self.pick(&[Revisions::Counted, Revisions::Timed, Revisions::Last]),
             keys: self.pick(&[
                 Keys::New,
                 Keys::New,

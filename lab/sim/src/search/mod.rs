@@ -32,7 +32,7 @@ use draw::Dice;
 use pool::{Kept, Pool};
 pub(crate) use script::PREBUILT;
 pub use script::{Links, Move, Script};
-pub use uploaders::{Answers, Keys, Renewal, Uploader};
+pub use uploaders::{Answers, Keys, Renewal, Revisions, Uploader};
 pub(crate) use uploaders::{Post, Uploads};
 
 /// A script is given up if it takes this long, and so many times as long as its parent besides. So

@@ -9,12 +9,13 @@ use lanternway_protocol::{
     Action, Authority, Event, Input, Judge, Message, Node, Now, Start, StoragePlace, Subject,
 };
 
-use super::{GENESIS, Host, World};
+use super::{GENESIS, Host, PERIOD, World};
 use crate::{backdating, script::*};
 
 impl World {
     pub fn start(&mut self, host: usize) {
         self.count += 1;
+        self.drop_void_document(host);
         let own = &self.hosts[host];
         if !own.is_founded {
             return;
@@ -49,9 +50,10 @@ impl World {
         self.give(host, Input::FallbacksChecked);
     }
 
-    fn now(&self, host: usize) -> Now {
+    pub(super) fn now(&self, host: usize) -> Now {
         Now {
-            wall: Timestamp(self.time.0 + self.hosts[host].clock_ahead_ms),
+            wall: Timestamp(self.time.0 + self.hosts[host].clock_ahead_ms)
+                + PERIOD * self.periods_ahead,
             monotonic: self.time.since(GENESIS),
         }
     }
@@ -132,14 +134,12 @@ impl World {
                     },
                 );
             }
-            Action::Reply {
-                ticket,
-                result: Ok(receipt),
-                ..
-            } => {
-                let (upload, from) = (self.uploads[&ticket].clone(), receipt.listed_from());
-                self.trace(|| format!("{host} gives a receipt from period {from}"));
-                self.record.receipts.push((upload, from));
+            Action::Reply { ticket, result, .. } => {
+                let result = result.map(|receipt| receipt.listed_from());
+                self.trace(|| format!("{host} answers upload {ticket}: {result:?}"));
+                if let Ok(from) = result {
+                    self.record.uploads.acknowledge(ticket, from, self.time);
+                }
             }
             Action::Event(Event::Signed { period, digest, .. }) if HONEST.has(host) => {
                 self.record.signed(host, period, digest);

@@ -1,8 +1,8 @@
 //! What each move of a script does.
 
 use lanternway_format::{
-    Handover, KeyCertificate, Period, Rank, RankedHandover, Seat, Signer, Standing, Timestamp,
-    binary, testing,
+    Handover, KeyCertificate, Period, Rank, RankedHandover, Seat, Signer, Timestamp, binary,
+    testing,
 };
 use lanternway_protocol::{Input, StoragePlace, Stored};
 
@@ -52,7 +52,12 @@ impl World {
                 let all = Hosts(FOUNDERS.0 | FACES.0).iter();
                 all.for_each(|host| self.give(host, Input::Handover(withdrawal.clone())));
             }
+            Verb::Skip => self.start += number,
+            Verb::Astray => self.go_astray(number as u32),
+            Verb::Void => self.void(),
+            Verb::Version => *self = Self::of_version(self.start, number as u32),
             Verb::Heal => {
+                self.void();
                 (self.is_brisk, self.outside) = (false, Hosts(0));
                 self.waiting.clear();
                 FACES.iter().for_each(|face| self.hosts[face].node = None);
@@ -209,7 +214,11 @@ impl World {
                     },
                 );
             }
-            Verb::Upload | Verb::Retire => return self.upload(host, number as u32, verb),
+            Verb::Upload | Verb::Elsewhere | Verb::Leave | Verb::Retire => {
+                return self.run_command(host, number as u32, verb);
+            }
+            Verb::Repost => return self.repost(host, number as usize),
+            Verb::Order => return self.order(host, number as u32),
             _ => unreachable!(),
         }
         if self.hosts[host].node.is_some() {
@@ -227,26 +236,6 @@ impl World {
     pub fn give_key(&mut self, host: usize, key: Signer) {
         self.hosts[host].keys.push(key.clone());
         self.give(host, Input::NewKey(key));
-    }
-
-    fn upload(&mut self, origin: usize, relay: u32, verb: Verb) {
-        self.count += 1;
-        let mut descriptor = testing::descriptor(relay, self.time);
-        descriptor.profile.revision = 2 + self.uploads.len() as u32;
-        if verb == Verb::Retire {
-            descriptor.profile.standing = Standing::Retired;
-        }
-        let signed = descriptor.sign(self.network(), &testing::key("relay", relay.into()));
-        let (ticket, sender, bytes) = (self.count, None, signed.bytes().clone());
-        self.uploads.insert(ticket, signed);
-        self.give(
-            origin,
-            Input::Upload {
-                ticket,
-                sender,
-                bytes,
-            },
-        );
     }
 
     /// Operators approve a hand-over that follows the newest document which an honest authority has.
