@@ -63,9 +63,7 @@ impl Uploads {
                 let mut reply = text_reply(status, &error);
                 let retry_after = |wait: Duration| (header::RETRY_AFTER, wait.as_secs() + 1);
                 let advice = match error {
-                    UploadError::Revision { known }
-                    | UploadError::Predates { known, .. }
-                    | UploadError::MayPredate { known } => Some((wire::REVISION, known.into())),
+                    UploadError::Revision { known } => Some((wire::REVISION, known.into())),
                     UploadError::Budget { wait, .. } => Some(retry_after(wait)),
                     UploadError::TooOften => {
                         Some(retry_after(self.state.network.schedule().length))
@@ -74,15 +72,6 @@ impl Uploads {
                 };
                 (reply.headers_mut())
                     .extend(advice.map(|(name, value)| (name, HeaderValue::from(value))));
-                if let UploadError::Predates {
-                    signed_by,
-                    proof: Some(proof),
-                    ..
-                } = error
-                {
-                    let value = wire::format_least_date(signed_by.0, &proof).try_into();
-                    (reply.headers_mut()).insert(wire::LEAST_DATE, value.expect("it is ASCII"));
-                }
                 reply
             }
         }

@@ -25,10 +25,6 @@ pub fn health(state: &Observed, linked: &[PublicKey], now: Timestamp) -> Result<
     let sitting_out = SittingOut::of(&state.record(), now);
     // Clients are let in a moment after the protocol has caught up, once its documents are stored.
     let serves = state.record().caught_up;
-    let lack_of_acceptances = {
-        let record = state.record();
-        crate::recovery::lack_of_acceptances(&record.trust, &record.inherits_from)
-    };
     if !serves {
         Err("catching up".into())
     } else if newest < owed && now >= schedule.deadline(owed) {
@@ -40,8 +36,6 @@ pub fn health(state: &Observed, linked: &[PublicKey], now: Timestamp) -> Result<
             true => format!("period {current} is void, and {lack}"),
             false => lack,
         })
-    } else if let Some(lack) = lack_of_acceptances {
-        Err(lack)
     } else if owed < current {
         Ok(format!("serving period {newest}; period {current} is void"))
     } else if let Some(out) = sitting_out {

@@ -59,8 +59,6 @@ pub struct Record {
     pub obstacle: Option<Waiting>,
     /// How many holders a receipt needs, while it doesn't know that so many seats have had a document.
     pub founding_holders: Option<usize>,
-    /// The peers whose acceptances it waits for.
-    pub inherits_from: Vec<PublicKey>,
     /// What keeps it from catching up as after a plain restart.
     pub recovery: Option<Recovery>,
     /// The latest periods.
@@ -183,7 +181,6 @@ impl Record {
             caught_up: false,
             obstacle: Some(Waiting::CatchingUp),
             founding_holders: None,
-            inherits_from: Vec::new(),
             recovery: None,
             periods: BTreeMap::new(),
             clocks: BTreeMap::new(),
@@ -238,7 +235,6 @@ impl Record {
                 }
             }
             Event::Founding(holders) => self.founding_holders = holders,
-            Event::Inherits(peers) => self.inherits_from = peers,
             Event::Number(_) => {}
             Event::Displaced => {
                 error!("{}", Recovery::Displaced.describe(&self.trust));

@@ -41,14 +41,6 @@ impl Recovery {
     }
 }
 
-/// Why it takes no new uploads, if it waits for any of these peers' acceptances.
-pub(crate) fn lack_of_acceptances(trust: &Trust, peers: &[PublicKey]) -> Option<String> {
-    let names = Vec::from_iter(peers.iter().map(|peer| name(trust, peer))).join(", ");
-    (!peers.is_empty()).then(|| format!(
-        "it votes, but takes no new uploads until more of {names} have told it which they accepted; see \"A lost disk\" in the manual"
-    ))
-}
-
 fn name(trust: &Trust, identity: &PublicKey) -> String {
     let newcomers = trust.handovers().iter().rev().map(|it| &it.member);
     let mut members = newcomers.chain(trust.network().founders().members());

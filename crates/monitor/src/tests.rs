@@ -175,20 +175,6 @@ fn it_warns_while_receipts_wait_for_a_seventh_authority() {
 }
 
 #[test]
-fn it_is_unwell_while_it_waits_for_acceptances() {
-    let scene = Scene::new();
-    let peer = scene.state.network.founders().members()[1].clone();
-    scene.tell(Event::Inherits(vec![peer.identity]));
-    let alert = format!(
-        "This authority: it votes, but takes no new uploads until more of {}",
-        peer.name
-    );
-    scene.assert_alert("critical", &alert);
-    scene.tell(Event::Inherits(Vec::new()));
-    assert!(scene.page().contains(WELL));
-}
-
-#[test]
 fn a_signing_key_is_named_for_its_last_30_days_and_after() {
     let with_hours_left = |hours: i64| {
         let scene = Scene::new();

@@ -32,8 +32,6 @@ pub(crate) struct Effects {
     wakeup: Duration,
     actions: VecDeque<Action>,
     stored: Mark,
-    /// Whether an acceptance has been stored since promises were last counted.
-    pub has_uncounted: bool,
     /// This authority's messages to itself, so that it needs no special case among its peers.
     loopback: VecDeque<Message>,
     /// Whether this tick is to end before its next step.
@@ -50,7 +48,6 @@ impl Effects {
             wakeup: now,
             actions: VecDeque::new(),
             stored: Mark::NONE,
-            has_uncounted: false,
             loopback: VecDeque::new(),
             is_cut_short: false,
             stopwatch: None,
@@ -199,7 +196,6 @@ impl Effects {
     }
 
     pub fn store_sealed(&mut self, record: Record, sealed: Bytes) {
-        self.has_uncounted |= record.is_acceptance;
         self.act(record.into_action(Some(sealed)));
     }
 

@@ -109,7 +109,6 @@ impl Order {
             }
             Action::Publish(_) => self.asked.documents += 1,
             _ if action.is_prompt() => {}
-            _ if action.is_unstamped() => needs.records = self.asked.records,
             _ => (needs.records, needs.markers) = (self.asked.records, self.asked.markers),
         }
         let first_passed = self.before_stores.len().saturating_sub(action.passes());

@@ -11,8 +11,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{folders, table::Table};
 
-/// Of the store. Up to release 0.4 each record began with 1. Release 0.5 has 2, and would ignore inherited acceptances.
-const VERSION: u8 = 3;
+/// Of the store. Up to release 0.4 each record began with 1, and release 0.5.0 has 2. Release 0.5.1 has 3, and would take
+/// our lack of its acceptances and dates for proof that its seat has given none.
+const VERSION: u8 = 4;
 
 /// The data's record of its version and run. Every older release reads each record whose key begins with `entered`,
 /// and refuses another version. That stops one whose key folder has no [fence](raise_fence).
@@ -49,7 +50,7 @@ pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 }
 
 #[test]
-fn release_0_5_is_read_and_is_given_a_version_that_it_refuses() {
-    assert_eq!(open(&[2, 7]), Some(7u8));
-    assert!(seal(&7u8)[0] > 2);
+fn releases_0_5_0_and_0_5_1_are_read_and_are_given_a_version_that_they_refuse() {
+    assert_eq!([2, 3].map(|it| open(&[it, 7])), [Some(7u8); 2]);
+    assert!(seal(&7u8)[0] > 3);
 }

@@ -1,14 +1,12 @@
 //! Catching up, finding out that it is lost, and giving way to another host of its seat.
 
-use lanternway_format::{
-    Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Timestamp, Trust, binary,
-};
+use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust};
 
 use super::{Authority, messages::may_answer};
 use crate::{
     Event, Loss, Message,
     catch_up::CatchUp,
-    message::{Accepted, Dated, Past, Recall},
+    message::{Dated, Past, Recall},
     offence::{Offence, require},
     phase::{Displaced, Journal, Phase},
     tenure::{Number, Tenure},
@@ -18,9 +16,6 @@ use crate::{
 
 /// How many pings may go unanswered before it stops voting.
 const PINGS_IN_TOUCH: u32 = 3;
-
-/// The most acceptances that go with the answer to a catch-up, and so can delay a vote.
-const MAX_ACCEPTED_BYTES: usize = 16 << 10;
 
 impl Authority {
     /// Whether any peer has been heard lately. If all have turned to another host of our seat, none can tell
@@ -80,8 +75,7 @@ impl Authority {
                 may_lack_document,
             )
         };
-        if let Some(catch_up) = self.phase.end_catch_up(has_caught_up) {
-            catch_up.bequeath(cx, effects, &mut self.ledger);
+        if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
             self.reserve
@@ -314,14 +308,6 @@ impl Authority {
         if self.memory.recall() == Recall::Kept {
             peer.named = Some((nonce, cx.newest_period(), uploads.clone()));
         }
-        // A newcomer's question doesn't say whether it has caught up before.
-        let is_newcomer = (cx.trust.handovers().iter()).any(|it| it.member.identity == from);
-        let accepted = match is_lost || is_newcomer {
-            true => (self.ledger.to_hand_on(cx, &self.held)).filter(|it| {
-                self.ledger.is_whole() && binary::encode(it).len() <= MAX_ACCEPTED_BYTES
-            }),
-            false => Some(Vec::new()),
-        };
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only
         // hold up the certificates, so none goes while this one may be on its way.
         let bytes = uploads.len() * size_of::<Digest>();
@@ -339,57 +325,23 @@ impl Authority {
             voided: self.held.undone.tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
-        let answer = match accepted.as_ref().is_some_and(Vec::is_empty) {
-            true => Message::Holdings {
+        effects.send(
+            from,
+            Message::Holdings {
                 nonce,
                 newest,
                 uploads,
                 past,
             },
-            false => Message::HoldingsAndAccepted {
-                nonce,
-                newest,
-                uploads,
-                past,
-                accepted,
-            },
-        };
-        effects.send(from, answer);
+        );
         Ok(())
-    }
-
-    /// Gives a member the acceptances that were too many for its catch-up.
-    pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp, is_lost: bool) {
-        let (cx, effects) = (&self.cx, &mut self.effects);
-        let next = &mut self.peers.entry(to).or_default().next_accepted;
-        if self.phase.ready().is_ok() && cx.committee.seat_of(&to).is_some() && may_answer(cx, next)
-        {
-            if is_lost {
-                self.memory.note_loss(cx, effects);
-            }
-            // An heir goes on once all have answered, so we mustn't answer with a part of what we have.
-            let Some(accepted) = self.ledger.to_hand_on(cx, &self.held) else {
-                return;
-            };
-            *next += Rate::of_a_connection(cx).time_for(binary::encode(&accepted).len());
-            let newest = cx.newest_period();
-            effects.send(
-                to,
-                Message::AllAccepted {
-                    asked,
-                    newest,
-                    accepted,
-                    is_whole: self.ledger.is_whole(),
-                },
-            );
-        }
     }
 
     pub(super) fn handle_holdings(
         &mut self,
         from: PublicKey,
         (nonce, newest): (u64, Option<DocumentId>),
-        uploads: (Vec<Dated>, Option<Vec<Accepted>>),
+        uploads: Vec<Dated>,
         mut past: Past,
     ) -> Result<(), Offence> {
         self.correct_recall(from, &mut past);

@@ -23,7 +23,10 @@ use crate::{
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::{Distrusted, Revocations},
     round::Round,
-    uploads::{Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Spreader, Stamper, Undone},
+    uploads::{
+        Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Spreader, Stamper, Undone,
+        previous_release,
+    },
     witness::Witness,
 };
 
@@ -82,6 +85,7 @@ impl Authority {
         let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
         let mut reposter = Reposter::default();
         reposter.start_again(&cx, &held, &reserve);
+        previous_release::order::migrate(&mut effects, &mut stored)?;
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, &held.undone);
         let mut authority = Self {

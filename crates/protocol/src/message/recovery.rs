@@ -1,10 +1,9 @@
 //! What peers hand to an authority that catches up, or has lost its disk.
 
-use bytes::Bytes;
-use lanternway_format::{Digest, Fingerprint, Handover, Height, Timestamp};
+use lanternway_format::{Digest, Handover};
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, Number, Question, Tenure};
+use super::{Number, Tenure};
 use crate::Signed;
 
 /// What an answer to a catch-up says of its sender, and of the asker's own past.
@@ -54,47 +53,4 @@ impl Recall {
     pub fn is_lost(self) -> bool {
         matches!(self, Self::Lost | Self::New)
     }
-}
-
-/// A descriptor that the sender has accepted, or was handed as such.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Accepted {
-    /// No batch in which it was accepted has a greater height.
-    pub height: Height,
-    /// The descriptor itself.
-    pub authorship: Authorship,
-}
-
-/// A descriptor, with what shows that its relay made it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Authorship {
-    /// As it was uploaded.
-    Signed(Bytes),
-    /// The certificate from which it was renewed.
-    Certified(Box<Certificate>),
-}
-
-/// Which page of a peer's dates is wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChoicesWanted {
-    /// The same for every page.
-    pub question: Question,
-    /// What the page before gave as [`next`](ChoicePage::next).
-    pub after: Option<(Fingerprint, u32, Digest)>,
-    /// Whether a peer that lacks dates itself is to stay silent.
-    pub needs_all: bool,
-}
-
-/// A page of an authority's dates.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChoicePage {
-    /// What it answers.
-    pub wanted: ChoicesWanted,
-    /// Uploads, each after the time by which it was signed, and the greatest height of its batches. That time is before
-    /// its own date if its relay's clock was fast.
-    pub choices: Vec<(Timestamp, Height, Bytes)>,
-    /// Where the next page begins, unless this is the last.
-    pub next: Option<(Fingerprint, u32, Digest)>,
-    /// Otherwise the sender still awaits dates itself.
-    pub is_whole: bool,
 }

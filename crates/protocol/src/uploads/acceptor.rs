@@ -1,4 +1,6 @@
 //! Checks the batches that origins send, and signs which descriptors are accepted.
+//!
+//! An acceptance says that a descriptor passed the checks. It promises nothing, so it waits for no store.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,7 +8,7 @@ use std::{
 };
 
 use lanternway_format::{
-    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, PublicKey, Seat, SignedDescriptor, Standing,
+    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
 };
 
 use super::{
@@ -14,17 +16,14 @@ use super::{
     ledger::{Admitted, Source},
     quota::PeerQuotas,
     renewals::{Proven, Renewals},
-    revisions::{self, Key},
-    seconding::{Seconding, Unsigned},
     tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
-    CertificateError, Certified, Message,
-    certified::{Date, check_shape},
+    CertificateError, Message,
+    certified::check_shape,
     context::Context,
-    effects::Effects,
-    memory::Memory,
-    message::{Acceptance, Batch, Certificate, Renewal},
+    effects::{Effects, Mark},
+    message::{Acceptance, Batch, Renewal},
     offence::{Offence, require},
     phase::Permit,
 };
@@ -47,17 +46,17 @@ pub(crate) struct Acceptor {
     /// to all nine, or an origin that asks again because we are slow, must not make us slower.
     signed: BTreeSet<Digest>,
     renewals: Renewals,
-    pub seconding: Seconding,
 }
 
 struct Open {
     origin: Seat,
     source: Source,
-    acceptance: Unsigned,
-    /// Those of its accepted descriptors that are no retirements, each with its bit.
-    keys: Vec<(usize, Key)>,
-    /// The certificate that it renews.
-    renews: Option<Certificate>,
+    /// The origin's identity.
+    from: PublicKey,
+    batch: Digest,
+    period: Period,
+    /// A bit for each descriptor that we accept.
+    mask: u64,
     probes: usize,
     /// When to send the bits that the origin hasn't been told of.
     tell: Option<Duration>,
@@ -96,7 +95,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        (permit, memory): (&Permit, &mut Memory),
+        permit: &Permit,
         from: PublicKey,
         offer: Offer<'_>,
     ) -> Result<(), Offence> {
@@ -139,29 +138,17 @@ impl Acceptor {
                 height,
                 is_renewal: matches!(offer, Offer::Renewal { .. }),
             },
-            acceptance: Unsigned {
-                origin: from,
-                batch: digest,
-                period,
-                height,
-                mask: 0,
-            },
-            keys: Vec::new(),
-            renews: match offer {
-                Offer::Signed(_) => None,
-                Offer::Renewal { renewal, .. } => {
-                    // Whatever its acceptances don't cover is left out.
-                    let old = Certified::unchecked(&renewal.old, cx.committee.quorum())?;
-                    Some(old.certificate().clone().seated_by(&old.handovers))
-                }
-            },
+            from,
+            batch: digest,
+            period,
+            mask: 0,
             probes: 0,
             tell: Some(cx.now.monotonic),
         };
         if from == cx.identity && matches!(offer, Offer::Signed(_)) {
             // Each was admitted on its way into the batch.
             self.signed.extend(digests);
-            open.acceptance.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
+            open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
             let proven = match offer {
@@ -172,12 +159,7 @@ impl Acceptor {
                     held,
                 } => {
                     let mut proven = self.renewals.handle(cx, effects, dropped, renewal)?;
-                    let old = cx.counted_height(Date::of(&renewal.old.batch.header));
-                    proven.retain(|it| {
-                        !ledger.is_replaced(held, &it.descriptor)
-                            && (revisions::is_timed(it.descriptor.profile().revision)
-                                || !ledger.choices.came_after(&it.descriptor, old))
-                    });
+                    proven.retain(|it| !ledger.is_replaced(held, &it.descriptor));
                     proven
                 }
             };
@@ -191,7 +173,7 @@ impl Acceptor {
                 match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, is_probed, open.source))
                 {
-                    Some(Ok(Admitted::Now)) => open.accept(cx, effects, ledger, bit, &descriptor),
+                    Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
                         self.probing
                             .entry(target)
@@ -207,7 +189,7 @@ impl Acceptor {
         // Signing now counts against the origin's share of the thread. A tick counts against nobody's, and
         // a flood of tiny batches would make each step of the round wait for it.
         if open.probes == 0 {
-            open.answer(cx, effects, (permit, memory), &mut self.seconding);
+            open.answer(cx, effects, permit);
         } else {
             self.open.insert(digest, open);
         }
@@ -236,7 +218,7 @@ impl Acceptor {
                 .get_mut(&digest)
                 .expect("a batch stays open while it has probes");
             open.probes -= 1;
-            if open.probes == 0 && open.acceptance.mask == 0 {
+            if open.probes == 0 && open.mask == 0 {
                 open.tell = Some(cx.now.monotonic);
             }
             *self.probes_by_origin.entry(open.origin).or_default() -= 1;
@@ -245,7 +227,7 @@ impl Acceptor {
                 && permit.is_some()
                 && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
             {
-                open.accept(cx, effects, ledger, bit, &descriptor);
+                open.mask |= 1 << bit;
                 // We sign again without waiting for every probe, so that one dead relay doesn't
                 // hold up the rest of its batch.
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
@@ -264,82 +246,36 @@ impl Acceptor {
         self.renewals = Renewals::default();
     }
 
-    pub fn tick(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        permit: &Permit,
-        memory: &mut Memory,
-    ) {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
         self.open.retain(|_, open| {
             let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
             // The origin is told even of none, so that a batch which fails frees its place.
-            if open.tell.take_if(is_due).is_some()
-                && (open.acceptance.mask != 0 || open.probes == 0)
-            {
-                open.answer(cx, effects, (permit, memory), &mut self.seconding);
+            if open.tell.take_if(is_due).is_some() && (open.mask != 0 || open.probes == 0) {
+                open.answer(cx, effects, permit);
             }
             open.probes > 0
         });
-        for acceptance in self.seconding.tick(cx, effects) {
-            sign(cx, effects, permit, acceptance);
-        }
     }
 }
 
 impl Open {
-    fn accept(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        ledger: &mut Ledger,
-        bit: usize,
-        descriptor: &SignedDescriptor,
-    ) {
-        self.acceptance.mask |= 1 << bit;
-        if descriptor.profile().standing != Standing::Retired {
-            let key = revisions::key(descriptor);
-            if !revisions::is_timed(key.1) {
-                self.keys.push((bit, key));
-            }
-            if let Some(old) = &self.renews
-                && !revisions::is_listed(cx, &key)
-            {
-                ledger.keep_renewed(effects, descriptor, old, self.acceptance.height);
-            }
+    fn answer(&self, cx: &Context, effects: &mut Effects, _: &Permit) {
+        let Self {
+            batch,
+            period,
+            mask,
+            ..
+        } = *self;
+        if let Some((signer, seat)) = cx.signer(period) {
+            let statement = Acceptance::statement(cx.network(), period, batch, mask);
+            let endorsement = signer.endorse(seat, &statement);
+            let acceptance = Acceptance { mask, endorsement };
+            effects.send_after(
+                Mark::NONE,
+                &[self.from],
+                Message::Accept { batch, acceptance },
+            );
         }
-    }
-
-    fn answer(
-        &self,
-        cx: &Context,
-        effects: &mut Effects,
-        (permit, memory): (&Permit, &mut Memory),
-        seconding: &mut Seconding,
-    ) {
-        let Unsigned { origin, period, .. } = self.acceptance;
-        memory.accepted(cx, effects);
-        // Nobody has accepted our own batch before we did.
-        match origin != cx.identity && !self.keys.is_empty() && memory.may_predate_a_loss(period) {
-            true => seconding.hold_back(cx, self.acceptance, self.keys.clone()),
-            false => sign(cx, effects, permit, self.acceptance),
-        }
-    }
-}
-
-fn sign(cx: &Context, effects: &mut Effects, _: &Permit, unsigned: Unsigned) {
-    let Unsigned {
-        origin,
-        batch,
-        period,
-        mask,
-        ..
-    } = unsigned;
-    if let Some((signer, seat)) = cx.signer(period) {
-        let statement = Acceptance::statement(cx.network(), period, batch, mask);
-        let endorsement = signer.endorse(seat, &statement);
-        let acceptance = Acceptance { mask, endorsement };
-        effects.send(origin, Message::Accept { batch, acceptance });
     }
 }
 

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Height, Period, Seat, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
 
@@ -373,12 +373,6 @@ impl Holdings {
         self.lasting(upload).any(|it| {
             it.stamped_from.is_some() && !it.is_suspect && (it.is_proven || it.date == upload.date)
         })
-    }
-
-    /// Whether a peer that catches up gets a certificate of this upload that lasts as long as a batch of this height.
-    pub(super) fn hands_on(&self, cx: &Context, descriptor: &Digest, height: Height) -> bool {
-        let lasts = |it: &Arc<Proof>| it.is_good(cx) && self.basis.count(it.date).height >= height;
-        (self.get(descriptor)).is_some_and(|upload| upload.stamped().any(lasts))
     }
 
     /// What our vote in this period names: of each relay's stamped uploads that our newest document

@@ -4,40 +4,33 @@ mod charges;
 mod dead_ends;
 mod farewells;
 mod turns;
-mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternway_format::{
-    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, PublicKey,
-    Seat, SignedDescriptor, Standing,
+    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, Seat, SignedDescriptor,
+    Standing,
     admission::{self, AdmissionError, Crowding, params::Rules},
 };
 use lanternway_merge::{
     budget::{Budgets, Change, Charge, OverBudget, Part},
-    is_expired, outlasts_a_certificate,
+    is_expired,
 };
 
 use super::{
-    Heir, Holdings, Target,
-    choices::Choices,
-    inheritance::{Inheritance, Kept},
+    Holdings, Target,
     probes::{Probes, needs_probe},
     repeats::MAX_ASKED_KEYS,
     retirements::Retirements,
-    revisions::{self, Revisions},
+    revisions::{self, Place, Revisions},
     senders::Sender,
+    signatures::Signatures,
     waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
-    Certified, Stored, UploadError,
-    certified::Basis,
-    context::Context,
-    effects::Effects,
-    message::Authorship,
-    phase::Permit,
-    records::{self, HEIR, StartError},
+    Certified, Stored, UploadError, certified::Basis, context::Context, effects::Effects,
+    phase::Permit, records::StartError,
 };
 use charges::{UnderWay, over_budget};
 use dead_ends::Inquiry;
@@ -55,18 +48,12 @@ const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
 pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
-    pub choices: Choices,
-    inheritance: Inheritance,
-    heir: Option<Heir>,
-    /// Those whose acceptances we last said that we wait for.
-    awaited: Vec<PublicKey>,
+    signatures: Signatures,
     /// How many of each relay's we have accepted since the newest document.
     new_revisions: BTreeMap<Fingerprint, usize>,
     retirements: Retirements,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
-    /// Those whose dates we have noted, from any origin, while peers accept a batch of that height. Origins' quotas bound it.
-    redated: BTreeMap<Digest, Height>,
     /// Running entries and accepted newcomers.
     crowding: Crowding,
     budgets: Budgets,
@@ -140,26 +127,19 @@ impl Ledger {
     ) -> Result<Self, StartError> {
         let mut budgets = Budgets::after(cx.network(), cx.newest_body());
         let waiting = WaitingList::restore(stored, &mut budgets)?;
-        let mut revisions = Revisions::restore(stored)?;
-        // Release 0.3 stored only the charges.
-        for upload in waiting.all() {
-            revisions.recall(upload.revision(), upload.height);
-        }
-        let inheritance = Inheritance::restore(stored)?;
-        for (key, height) in inheritance.heights() {
-            revisions.recall(key, height);
+        let signatures = Signatures::restore(stored)?;
+        let mut revisions = Revisions::default();
+        let charged = waiting.all().map(|it| (it.revision(), it.height));
+        for (key, height) in charged.chain(signatures.revisions()) {
+            revisions.accept(key, height);
         }
         let mut ledger = Self {
             waiting,
-            choices: Choices::restore(stored)?,
-            inheritance,
-            heir: records::read(stored, HEIR)?,
-            awaited: Vec::new(),
+            signatures,
             revisions,
             new_revisions: BTreeMap::new(),
-            retirements: Retirements::restore(stored)?,
+            retirements: Retirements::default(),
             restatements: BTreeSet::new(),
-            redated: BTreeMap::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
@@ -212,40 +192,17 @@ impl Ledger {
         if effects.judge.rejects(profile) {
             return Err(UploadError::Rejected);
         }
-        let listed = listed(cx, profile);
-        self.check_revision(descriptor, listed, cx.height(), source)?;
-        if listed.is_none() && !source.is_renewal() {
-            revisions::check_age(cx, profile.revision)?;
-        }
         let key = revisions::key(descriptor);
+        let place = self.revisions.place(cx, descriptor, source.is_renewal())?;
         let overtaken_by = self.revisions.overtaken_by(&key);
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
             return Err(UploadError::Revision { known });
         }
-        let height = source.height(cx).max(cx.height());
-        if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
-            let restated = self.restate(descriptor, part)?;
-            self.choices.note(cx, effects, descriptor, height);
-            self.redated.insert(descriptor.digest(), height);
-            return Ok(restated);
+        if place == Place::Listed {
+            return self.restate(descriptor, part);
         }
-        // One that has a certificate can be listed whatever we say.
-        if !revisions::is_timed(key.1) && !self.revisions.is_certified(&key) {
-            if self.heir.is_some() {
-                return Err(UploadError::NotReady);
-            }
-            if let Some(refusal) = self.inherited_rival(&key) {
-                return Err(refusal);
-            }
-            self.choices.check(cx, descriptor)?;
-            // Those of unlisted keys come with the catch-up.
-            if let Some(entry) = listed.filter(|_| self.choices.may_lack_one_after(descriptor)) {
-                let known = entry.profile.revision;
-                return Err(UploadError::MayPredate { known });
-            }
-        }
-        let admitted = match self.waiting.get(profile) {
-            Some(waiting) if waiting.digest == descriptor.digest() => {
+        let admitted = match self.waiting.get(descriptor.digest(), profile) {
+            Some(waiting) => {
                 // A repeat pays again on its first probe. Its date limits that, but doesn't limit a renewal.
                 let pays = waiting.charge.prefix_bytes > 0;
                 if source.is_renewal() && pays && !probed && needs_probe(cx, profile) {
@@ -253,14 +210,13 @@ impl Ledger {
                 }
                 self.repeat(cx, effects, descriptor, waiting.clone(), source)?
             }
-            _ => self.admit_new(cx, effects, descriptor, probed, source)?,
+            None => self.admit_new(cx, effects, descriptor, probed, source)?,
         };
         if admitted == Admitted::Now {
-            self.revisions.accept(effects, key, height);
-            self.choices.note(cx, effects, descriptor, height);
+            let height = source.height(cx).max(cx.height());
+            self.revisions.accept(key, height);
             if !source.is_renewal() {
-                let authorship = Authorship::Signed(Bytes::copy_from_slice(descriptor.bytes()));
-                (self.inheritance).keep(effects, key, Kept::own(height, authorship));
+                self.signatures.keep(effects, descriptor, height);
             }
             if part == Part::Peer {
                 self.handle_left(descriptor);
@@ -285,48 +241,11 @@ impl Ledger {
         keys.filter(|id| self.is_retired(cx, *id)).collect()
     }
 
-    /// Whether we have stamped a later descriptor of its relay, and so will see to it that that is listed.
+    /// Whether we have stamped another descriptor of its relay that is no earlier, and so will see to it that that is listed.
     pub fn is_replaced(&self, held: &Holdings, descriptor: &SignedDescriptor) -> bool {
         descriptor.profile().standing != Standing::Retired
-            && (self.revisions.later_than(revisions::key(descriptor)))
-                .any(|later| held.get(later).is_some_and(|it| it.is_stamped()))
-    }
-
-    /// Refuses a descriptor that the merge may pass over for another, unless that came after this very one.
-    /// A receipt would promise what no document will show.
-    ///
-    /// A renewed one came before any higher revision. Liars could show that to two of us again and again, and
-    /// never have it listed, so it bars the renewal only once it [replaces](Self::is_replaced) it.
-    fn check_revision(
-        &self,
-        descriptor: &SignedDescriptor,
-        listed: Option<&Entry>,
-        height: Height,
-        source: Source,
-    ) -> Result<(), UploadError> {
-        let (id, revision, digest) = revisions::key(descriptor);
-        let ceiling = if source.is_renewal() {
-            revision
-        } else {
-            u32::MAX
-        };
-        let known =
-            (self.revisions.highest(id, ceiling)).max(listed.map(|entry| entry.profile.revision));
-        let Some(known) = known.filter(|known| *known >= revision) else {
-            return Ok(());
-        };
-        let is_taken_by_it = self.revisions.holder(id, revision) == Some(digest);
-        let is_repeat = match listed.filter(|entry| entry.profile.revision >= revision) {
-            // If the entry could be dropped while a new certificate for it still lived, a liar could
-            // keep that certificate and list the relay again.
-            Some(entry) => {
-                descriptor.is_shown_by(entry)
-                    && outlasts_a_certificate(entry, height)
-                    && (known == revision || is_taken_by_it)
-            }
-            None => is_taken_by_it,
-        };
-        (is_repeat.then_some(())).ok_or(UploadError::Revision { known })
+            && (self.revisions.rivals(revisions::key(descriptor)))
+                .any(|rival| held.get(rival).is_some_and(|it| it.is_stamped()))
     }
 
     /// Accepts a descriptor that takes no room here yet.
@@ -462,20 +381,21 @@ impl Ledger {
             return Err(UploadError::Full);
         }
         if !source.is_renewal() {
-            (self.retirements).keep_signed(effects, descriptor, source.height(cx));
+            self.signatures.keep(effects, descriptor, source.height(cx));
         }
         Ok(Admitted::Now)
     }
 
     /// Whether an admitted upload is a retirement, or is paid for by its entry's own allowance.
-    pub fn is_rationed_by_key(&self, profile: &Profile) -> bool {
+    pub fn is_rationed_by_key(&self, descriptor: &SignedDescriptor) -> bool {
+        let (digest, profile) = (descriptor.digest(), descriptor.profile());
         profile.standing == Standing::Retired
-            || (self.waiting.get(profile)).is_some_and(|it| it.charge.allowance_bytes > 0)
+            || (self.waiting.get(digest, profile)).is_some_and(|it| it.charge.allowance_bytes > 0)
     }
 
     /// What we have accepted lately, as its relay signed it.
     pub fn signed(&self) -> BTreeMap<Digest, &Bytes> {
-        (self.inheritance.signed().chain(self.retirements.signed())).collect()
+        self.signatures.all().collect()
     }
 
     pub fn rules(&self) -> &Rules {
@@ -485,13 +405,11 @@ impl Ledger {
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         self.restatements.clear();
-        (self.redated).retain(|_, it| cx.height() <= it.after(MAX_BATCH_LEAD));
         self.new_revisions.clear();
         self.turns.handle_document(cx.height());
-        self.retirements.handle_document(cx, effects, held);
-        self.revisions.expire(effects, cx.height());
-        self.choices.handle_document(cx, effects);
-        self.inheritance.handle_document(cx, effects);
+        self.retirements.handle_document(cx, held);
+        self.revisions.expire(cx.height());
+        self.signatures.expire(effects, cx.height());
         if let Some(body) = cx.newest_body() {
             self.waiting.handle_document(effects, body);
             self.overtaken.extend(self.revisions.overtaken_in(body));
@@ -501,7 +419,7 @@ impl Ledger {
             let profile = descriptor.profile();
             if profile.standing != Standing::Retired {
                 (self.revisions).handle_certified(revisions::key(descriptor), date.height);
-                match self.waiting.get(profile) {
+                match self.waiting.get(descriptor.digest(), profile) {
                     Some(_) => self.waiting.handle_certified(descriptor.digest(), profile),
                     None => self.waiting.add(unpaid(descriptor, date.height)),
                 }

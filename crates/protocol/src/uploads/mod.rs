@@ -1,7 +1,7 @@
 //! From an upload to its receipt.
 //!
 //! The origin batches uploads ([`origin`]). Every authority checks each descriptor and signs which
-//! it accepts ([`acceptor`], by the rules in [`ledger`]). A quorum's acceptances certify it; every
+//! it accepts ([`acceptor`], by the rules in [`ledger`] and the order in [`revisions`]). A quorum's acceptances certify it; every
 //! authority then stores the certificate ([`holdings`]) and stamps it ([`stamper`]); a quorum's stamps
 //! are the receipt ([`receipts`]). Before the cut, whoever lacks a stamped upload fetches it
 //! ([`spreader`]), and [`share`] keeps that from taking long. If a document lacks one all the same, its holders
@@ -11,18 +11,16 @@
 
 mod acceptor;
 mod backing;
-mod choices;
 mod copies;
 mod dropped;
 mod hearsay;
-mod heir;
 mod history;
 mod holdings;
-mod inheritance;
 mod lacking;
 mod ledger;
 mod origin;
 mod pace;
+pub(crate) mod previous_release;
 mod probes;
 mod proof;
 mod queue;
@@ -34,9 +32,9 @@ mod reposter;
 mod reserve;
 mod retirements;
 mod revisions;
-mod seconding;
 mod senders;
 mod share;
+mod signatures;
 mod spreader;
 mod stamper;
 mod thin_links;
@@ -50,7 +48,6 @@ use lanternway_format::PublicKey;
 
 pub(crate) use acceptor::{Acceptor, Offer};
 pub(crate) use dropped::Dropped;
-pub(crate) use heir::Heir;
 pub(crate) use holdings::{Ground, Holdings, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;

@@ -264,8 +264,8 @@ impl Origin {
             Ok((Admitted::Now, purse)) => {
                 let queue = usize::from(needs_probe(cx, descriptor.profile()));
                 // Only its first try, or one that is made to fail could be urgent again and again.
-                let is_urgent = matches!(purse, Purse::Reserve)
-                    && ledger.is_rationed_by_key(descriptor.profile());
+                let is_urgent =
+                    matches!(purse, Purse::Reserve) && ledger.is_rationed_by_key(descriptor);
                 let queued = Queued {
                     ticket: upload.ticket,
                     descriptor: upload.descriptor,

@@ -9,17 +9,12 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use lanternway_format::{Digest, Fingerprint, Height, Period, Seat, SignedDescriptor, Standing};
-use lanternway_merge::is_expired;
+use lanternway_format::{Fingerprint, Period, Seat, SignedDescriptor, Standing};
 
 use super::{Holdings, quota::RETIREMENTS_WITH_SPARES};
 use crate::{
-    Stored,
     certified::{Date, Dated},
     context::Context,
-    effects::Effects,
-    records::{self, RETIREMENT, StartError},
 };
 
 /// Retirements of unlisted keys that a peer may pass on between two documents. It is more than an
@@ -33,37 +28,9 @@ pub(super) struct Retirements {
     certified: Vec<(Fingerprint, Dated, Duration)>,
     /// The unlisted keys that each origin has had us accept since the newest document.
     unlisted: BTreeMap<Seat, BTreeSet<Fingerprint>>,
-    /// Those that we have accepted, as they were signed, and the greatest height of their batches.
-    signed: BTreeMap<Digest, (Height, Bytes)>,
 }
 
 impl Retirements {
-    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
-        let all = records::read_all::<(Digest, _)>(stored, RETIREMENT)?;
-        Ok(Self {
-            signed: all.into_iter().map(|(_, it)| it).collect(),
-            ..Self::default()
-        })
-    }
-
-    pub fn keep_signed(
-        &mut self,
-        effects: &mut Effects,
-        retirement: &SignedDescriptor,
-        height: Height,
-    ) {
-        let digest = retirement.digest();
-        if self.signed.get(&digest).is_none_or(|it| it.0 < height) {
-            let kept = (height, Bytes::copy_from_slice(retirement.bytes()));
-            effects.store(RETIREMENT.of(digest), &(digest, &kept));
-            self.signed.insert(digest, kept);
-        }
-    }
-
-    pub fn signed(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
-        self.signed.iter().map(|(digest, it)| (*digest, &it.1))
-    }
-
     pub fn is_stamped(&self, id: Fingerprint) -> bool {
         self.stamped.contains(&id)
     }
@@ -91,10 +58,7 @@ impl Retirements {
         });
     }
 
-    pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
-        for (digest, _) in (self.signed).extract_if(.., |_, it| is_expired(it.0, cx.height())) {
-            effects.forget(RETIREMENT.of(digest));
-        }
+    pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
         self.unlisted.clear();
         let named = held.for_vote(cx, Period(u64::MAX));
         self.stamped = (named.iter().map(SignedDescriptor::profile))

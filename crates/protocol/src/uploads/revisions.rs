@@ -1,24 +1,25 @@
-//! Which revisions of each key are taken, by an acceptance of ours or by a certificate.
+//! The order of a key's uploads: **one is admitted only above all that the list or this authority knows of its key.**
 //!
-//! Two quorums of acceptances share an honest authority. That one alone keeps a descriptor from getting a
-//! receipt when the merge would prefer another, so it must know all that it has accepted and all that it
-//! holds, also after a restart. After a lost disk or a hand-over it [inherits](super::inheritance) that.
+//! A [revision](lanternway_format::revision) is the authorities' time, so a later command signs a higher one, and the
+//! merge needs no help to prefer it. But two tellings of the time may differ by a skew. The next command after a receipt
+//! may then sign too low, and must learn of that. Four honest authorities have stamped the acknowledged upload, and keep it
+//! through any loss until a final document lists it. They refuse what isn't above it, which leaves no quorum.
+//!
+//! What is merely accepted bars lower revisions too, since a budget prices each upload as the successor of those that
+//! wait. No promise rests on that, so nothing is done to get it back after a loss.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use lanternway_format::{Body, Digest, Fingerprint, Height, SignedDescriptor, revision};
-use lanternway_merge::{CERTIFICATE_DOCUMENTS, is_expired};
+use lanternway_merge::{CERTIFICATE_DOCUMENTS, is_expired, outlasts_a_certificate};
 
-use crate::{
-    Stored, UploadError,
-    context::Context,
-    effects::Effects,
-    records::{self, ACCEPTED, StartError},
-};
+use super::ledger::listed;
+use crate::{UploadError, context::Context};
 
 /// A relay, a revision, and a descriptor of it.
 pub(crate) type Key = (Fingerprint, u32, Digest);
 
+/// Those that we have accepted or seen certified, and that may yet be listed.
 #[derive(Default)]
 pub(super) struct Revisions(BTreeMap<Key, Taken>);
 
@@ -27,8 +28,14 @@ struct Taken {
     /// No batch of it that we know of has a greater height.
     height: Height,
     is_certified: bool,
-    /// The height in our record of its acceptance.
-    stored: Option<Height>,
+}
+
+/// Where an admitted descriptor stands in its key's order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// It says what the list shows.
+    Listed,
+    AboveTheList,
 }
 
 pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
@@ -36,25 +43,17 @@ pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     (profile.identity.id(), profile.revision, descriptor.digest())
 }
 
-pub(super) fn is_timed(revision: u32) -> bool {
-    revision::time_of(revision).is_some()
-}
-
 /// Refuses an unlisted key's revision that is so old that it may have been listed, replaced and dropped since.
-pub(super) fn check_age(cx: &Context, revision: u32) -> Result<(), UploadError> {
+fn check_age(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
     let life = cx.network().schedule().length * CERTIFICATE_DOCUMENTS as u32;
-    match revision::time_of(revision).is_some_and(|it| cx.now.wall.since(it) > life) {
+    let signed = revision::signed_at(cx.network(), descriptor.descriptor());
+    match signed.is_some_and(|it| cx.now.wall.since(it) > life) {
         // An agent that counts signs just above this, which must not be too old in turn.
         true => Err(UploadError::Revision {
-            known: revision::at(cx.now.wall) - 1,
+            known: revision::at(cx.now.wall + revision::lead(cx.network())) - 1,
         }),
         false => Ok(()),
     }
-}
-
-/// Whether the newest document shows its relay with this very revision.
-pub(super) fn is_listed(cx: &Context, &(id, revision, _): &Key) -> bool {
-    (cx.newest_body().and_then(|it| it.find(id))).is_some_and(|it| it.profile.revision == revision)
 }
 
 /// The keys of a relay's descriptors from one revision to another.
@@ -63,25 +62,44 @@ pub(super) fn span(id: Fingerprint, lowest: u32, highest: u32) -> RangeInclusive
 }
 
 impl Revisions {
-    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
-        let mut revisions = Self::default();
-        for (_, (key, height)) in records::read_all(stored, ACCEPTED)? {
-            revisions.take(key, height).stored = Some(height);
+    /// Refuses a descriptor that the merge may pass over for an earlier one, or that may bring a dropped entry back.
+    ///
+    /// One that `is_late` is barred only by the list here. Liars could show a rival to three of us again and again,
+    /// and never have it listed, so that counts only once we have [stamped](super::Ledger::is_replaced) it.
+    pub fn place(
+        &self,
+        cx: &Context,
+        descriptor: &SignedDescriptor,
+        is_late: bool,
+    ) -> Result<Place, UploadError> {
+        let (id, revision, digest) = key(descriptor);
+        let entry = listed(cx, descriptor.profile());
+        if entry.is_none() && !is_late {
+            check_age(cx, descriptor)?;
         }
-        Ok(revisions)
+        let waiting = self.of(id, 0, u32::MAX).next_back().filter(|_| !is_late);
+        let known = (waiting.map(|(key, _)| key.1)).max(entry.map(|it| it.profile.revision));
+        let Some(known) = known.filter(|known| *known >= revision) else {
+            return Ok(Place::AboveTheList);
+        };
+        let is_repeat = self.holder(id, revision) == Some(digest);
+        match entry.filter(|it| it.profile.revision >= revision) {
+            None if is_repeat => Ok(Place::AboveTheList),
+            // If the entry could be dropped while a new certificate for it still lived, a liar could
+            // keep that certificate and list the relay again.
+            Some(entry)
+                if descriptor.is_shown_by(entry)
+                    && outlasts_a_certificate(entry, cx.height())
+                    && (known == revision || is_repeat) =>
+            {
+                Ok(Place::Listed)
+            }
+            _ => Err(UploadError::Revision { known }),
+        }
     }
 
-    /// Notes an acceptance in a batch of this height. It is on disk before the acceptance leaves.
-    pub fn accept(&mut self, effects: &mut Effects, key: Key, height: Height) {
-        let taken = self.take(key, height);
-        if taken.stored < Some(height) {
-            taken.stored = Some(height);
-            effects.store(ACCEPTED.of(key.2), &(key, height));
-        }
-    }
-
-    /// Notes an acceptance that another record has.
-    pub fn recall(&mut self, key: Key, height: Height) {
+    /// Notes an acceptance in a batch of this height.
+    pub fn accept(&mut self, key: Key, height: Height) {
         self.take(key, height);
     }
 
@@ -97,11 +115,6 @@ impl Revisions {
 
     pub fn is_taken(&self, key: &Key) -> bool {
         self.0.contains_key(key)
-    }
-
-    /// Whether we will know this descriptor for as long as a batch of this height lasts.
-    pub fn lasts_as(&self, key: &Key, height: Height) -> bool {
-        self.0.get(key).is_some_and(|taken| taken.height >= height)
     }
 
     /// The greatest height of a batch in which we have accepted it, unless it is certified.
@@ -136,25 +149,15 @@ impl Revisions {
         })
     }
 
-    pub fn highest(&self, id: Fingerprint, ceiling: u32) -> Option<u32> {
-        let (key, _) = self.of(id, 0, ceiling).next_back()?;
-        Some(key.1)
-    }
-
-    /// The relay's descriptors of higher revisions than this one's.
-    pub fn later_than(&self, (id, revision, _): Key) -> impl Iterator<Item = &Digest> {
-        let from_it = self.of(id, revision, u32::MAX);
-        from_it.filter_map(move |(key, _)| (key.1 > revision).then_some(&key.2))
-    }
-
-    pub fn has_twin(&self, id: Fingerprint, digest: &Digest) -> bool {
-        let own = self.of(id, 0, u32::MAX).find(|(key, _)| key.2 == *digest);
-        own.is_some_and(|(key, _)| !is_timed(key.1) && self.of(id, key.1, key.1).count() > 1)
+    /// The relay's other descriptors of this revision or a higher one.
+    pub fn rivals(&self, (id, revision, digest): Key) -> impl Iterator<Item = &Digest> {
+        let from_it = self.of(id, revision, u32::MAX).map(|(key, _)| &key.2);
+        from_it.filter(move |it| **it != digest)
     }
 
     /// The one descriptor of this revision that we may accept again. A certified one goes before the one
     /// that we accepted, and of several the merge lists the smallest digest.
-    pub fn holder(&self, id: Fingerprint, revision: u32) -> Option<Digest> {
+    fn holder(&self, id: Fingerprint, revision: u32) -> Option<Digest> {
         let all = self.of(id, revision, revision);
         let (key, _) = all.min_by_key(|(_, taken)| !taken.is_certified)?;
         Some(key.2)
@@ -171,12 +174,7 @@ impl Revisions {
 
     /// Forgets what no document after one of this height can list. What that one lists is kept as
     /// long, since it may be passed over.
-    pub fn expire(&mut self, effects: &mut Effects, height: Height) {
-        let is_old = |_: &Key, taken: &mut Taken| is_expired(taken.height, height);
-        for (key, taken) in self.0.extract_if(.., is_old) {
-            if taken.stored.is_some() {
-                effects.forget(ACCEPTED.of(key.2));
-            }
-        }
+    pub fn expire(&mut self, height: Height) {
+        self.0.retain(|_, taken| !is_expired(taken.height, height));
     }
 }

@@ -1,7 +1,7 @@
 //! The uploads that an authority has accepted or seen certified, and that no document lists yet.
 //!
 //! An acceptance can't be taken back, and a liar may complete its certificate at any time while it
-//! lives. So each counts against its budget for that long, also after a restart.
+//! lives. So each counts against its budget for that long, also after a restart. A crash can forget the last few.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -21,8 +21,8 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct WaitingList {
-    /// By relay and rank.
-    uploads: BTreeMap<(Fingerprint, u64), WaitingUpload>,
+    /// Two of one revision each hold their room, since either may be listed.
+    uploads: BTreeMap<revisions::Key, WaitingUpload>,
     /// The bytes of each prefix's budget that each origin's uncertified uploads take.
     uncertified: HashMap<(Seat, Prefix), u32>,
     /// Certified since the newest document. Our own probe of one may end after that.
@@ -58,10 +58,6 @@ struct StoredCharge {
 }
 
 impl WaitingUpload {
-    fn key(&self) -> (Fingerprint, u64) {
-        (self.profile.identity.id(), self.profile.rank())
-    }
-
     /// What it holds of its prefixes' bursts.
     pub fn held(&self) -> Charge {
         let prefix_bytes = if self.is_covered {
@@ -106,28 +102,29 @@ impl WaitingList {
     }
 
     pub fn of(&self, id: Fingerprint) -> impl Iterator<Item = &WaitingUpload> {
-        let all = self.uploads.range((id, 0)..=(id, u64::MAX));
+        let all = self.uploads.range(revisions::span(id, 0, u32::MAX));
         all.map(|(_, each)| each)
     }
 
-    pub fn get(&self, profile: &Profile) -> Option<&WaitingUpload> {
-        self.uploads.get(&(profile.identity.id(), profile.rank()))
+    pub fn get(&self, digest: Digest, profile: &Profile) -> Option<&WaitingUpload> {
+        self.uploads
+            .get(&(profile.identity.id(), profile.revision, digest))
     }
 
     pub fn uncertified_bytes(&self, origin: Seat, prefix: Prefix) -> u32 {
         *self.uncertified.get(&(origin, prefix)).unwrap_or(&0)
     }
 
-    /// Adds an upload, in place of any of its relay and rank.
+    /// Adds an upload, or replaces what we have noted of it.
     pub fn add(&mut self, mut upload: WaitingUpload) {
         (upload.origin).take_if(|_| self.certified.contains(&upload.digest));
         self.count(&upload, u32::saturating_add);
-        if let Some(replaced) = self.uploads.insert(upload.key(), upload) {
+        if let Some(replaced) = self.uploads.insert(upload.revision(), upload) {
             self.count(&replaced, u32::saturating_sub);
         }
     }
 
-    /// Adds an upload for which `budgets` has just paid. It is on disk before our acceptance leaves.
+    /// Adds an upload for which `budgets` has just paid.
     pub fn add_paid(&mut self, effects: &mut Effects, budgets: &Budgets, upload: WaitingUpload) {
         let charge = StoredCharge {
             paid_at: budgets.rules().height(),
@@ -146,7 +143,7 @@ impl WaitingList {
 
     /// Takes back an upload's charge. Returns whether it was still waiting.
     pub fn refund(&mut self, effects: &mut Effects, digest: Digest, profile: &Profile) -> bool {
-        let Some(upload) = self.get(profile).filter(|upload| upload.digest == digest) else {
+        let Some(upload) = self.get(digest, profile) else {
             return false;
         };
         self.add(WaitingUpload {
@@ -161,8 +158,7 @@ impl WaitingList {
 
     pub fn handle_certified(&mut self, digest: Digest, profile: &Profile) {
         self.certified.insert(digest);
-        let is_news = |upload: &&WaitingUpload| upload.digest == digest && upload.origin.is_some();
-        if let Some(upload) = self.get(profile).filter(is_news) {
+        if let Some(upload) = self.get(digest, profile).filter(|it| it.origin.is_some()) {
             self.add(upload.clone());
         }
     }
@@ -175,7 +171,9 @@ impl WaitingList {
             let is_over = upload.is_refunded || is_expired(upload.height, body.height);
             if !is_over && !body.supersedes(&upload.profile) {
                 // Or the revisions that a relay signs in an outage would block its range until they expired.
-                upload.is_covered = self.of(upload.key().0).any(|later| later.covers(&upload));
+                upload.is_covered = self
+                    .of(upload.revision().0)
+                    .any(|later| later.covers(&upload));
                 self.add(upload);
             }
         }

@@ -11,6 +11,13 @@ use crate::{
     rounds::secs,
 };
 
+mod losses;
+mod previous_release;
+mod twins;
+
+/// Seats 7 and 8 lie. With seat 0, they make a quorum beside seats 1 to 3, and another beside seats 4 to 6.
+const NEAR: &[usize] = &[0, 1, 2, 3, 7, 8];
+
 /// What relay 1 signs now, on a machine with this clock.
 fn signed_on(rig: &Rig, clock: impl FnOnce(Timestamp) -> Timestamp) -> SignedDescriptor {
     rig.descriptor(1, |it| {
@@ -69,7 +76,6 @@ fn a_refused_upload_that_is_posted_again_displaces_no_later_one_whatever_the_two
 #[test]
 fn a_slow_relay_gets_a_receipt_from_the_last_six_just_after_a_recovery() {
     let mut rig = Rig::with(|body| list(body, [1]));
-    rig.script(1..=8, |peer| peer.gives_dates = false);
     rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
     rig.wait(RESEND);
     rig.script(6..=8, |peer| (peer.accepts, peer.stamps) = (false, false));

@@ -177,17 +177,24 @@ fn what_is_listed_replaced_or_rejected_is_not_renewed() {
 }
 
 #[test]
-fn a_later_revision_that_liars_renew_for_ever_bars_no_renewal_but_a_twin_does() {
+fn a_later_revision_or_a_twin_that_liars_renew_for_ever_bars_no_renewal_until_it_is_stamped() {
     let mut rig = Rig::with(|body| list(body, [1]));
     let [earlier, later] = [2, 3].map(|it| certified(&rig, rig.revision(1, it)));
     let twin = with_standing(&rig, 1, Standing::Leaving);
     for _ in 0..3 {
         rig.pass(10);
-        assert!(ask_as(&mut rig, 8, &later).unwrap());
+        assert!(
+            [&later, &twin]
+                .iter()
+                .all(|it| ask_as(&mut rig, 8, it).unwrap())
+        );
     }
     assert!(!rig.accepts(&rig.revision(1, 2)));
     assert!(renews(&mut rig, &earlier));
-    assert!(!renews(&mut rig, &twin));
+    rig.hold(&rig.certificate(twin.descriptor))
+        .unwrap()
+        .unwrap();
+    assert!(!renews(&mut rig, &earlier));
 }
 
 #[test]

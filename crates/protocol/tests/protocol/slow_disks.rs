@@ -41,7 +41,7 @@ fn store_more(rig: &mut Rig, relay: u32) -> usize {
 }
 
 #[test]
-fn a_certificate_waits_for_its_origins_acceptance_and_a_receipt_for_its_stamp_or_vote() {
+fn acceptances_and_certificates_wait_for_no_store_and_a_receipt_for_its_stamp_or_vote() {
     for has_voted in [false, true] {
         let mut rig = unanswered(3);
         rig.script(1..=8, |peer| peer.stamps = false);
@@ -53,11 +53,14 @@ fn a_certificate_waits_for_its_origins_acceptance_and_a_receipt_for_its_stamp_or
             rig.hear(seat, rig.accept(seat, &batch, 1)).unwrap();
         }
         assert!(accepted > 0);
-        assert_eq!(awaited_by(&rig, MessageKind::Hold), accepted);
+        assert_eq!(
+            [MessageKind::Accept, MessageKind::Hold].map(|it| awaited_by(&rig, it)),
+            [0; 2]
+        );
         let stamped = store_more(&mut rig, 2);
         let (items, base) = (vec![rig.item(batch.header.descriptors[0])], None);
         rig.hear(1, Message::Fetch { items, base }).unwrap();
-        assert_eq!(awaited_by(&rig, MessageKind::Certificate), accepted);
+        assert_eq!(awaited_by(&rig, MessageKind::Certificate), 0);
 
         let id = find!(rig.sent(1), Message::Hold(it) => id_of(&it)).unwrap();
         if has_voted {

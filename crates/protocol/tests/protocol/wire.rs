@@ -79,9 +79,7 @@ fn no_word_of_a_stored_upload_passes_a_record_or_a_marker() {
             MessageKind::from(&message),
         );
         let needs_marker = matches!(kind, Stamp | Backing | Holdings | HasDocument);
-        let needs_record = needs_marker || matches!(kind, Accept | Hold | Certificate);
-        assert!(!(needs_record && sending.is_prompt()), "{kind:?}");
-        assert!(!(needs_marker && sending.is_unstamped()), "{kind:?}");
+        assert!(!(needs_marker && sending.is_prompt()), "{kind:?}");
     }
 }
 

@@ -4,7 +4,6 @@ use lanternway_format::{Digest, Period, PublicKey, Timestamp, testing::TestNetwo
 use lanternway_protocol::{
     Message,
     StoragePlace::{Disk, Journal, Keys},
-    message::Acceptance,
 };
 
 use super::*;
@@ -133,28 +132,6 @@ fn after_a_failed_write_the_round_waits_too() {
         ""
     );
     assert_eq!(order.after_writes([1, 0, 0]), "Round");
-}
-
-#[test]
-fn an_acceptance_waits_for_its_record_and_for_no_marker() {
-    let net = TestNetwork::new(Timestamp::from_secs(1_800_000_000), Duration::from_secs(60));
-    let endorsement = net.sign(net.body(Period(1), None, Vec::new())).signatures()[0];
-    let (batch, acceptance) = (
-        Digest::default(),
-        Acceptance {
-            mask: 1,
-            endorsement,
-        },
-    );
-    let mut order = Order::default();
-    order.after_turn(promise(STAMP));
-    let accepting = vec![
-        store(Disk, "accepted", false),
-        send(&Message::Accept { batch, acceptance }),
-    ];
-    assert_eq!(order.after_turn(accepting), "accepted");
-    assert_eq!(order.after_writes([1, 0, 0]), "stamp");
-    assert_eq!(order.after_writes([1, 0, 0]), "Uploads");
 }
 
 #[test]

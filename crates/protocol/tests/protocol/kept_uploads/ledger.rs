@@ -1,7 +1,7 @@
 //! What one authority knows of each key, and what it therefore refuses.
 
 use lanternway_format::{Height, PublicKey, Seat, SignedDescriptor, Standing, testing};
-use lanternway_protocol::{Action, Input, StoragePlace::Disk, UploadError};
+use lanternway_protocol::{Input, StoragePlace::Disk, UploadError};
 
 use crate::{
     admission::{NEWCOMER_BYTES, set},
@@ -98,16 +98,12 @@ fn a_liar_that_has_saved_up_a_relays_revisions_keeps_it_out_only_until_they_are_
 }
 
 #[test]
-fn an_acceptance_is_stored_before_it_leaves_and_forgotten_with_its_certificates() {
+fn what_is_accepted_is_stored_with_its_signature_and_forgotten_with_its_certificates() {
     let mut rig = Rig::with(|body| list(body, [1]));
     assert!(rig.accepts(&new_key(&rig, 1, 2)));
-    assert!(matches!(
-        rig.actions[..],
-        [.., Action::Store { .. }, Action::Send { .. }]
-    ));
     for (documents, records) in [(12, 1), (1, 0)] {
         rig.pass(documents);
-        assert_eq!(rig.records(Disk, "accepted-"), records);
+        assert_eq!(rig.records(Disk, "signature-"), records);
     }
 }
 

@@ -1,0 +1,139 @@
+//! Authorities of release 0.5.1 get the answers that they wait for, and their records open.
+
+use bytes::Bytes;
+use lanternway_format::{Digest, Height, Period, binary};
+use lanternway_protocol::message::{Accepted, Authorship, ChoicePage, ChoicesWanted, Question};
+
+use super::*;
+
+#[test]
+fn each_of_its_questions_on_acceptances_and_dates_gets_the_answer_that_ends_its_wait() {
+    let mut rig = Rig::new();
+    let (asked, height) = (rig.time(), rig.height());
+    let question = Question {
+        selection: digest(1),
+        asked,
+    };
+    let wanted = ChoicesWanted {
+        question,
+        after: None,
+        needs_all: true,
+    };
+    let keys = vec![(testing::entry(1).id(), 2, digest(2))];
+    for (question, answer) in [
+        (
+            Message::AskTaken {
+                question,
+                height,
+                keys,
+            },
+            Message::Taken {
+                question,
+                mask: u64::MAX,
+            },
+        ),
+        (
+            Message::AskAccepted {
+                asked,
+                is_lost: true,
+            },
+            Message::AllAccepted {
+                asked,
+                newest: Period(START),
+                accepted: Vec::new(),
+                is_whole: true,
+            },
+        ),
+        (
+            Message::AskChoices(wanted),
+            Message::Choices(ChoicePage {
+                wanted,
+                choices: Vec::new(),
+                next: None,
+                is_whole: true,
+            }),
+        ),
+    ] {
+        rig.forget();
+        rig.hear(1, question).unwrap();
+        rig.hear(1, answer.clone()).unwrap();
+        assert_eq!(rig.sent(1), [answer]);
+    }
+}
+
+#[test]
+fn its_answer_to_a_catch_up_counts_whatever_acceptances_come_with_it() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    rig.script(1..=8, |peer| peer.helps_catch_up = false);
+    rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
+    rig.wait(secs(11));
+    assert_eq!(rig.upload(&rig.revision(1, 2)), Err(UploadError::NotReady));
+    for seat in 1..=8 {
+        let nonce = find!(rig.sent(seat).iter().rev(), Message::CatchUp { nonce, .. } => *nonce);
+        let answer = Message::HoldingsAndAccepted {
+            nonce: nonce.unwrap(),
+            newest: None,
+            uploads: Vec::new(),
+            past: Default::default(),
+            accepted: (seat == 1).then(|| vec![signed(&rig.revision(1, 900))]),
+        };
+        rig.hear(seat, answer).unwrap();
+    }
+    rig.wait(PING);
+    assert!(rig.upload(&rig.revision(1, 2)).is_ok());
+}
+
+fn signed(descriptor: &SignedDescriptor) -> Accepted {
+    Accepted {
+        height: Height(START),
+        authorship: Authorship::Signed(descriptor.bytes().clone()),
+    }
+}
+
+#[test]
+fn the_signatures_in_its_records_are_kept_and_the_rest_is_deleted() {
+    let mut rig = Rig::stopped(START, |_| {});
+    let (accepted, retirement) = (
+        rig.revision(1, 5),
+        rig.profile(2, |it| it.standing = Standing::Retired),
+    );
+    let key = (testing::entry(1).id(), 5_u32, accepted.digest());
+    let records = [
+        (
+            "authorship-1",
+            binary::seal(&(key, signed(&accepted), false, true)),
+        ),
+        (
+            "retirement-2",
+            binary::seal(&(retirement.digest(), Height(START), retirement.bytes())),
+        ),
+        ("accepted-1", binary::seal(&(key, Height(START)))),
+        ("choice-1", binary::seal(&key)),
+        ("recollection", binary::seal(&GENESIS)),
+        ("heir", binary::seal(&GENESIS)),
+    ];
+    for (name, value) in records.clone() {
+        rig.stored
+            .insert((StoragePlace::Disk, name.into()), value.into());
+    }
+    for _ in 0..2 {
+        rig.restart();
+        assert!(
+            records
+                .iter()
+                .all(|it| rig.records(StoragePlace::Disk, it.0) == 0)
+        );
+        for upload in [&accepted, &retirement] {
+            let record =
+                &rig.stored[&(StoragePlace::Disk, format!("signature-{}", upload.digest()))];
+            let (_, _, bytes): (Digest, Height, Bytes) = binary::open(record).unwrap();
+            assert_eq!(bytes, upload.bytes());
+        }
+        assert_eq!(
+            rig.upload(&rig.revision(1, 4)),
+            Err(UploadError::Revision { known: 5 })
+        );
+    }
+    rig.pass(13);
+    assert_eq!(rig.records(StoragePlace::Disk, "signature-"), 0);
+}
