@@ -48,7 +48,7 @@ Both are the same comparison, in `Revisions::place`, against the highest of what
 
 | | Before | After |
 |---|---|---|
-| Lines of the product in this change | 1,770 deleted | 441 added, of which 130 serve only release 0.5.1 |
+| Lines of the product in this change | 1,770 deleted | 441 added, of which 119 serve only release 0.5.1 |
 | Kinds of message that an authority begins | 4 for order | None. It answers three of 0.5.1's |
 | Kinds of record for order and signatures | 6 | 1 |
 | Syncs in a row that a receipt waits for | 4 | 2, counted from the code and pinned in `slow_disks`, not timed |
