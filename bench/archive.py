@@ -17,7 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from one_cache import HISTORY, PROGRAMS, UNPACED_KB_S, build, cpu_seconds, fetch, free_address, running
+from one_cache import HISTORY, UNPACED_KB_S, build
+
+from rig.processes import cpu_seconds, running
+from rig.product import PROGRAMS
+from rig.web import fetch, free_address
 
 SLEEPERS_LAG = 48
 BAD_HOURS = {"a quarter change keys": b"key = 0.25", "a fifth leave": b"leave = 0.2"}
@@ -37,7 +41,7 @@ class Bench:
         # The history's last document must still be usable, so no more hours fit.
         last = HISTORY + 1 + len(BAD_HOURS)
         origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(last), str(relays))
-        self.origin_pid = stack.enter_context(running(",".join(others), *origin))
+        self.origin_pid = stack.enter_context(running(*origin, cpus=",".join(others)))
         for _ in range(HISTORY):
             self.period = int(fetch(self.origin, self.publish, b""))
         config = self.folder / "cache.toml"
@@ -48,7 +52,7 @@ class Bench:
         self.command = (program, "cache", "--config", config, "--log-level=error")
 
     def start(self, stack: ExitStack, name: str) -> None:
-        self.pid = stack.enter_context(running(self.cpu, *self.command))
+        self.pid = stack.enter_context(running(*self.command, cpus=self.cpu))
         self.await_documents(13)
         fetch(self.cache, f"/v1/update/{self.period - 1}")
         print(f"{name}: serves after {cpu_seconds(self.pid):.1f} s of CPU", flush=True)

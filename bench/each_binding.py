@@ -19,8 +19,9 @@ from contextlib import ExitStack
 from subprocess import PIPE, Popen
 
 import lanternway  # type: ignore[import-not-found, unused-ignore]
-from one_cache import PROGRAMS
 from one_client import Origin
+
+from rig.product import PROGRAMS
 
 
 def milliseconds(program: Popen[str], line: str) -> float:

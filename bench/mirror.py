@@ -16,8 +16,9 @@ from contextlib import ExitStack, chdir
 from pathlib import Path
 from typing import Any
 
-from one_cache import PROGRAMS, fetch, free_address, running
-from one_client import CPUS
+from rig.processes import running
+from rig.product import PROGRAMS
+from rig.web import fetch, free_address
 
 LAST = 100
 LAGS = (1, 2, 3, 6, 12, 24, 48, 96)
@@ -48,7 +49,7 @@ def fill(origin: str, query: str) -> None:
     words = ("mirror", "--network", "network.toml", "--out", "www", "--log-level", "error")
     for _ in range(1, FIRST_MIRRORED):
         fetch(origin, f"/publish{query}", b"")
-    with running(CPUS, PROGRAMS / "lanternway", *words) as pid:
+    with running(PROGRAMS / "lanternway", *words) as pid:
         for period in range(FIRST_MIRRORED, LAST + 1):
             fetch(origin, f"/publish{query}", b"")
             history, index = Path("www/.lanternway/history"), Path("www/v1/newest.txt")
@@ -93,10 +94,10 @@ def main() -> None:
         stack.enter_context(chdir(folder))
         origin, mirror = free_address(), free_address()
         words = (folder, origin, str(LAST), str(options.relays))
-        stack.enter_context(running(CPUS, PROGRAMS / "examples/origin", *words))
+        stack.enter_context(running(PROGRAMS / "examples/origin", *words))
         subprocess.run(CERTIFICATE.split(), check=True, capture_output=True)
         Path("nginx.conf").write_text(NGINX_CONF.format(address=mirror))
-        stack.enter_context(running(CPUS, "nginx", "-p", folder, "-c", "nginx.conf", "-e", "stderr"))
+        stack.enter_context(running("nginx", "-p", folder, "-c", "nginx.conf", "-e", "stderr"))
         fill(origin, "?key-proofs" * options.map)
         for lag in (None, *LAGS):
             compare(origin, mirror, lag, ["--map"] * options.map)

@@ -13,18 +13,16 @@ memory   resident memory and disk over many periods, with full history and under
 import argparse
 import os
 import re
-import socket
 import statistics
 import subprocess
 import tempfile
-import time
-import urllib.request
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-PROGRAMS = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release"
+from rig.processes import cpu_seconds, running
+from rig.product import PROGRAMS, ROOT
+from rig.web import fetch, free_address
+
 HISTORY = 168
 LINK_KB_S = 12_500
 UNPACED_KB_S = 2**32 - 1
@@ -57,38 +55,7 @@ def build() -> None:
         subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
 
 
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
-def fetch(address: str, path: str, data: bytes | None = None, span: str = "") -> bytes:
-    """Retries for half a minute, while a server starts or catches up."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    if span:
-        opener.addheaders.append(("Range", f"bytes={span}"))
-    deadline = time.monotonic() + 30
-    while True:
-        try:
-            with opener.open(f"http://{address}{path}", data, timeout=30) as reply:
-                return bytes(reply.read())
-        except OSError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.02)
-
-
-@contextmanager
-def running(cpus: str, *command: str | Path) -> Iterator[int]:
-    process = subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.DEVNULL)
-    try:
-        yield process.pid
-    finally:
-        process.kill()
-        process.wait()
-
-
-class Rig:
+class Bench:
     """An origin, and a cache that follows it on cores of its own."""
 
     def __init__(
@@ -101,7 +68,7 @@ class Rig:
         self.server_cpu, self.load_cpus = ",".join(cpus[:cores]), ",".join(cpus[cores : cores + 5][-4:])
         self.origin, self.cache = free_address(), free_address()
         origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(periods), str(relays))
-        stack.enter_context(running(self.load_cpus, *origin))
+        stack.enter_context(running(*origin, cpus=self.load_cpus))
         fetch(self.origin, "/publish", b"")
         config = self.folder / "cache.toml"
         config.write_text(
@@ -115,7 +82,7 @@ class Rig:
             config,
             "--log-level=error",
         )
-        self.pid = stack.enter_context(running(self.server_cpu, *cache))
+        self.pid = stack.enter_context(running(*cache, cpus=self.server_cpu))
 
     def publish(self) -> None:
         period = int(fetch(self.origin, "/publish", b""))
@@ -131,16 +98,11 @@ class Rig:
         return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", output)}
 
 
-def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def load(rig: Rig, pid: int, url: str, mode: str, seconds: int) -> tuple[float, float]:
+def load(bench: Bench, pid: int, url: str, mode: str, seconds: int) -> tuple[float, float]:
     """Replies a second, and microseconds of the server's CPU for each."""
     before = cpu_seconds(pid)
     command = ["wrk", "-t4", "-c32", f"-d{seconds}s", f"-HConnection: {mode}", url]
-    output = subprocess.check_output(["taskset", "-c", rig.load_cpus, *command], text=True)
+    output = subprocess.check_output(["taskset", "-c", bench.load_cpus, *command], text=True)
     replies = re.search(r"(\d+) requests in", output)
     if replies is None or "Non-2xx" in output:
         raise SystemExit(f"not every request was served:\n{output}")
@@ -149,25 +111,25 @@ def load(rig: Rig, pid: int, url: str, mode: str, seconds: int) -> tuple[float, 
 
 def rate(stack: ExitStack, options: argparse.Namespace) -> None:
     periods = 14
-    rig = Rig(stack, options.first_cpu, periods, UNPACED_KB_S)
+    bench = Bench(stack, options.first_cpu, periods, UNPACED_KB_S)
     for _ in range(1, periods):
-        rig.publish()
+        bench.publish()
     nginx = free_address()
-    (rig.folder / "nginx.conf").write_text(NGINX_CONF.format(address=nginx))
-    (rig.folder / "v1/update").mkdir(parents=True)
-    command = ("nginx", "-p", rig.folder, "-c", "nginx.conf", "-e", "stderr")
-    servers = {"cache": (rig.cache, rig.pid)}
-    servers["nginx"] = (nginx, stack.enter_context(running(rig.server_cpu, *command)))
+    (bench.folder / "nginx.conf").write_text(NGINX_CONF.format(address=nginx))
+    (bench.folder / "v1/update").mkdir(parents=True)
+    command = ("nginx", "-p", bench.folder, "-c", "nginx.conf", "-e", "stderr")
+    servers = {"cache": (bench.cache, bench.pid)}
+    servers["nginx"] = (nginx, stack.enter_context(running(*command, cpus=bench.server_cpu)))
     for held in (periods - 1, periods - 12, 0):
         path = f"/v1/update/{held}"
-        size = (rig.folder / path[1:]).write_bytes(fetch(rig.cache, path))
+        size = (bench.folder / path[1:]).write_bytes(fetch(bench.cache, path))
         fetch(nginx, path)
         for mode in ("close", "keep-alive"):
             runs: dict[str, list[tuple[float, float]]] = {name: [] for name in servers}
             for _ in range(options.repeats):
                 for name, (address, pid) in servers.items():
                     url = f"http://{address}{path}"
-                    runs[name].append(load(rig, pid, url, mode, options.seconds))
+                    runs[name].append(load(bench, pid, url, mode, options.seconds))
             line = f"{size:>7} bytes, {mode:<10}"
             for name, results in runs.items():
                 per_second, cpu = (statistics.median(part) for part in zip(*results, strict=True))
@@ -176,10 +138,10 @@ def rate(stack: ExitStack, options: argparse.Namespace) -> None:
 
 
 def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
-    rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
-    rig.publish()
-    rig.publish()
-    size = len(fetch(rig.cache, "/v1/update/2"))
+    bench = Bench(stack, options.first_cpu, 3, LINK_KB_S)
+    bench.publish()
+    bench.publish()
+    size = len(fetch(bench.cache, "/v1/update/2"))
     print(f"deltas of {size} bytes")
     # What the link carries, with the packets' headers.
     full = {
@@ -189,9 +151,9 @@ def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
     runs = [(transport, rate * times, 0) for transport, rate in full.items() for times in (1, 4)]
     runs += [("datagram", 1000, junk) for junk in (10_000, 100_000)]
     for transport, rate, junk in runs:
-        before = cpu_seconds(rig.pid)
-        counts = rig.ask("askers", 2, transport, rate, options.seconds, junk)
-        core = (cpu_seconds(rig.pid) - before) / options.seconds
+        before = cpu_seconds(bench.pid)
+        counts = bench.ask("askers", 2, transport, rate, options.seconds, junk)
+        core = (cpu_seconds(bench.pid) - before) / options.seconds
         served = (counts["datagram"] + counts["stream"]) / options.seconds
         print(
             f"{transport:<8} {rate:>5}/s, junk {junk:>6}/s: served {served:>5.0f}/s, "
@@ -202,30 +164,30 @@ def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
 
 
 def cpu(stack: ExitStack, options: argparse.Namespace) -> None:
-    rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
-    rig.publish()
-    rig.publish()
+    bench = Bench(stack, options.first_cpu, 3, LINK_KB_S)
+    bench.publish()
+    bench.publish()
     for transport in ("datagram", "stream"):
-        before = cpu_seconds(rig.pid)
-        served = rig.ask("askers", 2, transport, 2000, options.seconds, 0)[transport]
-        print(f"a delta by {transport}: {(cpu_seconds(rig.pid) - before) / served * 1e6:.0f} us")
+        before = cpu_seconds(bench.pid)
+        served = bench.ask("askers", 2, transport, 2000, options.seconds, 0)[transport]
+        print(f"a delta by {transport}: {(cpu_seconds(bench.pid) - before) / served * 1e6:.0f} us")
     for transport in ("stream", "datagram"):
-        before, rate = cpu_seconds(rig.pid), 10
-        pullers = (PROGRAMS / "examples/pullers", rig.cache, transport, str(rate))
-        command = ["taskset", "-c", rig.load_cpus, *map(str, pullers), str(options.seconds)]
+        before, rate = cpu_seconds(bench.pid), 10
+        pullers = (PROGRAMS / "examples/pullers", bench.cache, transport, str(rate))
+        command = ["taskset", "-c", bench.load_cpus, *map(str, pullers), str(options.seconds)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        each = (cpu_seconds(rig.pid) - before) / (rate * options.seconds)
+        each = (cpu_seconds(bench.pid) - before) / (rate * options.seconds)
         print(f"a snapshot by {transport}: {each * 1e6:.0f} us", flush=True)
 
 
 def cores(stack: ExitStack, options: argparse.Namespace) -> None:
     for count in (1, 4):
-        rig = Rig(stack, options.first_cpu, 3, UNPACED_KB_S, cores=count)
-        rig.publish()
-        rig.publish()
-        before = cpu_seconds(rig.pid)
-        served = rig.ask("crowd", 2, options.seconds)["served"]
-        each = (cpu_seconds(rig.pid) - before) / served
+        bench = Bench(stack, options.first_cpu, 3, UNPACED_KB_S, cores=count)
+        bench.publish()
+        bench.publish()
+        before = cpu_seconds(bench.pid)
+        served = bench.ask("crowd", 2, options.seconds)["served"]
+        each = (cpu_seconds(bench.pid) - before) / served
         print(f"on {count}: {served / options.seconds:.0f} deltas/s, {each * 1e6:.0f} us each", flush=True)
 
 
@@ -233,10 +195,10 @@ def overload(stack: ExitStack, options: argparse.Namespace) -> None:
     def ask(example: str, *rate: int) -> dict[str, int]:
         # A new cache each time, as the last one still has a line.
         with ExitStack() as own:
-            rig = Rig(own, options.first_cpu, 3, UNPACED_KB_S)
-            rig.publish()
-            rig.publish()
-            return rig.ask(example, 2, *rate, options.seconds)
+            bench = Bench(own, options.first_cpu, 3, UNPACED_KB_S)
+            bench.publish()
+            bench.publish()
+            return bench.ask(example, 2, *rate, options.seconds)
 
     peak = ask("crowd")["served"] // options.seconds
     print(f"peak: {peak} deltas/s", flush=True)
@@ -249,20 +211,20 @@ def overload(stack: ExitStack, options: argparse.Namespace) -> None:
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
     # different period's snapshot in memory, where in real time they all share one.
-    rig = Rig(stack, options.first_cpu, options.periods, 125_000, options.relays)
-    script = rig.folder / "herd.lua"
+    bench = Bench(stack, options.first_cpu, options.periods, 125_000, options.relays)
+    script = bench.folder / "herd.lua"
     script.write_text(HERD_SCRIPT)
-    fetch(rig.cache, "/v1/update/0")
+    fetch(bench.cache, "/v1/update/0")
     wrk = ("wrk", "-t2", "-c700", "-d1h", "-HConnection: close", "-s", script)
-    stack.enter_context(running(rig.load_cpus, *wrk, f"http://{rig.cache}"))
+    stack.enter_context(running(*wrk, f"http://{bench.cache}", cpus=bench.load_cpus))
     for period in range(2, options.periods + 1):
-        rig.publish()
+        bench.publish()
         if period % 100 == 0 or period == options.periods:
             for base in range(max(1, period - HISTORY + 1), period) if options.every_delta else ():
-                fetch(rig.cache, f"/v1/update/{base}", span="0-0")
-            status = Path(f"/proc/{rig.pid}/status").read_text()
+                fetch(bench.cache, f"/v1/update/{base}", span="0-0")
+            status = Path(f"/proc/{bench.pid}/status").read_text()
             peak, now = (int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status))
-            disk = sum(file.stat().st_size for file in (rig.folder / "data").iterdir()) / 2**20
+            disk = sum(file.stat().st_size for file in (bench.folder / "data").iterdir()) / 2**20
             print(
                 f"period {period}: {now:.1f} MiB, peak {peak:.1f}, disk {disk:.0f}",
                 flush=True,

@@ -22,9 +22,10 @@ from contextlib import ExitStack, chdir
 from datetime import datetime
 from pathlib import Path
 
-from one_cache import PROGRAMS, fetch, free_address, running
-
-CPUS = ",".join(map(str, sorted(os.sched_getaffinity(0))))
+from rig.processes import running
+from rig.product import PROGRAMS
+from rig.waiting import until
+from rig.web import fetch, free_address
 
 
 class Origin:
@@ -35,7 +36,7 @@ class Origin:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.address, self.seconds, self.period = free_address(), seconds, 0
         words = (self.folder, self.address, "1", str(relays), str(seconds))
-        stack.enter_context(running(CPUS, PROGRAMS / "examples/origin", *words))
+        stack.enter_context(running(PROGRAMS / "examples/origin", *words))
         fetch(self.address, self.path, b"")
         self.network = self.folder / "network.toml"
         self.genesis = datetime.fromisoformat(
@@ -44,11 +45,11 @@ class Origin:
 
     def next_period(self) -> None:
         """Waits for the top of the period that was published last."""
-        time.sleep(max(0, self.genesis + self.period * self.seconds + 0.02 - time.time()))
+        until(self.genesis + self.period * self.seconds + 0.02)
         self.period += 1
 
     def publish(self) -> None:
-        time.sleep(max(0, self.genesis + (self.period - 0.5) * self.seconds - time.time()))
+        until(self.genesis + (self.period - 0.5) * self.seconds)
         fetch(self.address, self.path, b"")
 
     def words(self, state: Path) -> list[str | Path]:
@@ -97,9 +98,9 @@ def measure_follow(stack: ExitStack, origin: Origin, builds: list[Path], folder:
         home.mkdir()
         shutil.copy(origin.network, home)
         words = ["follow", *origin.words(home / "follow"), "--out", home / "list.txt"]
-        pids[f"follow {build}"] = stack.enter_context(running(CPUS, build / "lanternway", *words))
+        pids[f"follow {build}"] = stack.enter_context(running(build / "lanternway", *words))
         with chdir(home):
-            pids[f"embed  {build}"] = stack.enter_context(running(CPUS, build / "examples/embed"))
+            pids[f"embed  {build}"] = stack.enter_context(running(build / "examples/embed"))
     for _ in range(periods):
         origin.publish()
         origin.next_period()
@@ -120,7 +121,7 @@ def measure_writes(stack: ExitStack, origin: Origin, build: Path, folder: Path, 
         return int(Path(f"/proc/{pid}/io").read_text().split("write_bytes:")[1].split()[0]), 512 * int(sectors)
 
     origin.next_period()
-    pid = stack.enter_context(running(CPUS, build / "lanternway", "follow", *origin.words(folder / "state")))
+    pid = stack.enter_context(running(build / "lanternway", "follow", *origin.words(folder / "state")))
     counts = []
     for _ in range(periods + 1):
         origin.publish()

@@ -11,7 +11,6 @@ import argparse
 import fcntl
 import heapq
 import itertools
-import json
 import os
 import select
 import statistics
@@ -21,12 +20,17 @@ import sys
 import tempfile
 import threading
 import time
-import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 
-INSIDE = "LANTERNWAY_BENCH_NAMESPACE"
+from rig.hosts import HERE, Host, isolate
+from rig.nodes import Node, up
+from rig.processes import Processes, running
+from rig.product import release
+from rig.waiting import wait_for
+
+START_LIMIT_S = 600
 RIVAL_PORT = 9
 RIVAL_SERVER = f"""
 import socket
@@ -93,44 +97,25 @@ def forward(servers: int, client: int, lines: list[Line]) -> None:
             os.write(*heapq.heappop(flying)[2:])
 
 
-def start(stack: ExitStack, *command: str) -> int:
-    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    stack.callback(process.wait)
-    stack.callback(process.terminate)
-    return process.pid
-
-
-def lay_line(stack: ExitStack, lines: list[Line]) -> list[str]:
-    """Returns the words that run a command at the client's end. Its 127.0.0.1 is the servers'."""
-    pid = start(stack, "unshare", "--net", "sleep", "infinity")
-    time.sleep(0.5)
-    ends, far = (open_tunnel("servers"), open_tunnel("client")), ["nsenter", f"-t{pid}", "-n"]
+def lay_line(lines: list[Line]) -> Host:
+    """Returns the client's end. Its 127.0.0.1 is the servers'."""
+    far = Host.new()
+    ends = open_tunnel("servers"), open_tunnel("client")
     localnet = "echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet"
-    near_end = f"""{localnet}; echo 1 > /proc/sys/net/ipv4/tcp_no_metrics_save; ip link set lo up
-        ip link set client netns {pid}; ip link set servers up; ip route add 192.0.2.2 dev servers"""
+    near_end = f"""{localnet}; echo 1 > /proc/sys/net/ipv4/tcp_no_metrics_save
+        ip link set client netns {far.pid}; ip link set servers up; ip route add 192.0.2.2 dev servers"""
     far_end = f"""{localnet}; ip address add 192.0.2.2 dev client; ip link set client up
         ip route add 127.0.0.0/8 dev client src 192.0.2.2"""
-    subprocess.run(["sh", "-ec", near_end], check=True)
-    subprocess.run([*far, "sh", "-ec", far_end], check=True)
-    # The line breaks when the client's namespace ends.
-    stack.callback(setattr, threading, "excepthook", lambda _: None)
+    HERE.sh(near_end)
+    far.sh(far_end)
     threading.Thread(target=forward, args=(*ends, lines), daemon=True).start()
     return far
 
 
-def await_caches(folder: Path) -> str:
-    """The URL of a cache, once the list that it serves has the caches and relays as running."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    while True:
-        time.sleep(2)
-        try:
-            url = str(json.loads((folder / "nodes.json").read_text())[-1]["url"])
-            text = opener.open(f"{url}/v1/document", timeout=10).read().decode()
-        except OSError:
-            continue
-        running = [line.split()[0] for line in text.split("\n") if "Running" in line]
-        if running.count("cache") >= 10 and running.count("relay") >= 7000:
-            return url
+def is_ready(cache: Node) -> bool:
+    """Whether the list that it serves has the caches and relays as running."""
+    roles = [line.split()[0] for line in cache.document().split(b"\n") if b"Running" in line]
+    return roles.count(b"cache") >= 10 and roles.count(b"relay") >= 7000
 
 
 def main() -> None:
@@ -140,9 +125,7 @@ def main() -> None:
     parser.add_argument("--servers", help="the program that runs the network [the first client]")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    if INSIDE not in os.environ:
-        again = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
-        os.execvpe(again[0], again, {**os.environ, INSIDE: "1"})
+    isolate()
     is_policed = options.kind == "policed"
     shared = [
         (32_000, 0.1, 10_000),
@@ -153,12 +136,14 @@ def main() -> None:
     shapes = [(32_000, 0.1, 10_000), (32_000, 0.1, 32_000)] if is_policed else shared
     with ExitStack() as stack:
         folder, lines = Path(stack.enter_context(tempfile.TemporaryDirectory())), [Line()]
-        far = lay_line(stack, lines)
-        start(stack, sys.executable, "-c", RIVAL_SERVER)
-        servers = options.servers or options.clients[0]
-        start(stack, servers, "up", f"--dir={folder}", "--caches=12", "--clients=0")
-        curl = ["curl", "-sf", "--noproxy", "*", f"{await_caches(folder)}/v1/update/0"]
-        fetch = ["fetch", f"--network={folder}/network.toml", "--log-level=error"]
+        far = lay_line(lines).prefix
+        processes = stack.enter_context(closing(Processes(folder)))
+        processes.spawn("rival", [sys.executable, "-c", RIVAL_SERVER])
+        with release(options.servers or options.clients[0]):
+            cache = up(processes, "--caches=12", "--clients=0")[-1]
+        wait_for("running caches", lambda: is_ready(cache), START_LIMIT_S, every_s=2)
+        curl = ["curl", "-sf", "--noproxy", "*", f"{cache.url}/v1/update/0"]
+        fetch = ["fetch", f"--network={folder}/net/network.toml", "--log-level=error"]
         for shape in shapes:
             print("{} bytes a second, round trip {} s, room {} bytes".format(*shape))
             results: dict[str, list[tuple[float, ...]]] = {}
@@ -167,7 +152,7 @@ def main() -> None:
                 with ExitStack() as turn:
                     lines.append(line := Line(*shape, is_policed))
                     if not is_policed:
-                        start(turn, *far, sys.executable, "-c", RIVAL_CLIENT)
+                        turn.enter_context(running(*far, sys.executable, "-c", RIVAL_CLIENT))
                     time.sleep(1 if is_policed else 5)
                     state = f"--state={turn.enter_context(tempfile.TemporaryDirectory())}"
                     command = ["timeout", "60", *(curl if name == "curl" else [name, *fetch, state])]

@@ -15,7 +15,12 @@ import tempfile
 import tomllib
 from pathlib import Path
 
-from .testnet import Node, Testnet, lanternway, lines, now_ms, sleep_until, wait_for
+from rig.network import lines
+from rig.nodes import Node
+from rig.product import succeed
+from rig.waiting import now_ms, sleep_until, wait_for
+
+from .testnet import Testnet
 
 # Far enough ahead that the second hand-over is still pending when the network is resumed.
 PENDING_PERIODS = 10
@@ -23,11 +28,6 @@ PENDING_PERIODS = 10
 
 def period_of(file: bytes) -> int:
     return int(lines(file, "period")[0][0]) if file else 0
-
-
-def succeed(*words: object) -> None:
-    result = lanternway(*words)
-    assert result.returncode == 0, result.stderr
 
 
 def newest(net: Testnet, nodes: list[Node]) -> bytes:

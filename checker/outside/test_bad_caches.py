@@ -12,7 +12,10 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from .testnet import Node, Testnet, sleep_until
+from rig.nodes import Node
+from rig.waiting import sleep_until
+
+from .testnet import Testnet
 
 FETCH_SECONDS = 10
 CLIENTS = 4

@@ -5,7 +5,10 @@ from datetime import UTC, datetime
 
 import pytest
 
-from .testnet import Testnet, lanternway, sleep_until
+from rig.product import lanternway
+from rig.waiting import sleep_until
+
+from .testnet import Testnet
 
 
 @pytest.mark.parametrize("command", ["up", "authority", "cache", "relay", "fetch", "verify"])

@@ -8,8 +8,10 @@ from pathlib import Path
 import pytest
 
 from judge.document import read_entries, read_ids
+from rig.nodes import Node
+from rig.waiting import now_ms, sleep_until, wait_for
 
-from .testnet import Node, Testnet, now_ms, sleep_until, wait_for
+from .testnet import Testnet
 
 DAMAGES: dict[str, Callable[[bytes], bytes]] = {
     "halved": lambda old: old[: len(old) // 2],

@@ -12,11 +12,15 @@ from typing import Any
 
 import pytest
 
+from rig.network import lines
+from rig.product import program
+from rig.waiting import sleep_until, wait_for
+
 from .test_operators import configure, flags
-from .testnet import PRODUCT, Testnet, lines, sleep_until, wait_for
+from .testnet import Testnet
 
 # Cargo leaves it there in a build of the tests too.
-LIBRARY = Path(PRODUCT).parent / "deps" / "liblanternway_ffi.so"
+LIBRARY = Path(program()).parent / "deps" / "liblanternway_ffi.so"
 ARM64 = os.environ.get("LANTERNWAY_ARM64", "").split()
 
 

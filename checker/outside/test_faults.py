@@ -7,8 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from judge.document import read_ids
+from rig.nodes import Node
+from rig.waiting import now_ms, sleep_until, wait_for
 
-from .testnet import Node, Testnet, now_ms, sleep_until, wait_for
+from .testnet import Testnet
 
 
 def wipe(net: Testnet, nodes: list[Node]) -> None:
@@ -149,8 +151,8 @@ def test_up_stops_every_node_and_resumes(net: Testnet, stop: signal.Signals) -> 
     receipt = net.upload("relay", net.authorities[0])
     net.authorities[1].send(signal.SIGSTOP)
     net.authorities[2].kill()
-    net.process.send_signal(stop)
-    assert net.process.wait(15) == (-stop if stop == signal.SIGKILL else 0)
+    net.process("up").send_signal(stop)
+    assert net.process("up").wait(15) == (-stop if stop == signal.SIGKILL else 0)
     wait_for("the nodes to end", lambda: not any(node.is_running() for node in net.nodes), seconds=5)
 
     net.up()

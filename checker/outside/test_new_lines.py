@@ -1,22 +1,26 @@
-"""The `log`, `parts` and `int-param` lines of merge version 5, among programs of release 0.4."""
+"""The `log`, `parts` and `int-param` lines and maps, among programs of the previous release."""
 
 import base64
 import shutil
 import subprocess
 import sys
+from itertools import product
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from .record_release import period_of, succeed
+from rig.network import lines
+from rig.product import program, release, succeed
+from rig.waiting import sleep_until, wait_for
+
+from .record_release import period_of
 from .test_operators import configure
-from .test_upgrade import RELEASE_0_4, needs_0_4, release, upgrade
+from .test_upgrade import PREVIOUS, needs_previous, upgrade
 from .test_verifiers import VERIFIER
-from .testnet import Testnet, lines, sleep_until, wait_for
+from .testnet import Testnet
 
 
 def last_entry(file: bytes) -> bytes:
-    """Release 0.4 takes the `parts` line for a part of this one."""
     return file[: file.index(b"\nparts ")].splitlines()[-1].split()[1]
 
 
@@ -32,7 +36,7 @@ def fetch_by_each_release_from_each(net: Testnet, via: str) -> bytes:
     sleep_until(net.network.valid_after_ms(period_of(file)))
     for server in net.caches[0], net.authorities[0]:
         options = "--from", server.url, "--annex"
-        with release(RELEASE_0_4):
+        with release(PREVIOUS):
             old = net.fetch(f"old-{server.name}", *options)
         for answer in old, net.fetch(f"new-{server.name}", *options):
             assert answer["via"] == via
@@ -49,10 +53,10 @@ def verify_in_python(net: Testnet, period: int) -> None:
     subprocess.run([sys.executable, VERIFIER / "verify.py", *map(str, options)], cwd=net.folder, check=True)
 
 
-@needs_0_4
-def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Testnet) -> None:
+@needs_previous
+def test_the_previous_release_votes_beside_this_one_and_follows_its_lists_after(bare: Testnet) -> None:
     net = bare
-    with release(RELEASE_0_4):
+    with release(PREVIOUS):
         net.up("--period", "6s", "--relays", "1", "--caches", "1")
     early, late = net.authorities[:5], net.authorities[5:]
     for node in early:
@@ -61,18 +65,17 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
     configure(early, "int_params = { bias = -5, floor = 0 }")
     wait_for("nine votes", lambda: len(lines(net.published(late[0]), "votes")[0]) == 1 + 9)
     file = net.published(late[0])
-    assert len(lines(file, "votes")[0]) == 1 + 9, "release 0.4 reads the votes of the five"
-    assert lines(file, "merge") == [["4"]]
-    assert not any(lines(file, keyword) for keyword in ("log", "parts", "int-param"))
+    assert len(lines(file, "votes")[0]) == 1 + 9, "the previous release reads the votes of the five"
+    assert lines(file, "merge") == [["6"]]
     (net.folder / "second.pub").write_text("07" * 32)
     extras = "--capabilities", "udp", "--second-key", net.folder / "second.pub"
-    net.upload("capable", early[0], *extras, expect=1)
 
     for node in late:
         node.kill()
         upgrade(net, node)
+    wait_for("version 7", lambda: lines(net.caches[0].document(), "merge") == [["7"]], seconds=90)
     wait_for("the parameters", lambda: lines(net.caches[0].document(), "int-param"), seconds=90)
-    assert net.caches[0].command[0] == RELEASE_0_4
+    assert net.caches[0].command[0] == PREVIOUS
     file = fetch_by_each_release_from_each(net, "snapshot")
     shown = net.run("show", net.folder / f"new-{net.caches[0].name}.txt")
     assert shown["int_params"] == {"bias": -5, "floor": 0}
@@ -93,39 +96,41 @@ def test_release_0_4_votes_before_the_new_lines_and_follows_them_after(bare: Tes
     assert not list(net.folder.rglob("*.damaged"))
 
 
-@needs_0_4
-def test_release_0_4_follows_the_parts_line_from_an_empty_list_to_the_first_relay(bare: Testnet) -> None:
+@needs_previous
+def test_the_previous_release_follows_the_parts_line_from_an_empty_list_to_the_first_relay(
+    bare: Testnet,
+) -> None:
     net = bare
     net.up("--period", "4s", "--relays", "0", "--caches", "0")
 
-    def relays_by_0_4(via: str) -> int:
+    def relays_by_previous(via: str) -> int:
         sleep_until(net.network.valid_after_ms(period_of(net.published(net.authorities[0]))))
-        with release(RELEASE_0_4):
+        with release(PREVIOUS):
             answer = net.fetch("old")
         assert answer["via"] == via and lines(answer["file"], "parts")
         return len(lines(answer["file"], "relay"))
 
-    assert [relays_by_0_4("snapshot"), relays_by_0_4("delta")] == [0, 0]
+    assert [relays_by_previous("snapshot"), relays_by_previous("delta")] == [0, 0]
     net.upload("relay", net.authorities[0])
-    assert relays_by_0_4("delta") == 1
+    assert relays_by_previous("delta") == 1
 
 
-@needs_0_4
-def test_release_0_4_gives_a_map_client_its_list_and_gets_lists_beside_maps(bare: Testnet) -> None:
+@needs_previous
+def test_each_release_gets_maps_and_lists_from_each(bare: Testnet) -> None:
     net = bare
     net.up("--period", "6s", "--relays", "20", "--caches", "2", "--key-proofs")
     old, new = net.caches
     old.kill()
     shutil.rmtree(old.data_dir)
-    old.command[0] = RELEASE_0_4
+    old.command[0] = PREVIOUS
     net.restart(old)
     wait_for("maps", lambda: all(["key-proofs", "1"] in lines(it.document(), "param") for it in net.caches))
 
     for via in "snapshot", "delta":
         sleep_until(net.network.valid_after_ms(period_of(net.published(old))))
-        answers = [net.fetch(f"map-{cache.name}", "--map", "--from", cache.url) for cache in (old, new)]
-        assert [answer["via"] for answer in answers] == ["snapshot", via]
-        assert answers[0]["wire_bytes"] > answers[1]["wire_bytes"]
-        with release(RELEASE_0_4):
-            answer = net.fetch("list", "--from", new.url)
-        assert answer["via"] == via and lines(answer["file"], "parts")
+        for cache, (name, binary) in product((old, new), {"old": PREVIOUS, "new": program()}.items()):
+            with release(binary):
+                as_map = net.fetch(f"map-{name}-{cache.name}", "--map", "--from", cache.url)
+                whole = net.fetch(f"list-{name}-{cache.name}", "--from", cache.url)
+            assert (as_map["via"], as_map["form"]) == (via, "map"), (name, cache.name)
+            assert whole["via"] == via and lines(whole["file"], "parts"), (name, cache.name)

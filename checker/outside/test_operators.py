@@ -1,15 +1,16 @@
 """What operators' settings do to the list, and what a relay's wrong clock does."""
 
-import platform
-from pathlib import Path
-
 import pytest
 
 from judge.document import read_ids
+from rig.network import lines
+from rig.nodes import Node
+from rig.processes import FAKETIME
+from rig.product import program
+from rig.waiting import wait_for
 
-from .testnet import PRODUCT, Node, Testnet, lines, wait_for
+from .testnet import Testnet
 
-FAKETIME = Path(f"/usr/lib/{platform.machine()}-linux-gnu/faketime/libfaketimeMT.so.1")
 IDLE_DOCUMENTS = 24
 
 
@@ -28,7 +29,7 @@ def flags(file: bytes, relay: str) -> set[str]:
 
 def start_relay(net: Testnet, *prefix: str) -> None:
     options = ["--network", str(net.network_file), "--dir", str(net.folder / "relay"), "--nickname", "heron"]
-    net.spawn("relay", [*prefix, PRODUCT, "relay", *options, "--listen", "127.0.0.1:0"])
+    net.spawn("relay", [*prefix, program(), "relay", *options, "--listen", "127.0.0.1:0"])
 
 
 def test_four_of_six_merged_votes_do_not_overrule_five_operators(net: Testnet) -> None:

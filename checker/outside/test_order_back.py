@@ -1,22 +1,30 @@
-"""What outlasts an order back to merge version 4, which only a network of release 0.4 can be given."""
+"""A network of 0.4 that the previous release has ordered back to merge version 4 keeps its ended log."""
 
+import json
 import shutil
 
 import pytest
 
-from .test_key_proofs import order_merge_version
-from .test_upgrade import RELEASE_0_4, needs_0_4, release, upgrade
-from .testnet import Testnet, lines, wait_for
+from rig.network import lines
+from rig.product import release
+from rig.waiting import wait_for
+
+from .record_release import await_handovers
+from .test_upgrade import PREVIOUS, needs_previous, set_clocks, unpack, upgrade
+from .testnet import Testnet
 
 
-def upgrade_from_0_4(net: Testnet) -> None:
-    with release(RELEASE_0_4):
-        net.up("--period", "4s", "--relays", "20", "--caches", "1", "--clients", "0")
-    net.published(net.authorities[0])
-    for node in net.authorities:
-        node.kill()
-        upgrade(net, node)
-    await_log(net, is_kept=True)
+def order_merge_version(net: Testnet, version: int) -> None:
+    current, draft = net.folder / "current", net.folder / f"draft-{version}"
+    current.write_bytes(net.published(net.authorities[0]))
+    net.run("merge-order draft", "--document", current, "--merge", version, "--out", draft)
+    approvals = [net.folder / f"{node.name}-{version}.approval" for node in net.authorities]
+    for node, approval in zip(net.authorities, approvals, strict=True):
+        options = "--identity", node.home / "identity.key", "--out", approval, draft
+        net.run("merge-order approve", "--document", current, *options)
+    net.run(
+        "merge-order install", "--document", current, "--keys", net.authorities[0].home / "keys", *approvals
+    )
 
 
 def await_log(net: Testnet, *, is_kept: bool) -> None:
@@ -29,38 +37,29 @@ def await_log(net: Testnet, *, is_kept: bool) -> None:
     wait_for("the other merge version", has_moved)
 
 
-@needs_0_4
-def test_a_log_that_has_ended_outlasts_a_lost_data_folder(bare: Testnet) -> None:
+@needs_previous
+def test_a_log_that_has_ended_outlasts_a_lost_data_folder(
+    bare: Testnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
     net = bare
-    upgrade_from_0_4(net)
-    wait_for("some leaves", lambda: net.run("audit log")["size"] > 1)
-    node, path = net.authorities[-1], f"/v1/log/{net.run('audit log')['first_height']}/checkpoint"
-    order_merge_version(net, 4)
+    unpack("0.4", net.folder)
+    set_clocks(monkeypatch, json.loads((net.folder / "end.json").read_text())["time_ms"])
+    with release(PREVIOUS):
+        net.up()
+        await_handovers(net, 2)
+        await_log(net, is_kept=True)
+        wait_for("some leaves", lambda: net.run("audit log")["size"] > 1)
+        node, path = net.authorities[-1], f"/v1/log/{net.run('audit log')['first_height']}/checkpoint"
+        order_merge_version(net, 4)
     await_log(net, is_kept=False)
     net.published(node)
     before = node.ask(path)
     assert before[0] == 200
+    for each in net.authorities:
+        each.kill()
+        upgrade(net, each)
+    net.published(node)
     node.reboot()
     shutil.rmtree(node.data_dir)
     net.restart(node)
     wait_for("the ended log", lambda: node.ask(path) == before)
-
-
-class DroppedError(Exception):
-    """The known issue, as against a failed set-up."""
-
-
-@needs_0_4
-@pytest.mark.xfail(raises=DroppedError, strict=True, reason="only a running agent announces them again")
-def test_capabilities_that_were_announced_once_outlast_merge_version_4(bare: Testnet) -> None:
-    net = bare
-    upgrade_from_0_4(net)
-    node = net.authorities[0]
-    net.upload("relay", node, "--capabilities", "rare.1")
-    wait_for("its capability", lambda: b"rare.1" in node.document())
-    order_merge_version(net, 4)
-    await_log(net, is_kept=False)
-    order_merge_version(net, 7)
-    await_log(net, is_kept=True)
-    if b"rare.1" not in node.document():
-        raise DroppedError

@@ -3,14 +3,18 @@
 import json
 import re
 import shutil
-import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from .testnet import Node, Testnet, lines, wait_for
+from rig.network import lines
+from rig.nodes import Node
+from rig.waiting import wait_for
+from rig.web import free_address
+
+from .testnet import Testnet
 
 VERIFIER = Path(__file__).parents[2] / "verifier" / "verify.py"
 
@@ -33,8 +37,7 @@ class Witness:
         made = tool("aics-witness", "init", *config, "--name", "witness.example/w")
         self.key = re.findall(r"witness\.example/w\+\S+", made)[0]
         tool("aics-witness", "add-log", *config, "--origin", log_key.split("+")[0], "--vkey", log_key)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = f"127.0.0.1:{free.getsockname()[1]}"
+        address = free_address()
         process = net.spawn("witness", ["aics-witness", "serve", *config, "--listen", address])
         self.node = Node("witness", "witness", process.pid, f"http://{address}", "", [])
         wait_for("the witness", lambda: self.node.ask("/healthz")[0])

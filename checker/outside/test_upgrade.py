@@ -1,8 +1,7 @@
 """Networks that earlier releases made go on under this one.
 
-`LANTERNWAY_0_4` and `LANTERNWAY_0_5` name the binaries built from commits a16ab9a and a07eff9a. The older
-releases aren't run: `record_release.py` has packed a network of each, which is resumed with clocks set back
-to its end.
+`LANTERNWAY_PREVIOUS` names the binary of release 0.5.1, which is commit f84debaa. The older releases aren't
+run: `record_release.py` has packed a network of each, which is resumed with clocks set back to its end.
 """
 
 import base64
@@ -15,36 +14,22 @@ import shutil
 import subprocess
 import tarfile
 import tomllib
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from . import testnet
-from .record_release import await_handovers, newest, period_of, succeed
-from .testnet import Node, Testnet, lines, sleep_until, wait_for
+from rig.network import lines
+from rig.nodes import Node
+from rig.processes import clock_ahead
+from rig.product import lanternway, program, release, succeed
+from rig.waiting import now_ms, sleep_until, wait_for
 
-RELEASE_0_4 = os.environ.get("LANTERNWAY_0_4", "")
-needs_0_4 = pytest.mark.skipif(not RELEASE_0_4, reason="LANTERNWAY_0_4 is not set")
-RELEASES = {"0.4": RELEASE_0_4, "0.5": os.environ.get("LANTERNWAY_0_5", "")}
-each_release = pytest.mark.parametrize(
-    "earlier",
-    [
-        pytest.param(name, marks=pytest.mark.skipif(not path, reason=f"no {name}"))
-        for name, path in RELEASES.items()
-    ],
-)
+from .record_release import await_handovers, newest, period_of
+from .testnet import Testnet
+
+PREVIOUS = os.environ.get("LANTERNWAY_PREVIOUS", "")
+needs_previous = pytest.mark.skipif(not PREVIOUS, reason="LANTERNWAY_PREVIOUS is not set")
 FIXTURES = Path(__file__).parents[2] / "crates/authority/tests/fixtures"
-FENCE = ".this-authority-needs-release-0.5-or-later.pledge"
-
-
-@contextmanager
-def release(binary: str) -> Iterator[None]:
-    """Runs each command with this binary."""
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(testnet, "PRODUCT", binary)
-        yield
 
 
 def short_id(identity: str) -> str:
@@ -62,7 +47,7 @@ def was_lost(log: Path) -> bool:
 
 
 def upgrade(net: Testnet, node: Node) -> None:
-    node.command[0] = testnet.PRODUCT
+    node.command[0] = program()
     net.restart(node)
 
 
@@ -83,18 +68,15 @@ def unpack(earlier: str, folder: Path) -> None:
 
 def set_clocks(patch: pytest.MonkeyPatch, time_ms: int) -> None:
     """For this test, and each process that it starts."""
-    true_ms = testnet.now_ms
-    offset_s = (time_ms - true_ms()) // 1000 + 1
-    patch.setattr(testnet, "now_ms", lambda: true_ms() + offset_s * 1000)
-    patch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
-    patch.setenv("FAKETIME", f"{offset_s:+}")
-    patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-    patch.setenv("FAKETIME_DISABLE_SHM", "1")
+    offset_s = (time_ms - now_ms()) // 1000 + 1
+    patch.setattr("rig.waiting.AHEAD_MS", offset_s * 1000)
+    for name, value in clock_ahead(offset_s).items():
+        patch.setenv(name, value)
 
 
-@pytest.mark.parametrize("earlier", ["0.1", "0.2", "0.3"])
-def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
-    bare: Testnet, monkeypatch: pytest.MonkeyPatch, earlier: str
+@pytest.mark.parametrize(("earlier", "merge"), [("0.1", 3), ("0.2", 3), ("0.3", 3), ("0.4", 4), ("0.5", 5)])
+def test_all_nine_are_lost_on_a_copy_of_an_older_releases_data_and_nothing_else_is(
+    bare: Testnet, monkeypatch: pytest.MonkeyPatch, earlier: str, merge: int
 ) -> None:
     net = bare
     unpack(earlier, net.folder)
@@ -117,7 +99,7 @@ def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
         [str(period), hashlib.sha256(last[: last.index(b"\nsignature ") + 1]).hexdigest()]
     ]
     assert int(lines(first, "height")[0][0]) == int(lines(last, "height")[0][0]) + 1
-    assert lines(first, "merge") == [["3"]]
+    assert lines(first, "merge") == [[str(merge)]]
     assert lines(first, "key") == lines(last, "key")
     assert lines(last, "key")[1][1] != "0", "the revocation is on record"
     assert lines(first, "handover") == lines(last, "handover")
@@ -148,7 +130,7 @@ def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
         if net.caches[0].document(each)
     ]
     assert sum(audit["uploads"] for audit in audits) >= 20, "the old evidence opens"
-    assert all(audit["repeated"] == (earlier == "0.3") for audit in audits)
+    assert all(audit["repeated"] == (earlier >= "0.3") for audit in audits)
     assert net.run("audit merge", "--period", period_of(first))["repeated"]
     succeed("audit", "chain", *network)
 
@@ -156,7 +138,7 @@ def test_all_nine_are_lost_on_data_before_0_4_and_nothing_else_is(
 def start_agent(net: Testnet, name: str) -> None:
     """A relay that stays up, with the binary of the moment."""
     options = ["--network", net.network_file, "--dir", net.folder / name, "--listen", "127.0.0.1:0"]
-    net.spawn(name, [testnet.PRODUCT, "relay", *map(str, options), "--nickname", name])
+    net.start(name, "relay", *options, "--nickname", name)
 
 
 def flags_of(net: Testnet, file: bytes, nickname: str) -> str:
@@ -164,12 +146,10 @@ def flags_of(net: Testnet, file: bytes, nickname: str) -> str:
     return " ".join(next((words for words in lines(file, "relay") if relay in words), []))
 
 
-@each_release
-def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
-    bare: Testnet, earlier: str
-) -> None:
+@needs_previous
+def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(bare: Testnet) -> None:
     net = bare
-    with release(RELEASES[earlier]):
+    with release(PREVIOUS):
         net.up("--period", "8s", "--relays", "300", "--caches", "2")
         start_agent(net, "veteran")
         revoker = net.authorities[1].home
@@ -180,12 +160,12 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
         last = net.on_time(net.next_round(), net.authorities)
     assert lines(last, "key")[1][1] != "0", "the revocation is on record"
 
-    # The caches, the relays and their agents stay on 0.4.
+    # The caches, the relays and their agents stay on the previous release.
     acknowledged = set()
     for seat, node in enumerate(net.authorities):
         period = period_of(last)
         # Acknowledged after the last vote, so only the stored certificates have them.
-        with release(RELEASES[earlier]):
+        with release(PREVIOUS):
             origins = (node, net.authorities[seat - 1])
             receipts = [net.upload(f"relay-{period}-{origin.name}", origin) for origin in origins]
         assert [receipt["listed_from"] for receipt in receipts] == [period + 1] * 2
@@ -195,7 +175,7 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
         first = net.on_time(period + 1, net.authorities)
         assert lines(first, "parent") == [[str(period), net.verified(last).digest]]
         assert len(lines(first, "signature")) == 9
-        assert lines(first, "merge") == [[{"0.4": "4", "0.5": "5"}[earlier]]]
+        assert lines(first, "merge") == [["6"]]
         assert lines(first, "key") == lines(last, "key")
         assert acknowledged | ids(last) <= ids(first)
         assert ids(last, "cache") <= ids(first, "cache")
@@ -211,8 +191,8 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
 
     sleep_until(net.network.valid_after_ms(period))
     cache = net.caches[0]
-    assert os.path.samefile(cache.command[0], RELEASES[earlier])
-    with release(RELEASES[earlier]):
+    assert os.path.samefile(cache.command[0], PREVIOUS)
+    with release(PREVIOUS):
         succeed("audit", "receipt", "--network", net.network_file, next(net.folder.glob("relay-*")))
         fetched = {"old-client": net.fetch("old-client")}
         fetched["old-cold"] = net.fetch("old-cold", "--from", net.authorities[0].url)
@@ -229,10 +209,10 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(
     succeed("audit", "chain", "--network", net.network_file)
 
 
-@each_release
+@needs_previous
 @pytest.mark.parametrize("older", ["servers", "clients"])
-def test_clients_and_servers_of_two_releases_work_together(bare: Testnet, earlier: str, older: str) -> None:
-    net, binaries = bare, (RELEASES[earlier], testnet.PRODUCT)
+def test_clients_and_servers_of_two_releases_work_together(bare: Testnet, older: str) -> None:
+    net, binaries = bare, (PREVIOUS, program())
     servers, clients = binaries if older == "servers" else binaries[::-1]
     with release(servers):
         net.up("--period", "6s", "--relays", "3000", "--caches", "4")
@@ -259,10 +239,10 @@ def test_clients_and_servers_of_two_releases_work_together(bare: Testnet, earlie
     assert (net.folder / "client.txt.annex").read_bytes().startswith(b"lanternway-annex 2\n")
 
 
-@needs_0_4
-def test_the_upgrade_notices_each_restored_backup_of_0_4_and_nothing_else(bare: Testnet) -> None:
+@needs_previous
+def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet) -> None:
     net = bare
-    with release(RELEASE_0_4):
+    with release(PREVIOUS):
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
         net.on_time(net.next_round(), net.authorities)
     # No vote follows the backups, so peers can't expose them.
@@ -291,33 +271,25 @@ def files_of(node: Node) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in paths if path.is_file() and path.suffix != ".draft"}
 
 
-@needs_0_4
-def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> None:
+@needs_previous
+def test_the_previous_release_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> None:
     net = bare
     net.up("--period", "4s", "--relays", "20", "--caches", "1")
 
     def refusal(node: Node) -> str:
-        with release(RELEASE_0_4):
-            result = testnet.lanternway(*node.command[1:])
+        with release(PREVIOUS):
+            result = lanternway(*node.command[1:])
         assert result.returncode == 1
         return result.stderr
 
-    killed, rebooted, unfenced = net.authorities[:3]
+    killed, rebooted = net.authorities[:2]
     killed.kill()
     rebooted.reboot()
     for node in (killed, rebooted):
         before = files_of(node)
-        assert "this-authority-needs-release-0.5-or-later" in refusal(node)
+        assert "a later release has raised it to version 4" in refusal(node)
         assert files_of(node) == before
         net.restart(node)
-
-    # Beside a key folder from before the upgrade, the data refuses by itself.
-    unfenced.kill()
-    (unfenced.home / "keys" / FENCE).rmdir()
-    assert "`entered-by-release-0.5-or-later` (Disk) can't be read: it has format version 3" in refusal(
-        unfenced
-    )
-    net.restart(unfenced)
 
     period = net.next_round()
     wait_for("a list", lambda: all(node.document(period) for node in net.authorities))
@@ -326,13 +298,12 @@ def test_release_0_4_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> N
     assert not list(net.folder.rglob("*.damaged"))
 
 
-@each_release
+@needs_previous
 def test_a_lost_authority_catches_up_among_older_peers_and_sends_them_nothing_unreadable(
     bare: Testnet,
-    earlier: str,
 ) -> None:
     net = bare
-    with release(RELEASES[earlier]):
+    with release(PREVIOUS):
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
     node = net.authorities[0]
     net.published(node)

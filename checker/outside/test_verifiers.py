@@ -13,8 +13,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from judge.document import NotADocument, check_signatures, read_header
 from judge.network import read_network, statement
+from rig.product import lanternway
 
-from .testnet import Testnet, lanternway
+from .testnet import Testnet
 
 VERIFIER = Path(__file__).parents[2] / "verifier"
 

@@ -1,114 +1,26 @@
-"""Drives a network that `lanternway up` started."""
+"""A network of the rig's, whose documents and deadlines the judge checks."""
 
-import contextlib
 import json
 import os
-import shutil
-import signal
-import subprocess
-import time
-import tomllib
-import urllib.error
-import urllib.request
-from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from judge.document import Header, check_signatures, read_header
 from judge.network import Network, read_network
-
-T = TypeVar("T")
-
-PRODUCT = os.environ.get("LANTERNWAY", str(Path(__file__).parents[2] / "target/release/lanternway"))
-HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-def now_ms() -> int:
-    return time.time_ns() // 1_000_000
+from rig.nodes import Node, up
+from rig.processes import Processes
+from rig.product import lanternway
+from rig.waiting import now_ms, sleep_until, wait_for
 
 
-def sleep_until(time_ms: int) -> None:
-    time.sleep(max(0, time_ms - now_ms()) / 1000)
-
-
-def wait_for(what: str, get: Callable[[], T | None], seconds: float = 60) -> T:
-    give_up = time.monotonic() + seconds
-    while not (value := get()):
-        assert time.monotonic() < give_up, f"waited {seconds} s for {what}"
-        time.sleep(0.02)
-    return value
-
-
-def lanternway(*words: object) -> subprocess.CompletedProcess[str]:
-    return subprocess.run([PRODUCT, *map(str, words)], capture_output=True, text=True, timeout=90, check=False)
-
-
-def lines(file: bytes, keyword: str) -> list[list[str]]:
-    return [words[1:] for words in map(str.split, file.decode().splitlines()) if words[0] == keyword]
-
-
-@dataclass
-class Node:
-    name: str
-    role: str
-    pid: int
-    url: str
-    data_dir: str
-    command: list[str]
-
-    def get(self, period: int | None = None) -> tuple[int, bytes]:
-        """The status and body of a request for a document. The status is 0 if there was no reply."""
-        return self.ask("/v1/document" if period is None else f"/v1/document/{period}")
-
-    def ask(self, path: str) -> tuple[int, bytes]:
-        try:
-            with HTTP.open(self.url + path, timeout=5) as reply:
-                return reply.status, reply.read()
-        except urllib.error.HTTPError as error:
-            return error.code, b""
-        except OSError:
-            return 0, b""
-
-    def document(self, period: int | None = None) -> bytes:
-        return self.get(period)[1]
-
-    @property
-    def home(self) -> Path:
-        return Path(self.data_dir).parent
-
-    def reboot(self) -> None:
-        """Ends it, and takes what a reboot takes from an authority: the journal."""
-        self.kill()
-        if runtime := tomllib.loads((self.home / "config.toml").read_text()).get("runtime_dir"):
-            shutil.rmtree(runtime)
-
-    def is_running(self) -> bool:
-        try:
-            return (
-                Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-                or len(os.listdir(f"/proc/{self.pid}/task")) > 1
-            )
-        except OSError:
-            return False
-
-    def send(self, number: signal.Signals) -> None:
-        os.kill(self.pid, number)
-
-    def kill(self) -> None:
-        self.send(signal.SIGKILL)
-        wait_for(f"{self.name} to end", lambda: not self.is_running())
-
-
-class Testnet:
+class Testnet(Processes):
     __test__ = False
     network: Network
 
     def __init__(self, folder: Path) -> None:
-        self.folder = folder
+        super().__init__(folder, cwd="/")
         self.network_file = folder / "net" / "network.toml"
         self.nodes: list[Node] = []
-        self._children: list[subprocess.Popen[bytes]] = []
         self._digests: dict[int, str] = {}
 
     @property
@@ -119,34 +31,14 @@ class Testnet:
     def caches(self) -> list[Node]:
         return [node for node in self.nodes if node.role == "cache"]
 
-    def spawn(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
-        with (self.folder / f"{name}.log").open("ab") as log:
-            self._children.append(subprocess.Popen(command, stdout=log, stderr=log, cwd="/"))
-        return self._children[-1]
-
     def up(self, *options: str) -> None:
         """Returns once every node has a document in use."""
-        listing = self.folder / "net" / "nodes.json"
-        before = listing.read_bytes() if listing.exists() else b""
-        self.process = self.spawn("up", [PRODUCT, "up", "--dir", str(self.folder / "net"), *options])
-        wait_for("nodes.json", lambda: listing.exists() and listing.read_bytes() != before)
-        self.nodes = [
-            Node(**{key: node[key] for key in Node.__annotations__}) for node in json.loads(listing.read_text())
-        ]
+        self.nodes = up(self, *options)
         self.network = read_network(self.network_file)
         wait_for("a first document", lambda: all(node.document() for node in self.nodes))
 
     def restart(self, node: Node) -> None:
         node.pid = self.spawn(node.name, node.command).pid
-
-    def close(self) -> None:
-        # Newest first, so that `up` finds nothing running in the folders that it clears.
-        for child in reversed(self._children):
-            child.terminate()
-            child.send_signal(signal.SIGCONT)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                child.wait(20)
-            child.kill()
 
     def current(self) -> int:
         return self.network.period_at(now_ms())

@@ -50,7 +50,7 @@ class FloatingAddress:
 
 
 options = begin(arguments(__doc__, control="only the key folder is copied"))
-processes, network = Processes(options.program), Network(period_s=12)
+processes, network = Processes(), Network(period_s=12)
 operators = Operators(processes, network, spare_periods=8)
 operators.assemble()
 address = FloatingAddress(network.ports["alpha"] + 1, target=9501)

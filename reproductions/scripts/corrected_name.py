@@ -9,7 +9,7 @@ from rig.processes import Processes
 from rig.script import arguments, begin, verdict, wait
 
 options = begin(arguments(__doc__))
-processes, network = Processes(options.program), Network(period_s=4)
+processes, network = Processes(), Network(period_s=4)
 operators = Operators(processes, network)
 # Only this script's own mount namespace sees the file.
 hosts = Path("hosts")

@@ -10,7 +10,8 @@ from rig.hosts import HERE, Host
 from rig.network import Network
 from rig.operators import Operators, agent
 from rig.processes import Processes
-from rig.script import arguments, begin, broken, until, verdict
+from rig.script import arguments, begin, broken, verdict
+from rig.waiting import until
 
 PORT, CONTROL = 9001, "refused (control)"
 CASES = {"10.1.0.1": CONTROL, "10.2.0.1": "network unreachable", "[fd03::1]": "prohibited"}
@@ -18,7 +19,7 @@ CASES = {"10.1.0.1": CONTROL, "10.2.0.1": "network unreachable", "[fd03::1]": "p
 parser = arguments(__doc__)
 parser.add_argument("documents", type=int, nargs="?", default=6, help="how many documents the relays are given")
 options = begin(parser)
-processes, network = Processes(options.program), Network(period_s=12, address="10.0.0.1")
+processes, network = Processes(), Network(period_s=12, address="10.0.0.1")
 
 
 def next_flags() -> dict[str, list[str]] | None:

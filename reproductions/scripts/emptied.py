@@ -9,10 +9,11 @@ from rig.hosts import HERE
 from rig.network import Network
 from rig.operators import Operators
 from rig.processes import Processes
-from rig.script import arguments, begin, poll, verdict
+from rig.script import arguments, begin, verdict
+from rig.waiting import poll
 
 options = begin(arguments(__doc__, control="the folder itself is removed, which a mount point doesn't allow"))
-processes, network = Processes(options.program), Network(period_s=4)
+processes, network = Processes(), Network(period_s=4)
 operators = Operators(processes, network, spare_periods=8)
 operators.found()
 operators.documents(2)

@@ -14,6 +14,7 @@ from pathlib import Path
 from rig.network import Network
 from rig.operators import FOUNDERS, NETWORK, WITNESS, Operators, agent
 from rig.processes import Processes
+from rig.product import release, succeed
 from rig.script import arguments, begin, broken, verdict, wait
 
 
@@ -47,7 +48,7 @@ parser.add_argument(
 )
 parser.add_argument("--wipe", action="store_true", help="four lose their disks just before the holders return")
 options = begin(parser)
-processes, network = Processes(options.program), Network(period_s=6)
+processes, network = Processes(), Network(period_s=6)
 operators = Operators(processes, network, spare_periods=8)
 forgetters, holders, others = FOUNDERS[:3], FOUNDERS[3:6], FOUNDERS[6:]
 four = [forgetters[-1], *others]
@@ -58,9 +59,8 @@ if options.upgrade_all:
 
 def start(*names: str) -> None:
     for name in names:
-        processes.program = programs.get(name) or options.program
-        operators.start(name)
-    processes.program = options.program
+        with release(programs.get(name) or options.program):
+            operators.start(name)
 
 
 def listed_relay(name: str, port: int) -> str:
@@ -93,9 +93,9 @@ for forgetter in forgetters:
     processes.send(forgetter, signal.SIGCONT)
 
 origin = ["--authority", holders[0]]
-newcomer = json.loads(processes.run(*agent("once", 9603), "--once", "--json", *origin))["id"]
-processes.run(*agent("leaver", 9601), "--leave", *origin)
-processes.run("relay", *NETWORK, "--dir", "stolen", "--retire", stolen, *origin)
+newcomer = json.loads(succeed(*agent("once", 9603), "--once", "--json", *origin))["id"]
+succeed(*agent("leaver", 9601), "--leave", *origin)
+succeed("relay", *NETWORK, "--dir", "stolen", "--retire", stolen, *origin)
 
 processes.stop(*forgetters, *holders, how=signal.SIGKILL)
 for snapshot in snapshots:

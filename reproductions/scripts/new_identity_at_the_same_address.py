@@ -13,7 +13,7 @@ from rig.processes import Processes
 from rig.script import arguments, begin, broken, verdict, wait
 
 options = begin(arguments(__doc__, control="sealing.key is carried over, as the manual asks"))
-processes, network = Processes(options.program), Network(period_s=4)
+processes, network = Processes(), Network(period_s=4)
 operators = Operators(processes, network)
 operators.found()
 operators.documents(2)

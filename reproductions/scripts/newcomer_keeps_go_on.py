@@ -9,15 +9,17 @@ import time
 from rig.network import Network
 from rig.operators import FOUNDERS, Operators, keys
 from rig.processes import Processes
-from rig.script import arguments, begin, broken, poll, until, verdict, wait
+from rig.product import lanternway
+from rig.script import arguments, begin, broken, verdict, wait
+from rig.waiting import poll, until
 
 options = begin(arguments(__doc__, control="the order is given just after the cut at which it is seated"))
-processes, network = Processes(options.program), Network(period_s=8)
+processes, network = Processes(), Network(period_s=8)
 operators = Operators(processes, network)
 
 
 def order() -> None:
-    done = processes.attempt("go-on", *keys("kappa"), "--accept-loss")
+    done = lanternway("go-on", *keys("kappa"), "--accept-loss")
     print("go-on exits with", done.returncode, (done.stdout + done.stderr)[:110])
     if done.returncode and "unrecognized subcommand" not in done.stderr:
         broken("the order was not taken")

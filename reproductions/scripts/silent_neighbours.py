@@ -13,12 +13,14 @@ from contextlib import suppress
 from rig import caches, datagrams
 from rig.hosts import HERE, Host
 from rig.processes import Processes
-from rig.script import arguments, begin, broken, until, verdict
+from rig.script import arguments, begin, broken, verdict
+from rig.waiting import until
 
 PROBES_PER_S, PROBING_S, PORT = 11_000, 16, 9300
 NEAR_MAC, FAR_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 
-processes = Processes(begin(arguments(__doc__)).program)
+begin(arguments(__doc__))
+processes = Processes()
 far = Host.new()
 HERE.sh(f"""ip link add wan address {NEAR_MAC} type veth peer name wan address {FAR_MAC} netns {far.pid}
     ip addr add 10.0.0.1/24 dev wan; ip link set wan up

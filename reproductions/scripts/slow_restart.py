@@ -16,15 +16,15 @@ from rig.script import arguments, begin, verdict, wait
 MOST_S = 5
 
 options = begin(arguments(__doc__, control="syncs take no time"))
-processes, network = Processes(options.program), Network(period_s=4)
+processes, network = Processes(), Network(period_s=4)
 operators = Operators(processes, network, spare_periods=10)
 operators.found()
 operators.documents(1)
 processes.stop("delta")
 delay = f"--inject=fsync,fdatasync:delay_exit={1 if options.control else 700}ms"
 command = [options.program, "authority", "--config", "delta/authority.toml"]
-processes.program, began = "strace", time.monotonic()
-processes.start("delta", "-f", "--seccomp-bpf", "--trace=fsync,fdatasync", delay, *command)
+began = time.monotonic()
+processes.spawn("delta", ["strace", "-f", "--seccomp-bpf", "--trace=fsync,fdatasync", delay, *command])
 wait("its status", lambda: network.serves("delta", "/v1/status"))
 took_s = time.monotonic() - began
 verdict([f"the restart took {took_s:.0f} s"] if took_s > MOST_S else [])

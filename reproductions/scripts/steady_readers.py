@@ -18,7 +18,8 @@ SECONDS, CONTROL_KBIT_S = 50, 1000
 PORTS = {12_500: 9300, 125_000: 9301}
 CASES = [(capacity, kbit_s) for capacity in PORTS for kbit_s in (32, 48, 64, 96, 128, CONTROL_KBIT_S)]
 
-processes = Processes(begin(arguments(__doc__)).program)
+begin(arguments(__doc__))
+processes = Processes()
 router, client = Host.new(), Host.new()
 HERE.sh(f"""ip link add wan type veth peer name wan netns {router.pid}
     ip addr add 10.0.0.1/24 dev wan; ip link set wan up; ip route add 10.1.0.0/16 via 10.0.0.2""")

@@ -17,7 +17,7 @@ EMPTIED, DOWN = ["alpha", "delta"], ["theta", "zeta"]
 parser = arguments(__doc__, control="only one of the two lacks its documents")
 parser.add_argument("--seconds", type=int, default=4, help="for how long no server gives a document")
 options = begin(parser)
-processes, network = Processes(options.program), Network(period_s=4)
+processes, network = Processes(), Network(period_s=4)
 operators = Operators(processes, network, spare_periods=10)
 operators.found()
 operators.documents(4)

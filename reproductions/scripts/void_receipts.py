@@ -13,7 +13,9 @@ from dataclasses import dataclass
 from rig.network import Network
 from rig.operators import FOUNDERS, NETWORK, WITNESS, Operators, agent
 from rig.processes import Processes, clock_ahead
-from rig.script import arguments, begin, poll, until, verdict, wait
+from rig.product import lanternway, succeed
+from rig.script import arguments, begin, verdict, wait
+from rig.waiting import poll, until
 
 parser = arguments(__doc__, control="the same receipts are given just before the clocks go wrong")
 parser.add_argument(
@@ -22,7 +24,7 @@ parser.add_argument(
     help="clocks are 7 periods ahead and operators act after 8, so they void only what is still in the future",
 )
 options = begin(parser)
-processes, network = Processes(options.program), Network(period_s=4)
+processes, network = Processes(), Network(period_s=4)
 operators = Operators(processes, network, spare_periods=8)
 
 
@@ -40,11 +42,11 @@ def listed_id(name: str) -> str | None:
 
 
 def get_receipts(stolen: str) -> Receipts:
-    once = processes.attempt(*agent("once", 20000), "--once", "--json", "--timeout", "10s")
+    once = lanternway(*agent("once", 20000), "--once", "--json", "--timeout", "10s")
     processes.start("running", *agent("running", 9602))
     running = poll(lambda: listed_id("running"), 5)
     retirement = ["--identity-key", "stolen/identity.key", "--retire", stolen]
-    retired = processes.attempt("relay", *NETWORK, "--dir", "owner", *retirement)
+    retired = lanternway("relay", *NETWORK, "--dir", "owner", *retirement)
     network.say(once.stdout.strip(), retired.stdout.strip())
     return Receipts(
         None if once.returncode else json.loads(once.stdout)["id"], running, retired.returncode == 0
@@ -61,7 +63,7 @@ if options.control:
 
 last_true, six = operators.newest(), FOUNDERS[:6]
 processes.stop(*six)
-operators.start(*six, env=clock_ahead(28 if options.late else 1200))
+operators.start(*six, env=os.environ | clock_ahead(28 if options.late else 1200))
 first = wait("future document", lambda: period if (period := operators.newest()) > last_true + 4 else None)
 if options.late:
     wait("later", lambda: network.open_round() > first)
@@ -80,7 +82,7 @@ last = max(
 if options.late:
     first = network.now() + 1
 network.say("void", first, last)
-processes.run("network", "void", "--first", first, "--last", last, "--out", "new.toml", "network.toml")
+succeed("network", "void", "--first", first, "--last", last, "--out", "new.toml", "network.toml")
 os.replace("new.toml", "network.toml")
 processes.stop(*FOUNDERS)
 operators.start(*FOUNDERS)
@@ -101,13 +103,13 @@ if receipts.running and receipts.running not in document.values("relay"):
     said = processes.log("running").splitlines()[-1]
     faults.append(f"a running agent with a receipt is not listed and doesn't upload again; it says: {said}")
 thief = [*agent("stolen", 9601), "--nickname", "thief"]
-theft = processes.attempt(*thief, "--once", "--timeout", "8s")
+theft = lanternway(*thief, "--once", "--timeout", "8s")
 network.say("thief:", theft.returncode, (theft.stdout + theft.stderr).strip()[-200:])
 if receipts.is_retired and theft.returncode == 0:
     processes.start("stolen", *thief)
     is_listed = stolen in operators.documents(3).values("relay")
     faults.append(f"the key that was 'retired for good' gets a new receipt; it is listed: {is_listed}")
 network.say([operators.look("audit", "chain"), operators.look("audit", "merge")])
-uploads = [processes.attempt(*agent(f"x{name}", 0), "--once", "--authority", name) for name in FOUNDERS]
+uploads = [lanternway(*agent(f"x{name}", 0), "--once", "--authority", name) for name in FOUNDERS]
 network.say("new uploads:", [upload.stdout.split(": ")[-1].strip() for upload in uploads])
 verdict(faults)

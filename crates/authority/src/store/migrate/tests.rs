@@ -12,7 +12,7 @@ use super::*;
 use crate::store::{DISK_FILE, Store, tests::Folders};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
-const RELEASES: [&str; 4] = ["0.1", "0.2", "0.3", "0.4"];
+const RELEASES: [&str; 5] = ["0.1", "0.2", "0.3", "0.4", "0.5"];
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 
 /// The key folder and the data folder of its first authority.
@@ -60,7 +60,7 @@ fn at(place: StoragePlace, stored: &Stored) -> BTreeMap<String, Bytes> {
     records.map(|((_, key), value)| (key, value)).collect()
 }
 
-/// Unpacking makes a copy of those of 0.4 too.
+/// Unpacking makes a copy of those of 0.4 and 0.5 too.
 #[test]
 fn every_record_of_every_release_opens_and_stays() {
     for release in RELEASES {
@@ -72,7 +72,7 @@ fn every_record_of_every_release_opens_and_stays() {
         assert_eq!(at(StoragePlace::Disk, &first), expected, "{release}");
         let keys = at(StoragePlace::Keys, &first);
         assert!(keys.contains_key("pledge-1"), "{release}");
-        assert_eq!(keys.contains_key(MARKER_KEY), release == "0.4");
+        assert_eq!(keys.contains_key(MARKER_KEY), release >= "0.4");
         assert_eq!(open(&folders), first, "{release}");
         for name in [LAST_RUN_FILE, TRIPWIRE_FILE] {
             assert!(!folders.config.keys.join(name).exists());

@@ -7,7 +7,9 @@ from pathlib import Path
 
 from .network import Document, Network
 from .processes import Processes
-from .script import broken, poll, wait
+from .product import lanternway, succeed
+from .script import broken, wait
+from .waiting import poll
 
 # In order of seat.
 FOUNDERS = ["alpha", "beta", "delta", "epsilon", "eta", "gamma", "iota", "theta", "zeta"]
@@ -41,7 +43,7 @@ class Operators:
         genesis = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(self.network.genesis))
         schedule = ["--period", f"{self.network.period_s}s", "--genesis", genesis]
         files = [f"{name}.toml" for name in FOUNDERS]
-        self.processes.run("network", "assemble", "--name", "trial", "--test-network", *schedule, *files)
+        succeed("network", "assemble", "--name", "trial", "--test-network", *schedule, *files)
 
     def add(self, name: str, port: int, called: str | None = None) -> None:
         """Makes an operator's keys, its public file NAME.toml and its configuration."""
@@ -54,7 +56,7 @@ class Operators:
             "--peer",
             f"{address}:{port + 1}",
         ]
-        self.processes.run("keys", "init", *public, *identity(name), *keys(name), "--out", f"{name}.toml")
+        succeed("keys", "init", *public, *identity(name), *keys(name), "--out", f"{name}.toml")
         self.configure(name, port)
 
     def configure(self, name: str, port: int) -> None:
@@ -88,25 +90,22 @@ class Operators:
 
     def hand_over(self, leaver: str, newcomer: str, first: int, install_at: list[str]) -> None:
         """Gives a founder's seat to an operator that was added, from the period `first`."""
-        run = self.processes.run
         change = ["--replace", leaver, "--with", f"{newcomer}.toml", "--from", first]
-        run("handover", "draft", *CURRENT, *change, "--out", "draft")
+        succeed("handover", "draft", *CURRENT, *change, "--out", "draft")
         approvals = self.approve("handover", [name for name in FOUNDERS if name != leaver][:6])
-        run("handover", "combine", *CURRENT, "--out", "handover", *approvals)
+        succeed("handover", "combine", *CURRENT, "--out", "handover", *approvals)
         for name in install_at:
-            run("handover", "install", *CURRENT, *keys(name), "handover")
+            succeed("handover", "install", *CURRENT, *keys(name), "handover")
 
     def approve(self, command: str, names: list[str]) -> list[str]:
         """These operators approve the file `draft`. Returns the files of their approvals."""
         for name in names:
-            self.processes.run(
-                command, "approve", *CURRENT, *identity(name), "--out", f"{name}-approves", "draft"
-            )
+            succeed(command, "approve", *CURRENT, *identity(name), "--out", f"{name}-approves", "draft")
         return [f"{name}-approves" for name in names]
 
     def look(self, *words: object) -> tuple[int, str]:
         """Runs a command that takes the network file, and returns its exit code and all that it printed."""
-        done = self.processes.attempt(*words, *NETWORK)
+        done = lanternway(*words, *NETWORK)
         return done.returncode, (done.stdout + done.stderr).strip()
 
 
