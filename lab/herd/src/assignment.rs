@@ -22,6 +22,8 @@ pub(crate) struct Assignment {
     pub datagrams: bool,
     /// Its first directory guard. A real client is given no other, and draws the rest itself.
     pub first: Option<Endpoint>,
+    /// Its kind of line.
+    pub line: String,
     pub path: Path,
     pub clock: Clock,
 }

@@ -1,5 +1,7 @@
 //! A scenario's `[caches]` section: which caches clients try first, and what each can send and compute.
 
+use std::num::NonZeroUsize;
+
 use anyhow::ensure;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,10 @@ use crate::draw::Draw;
 
 /// 100 Mbit/s, in kB/s.
 pub(crate) const DEFAULT_UPLINK: u32 = 12_500;
+const AUTHORITIES: usize = 9;
+const NETWORK_FALLBACKS: usize = 40;
+/// With fewer, one failure sends clients to the authorities, as it wouldn't in the whole network.
+const LEAST_FALLBACKS: usize = 4;
 /// With this share of a core, one question already takes a tenth of a second.
 const MIN_CPU: f64 = 0.001;
 
@@ -25,6 +31,10 @@ pub struct Caches {
     pub advertised: f64,
     /// The share of a core that each is held to.
     pub cpu: Option<f64>,
+    /// How many caches the whole network has, of which these are a slice.
+    pub slice_of: Option<NonZeroUsize>,
+    /// The mirror's uplink, in kB/s.
+    pub mirror_uplink: u32,
 }
 
 /// A distribution of first choices.
@@ -48,6 +58,8 @@ impl Default for Caches {
             uplinks: vec![DEFAULT_UPLINK],
             advertised: 1.0,
             cpu: None,
+            slice_of: None,
+            mirror_uplink: 10 * DEFAULT_UPLINK,
         }
     }
 }
@@ -58,6 +70,10 @@ impl Caches {
         ensure!(
             !self.uplinks.is_empty() && !self.uplinks.contains(&0),
             "caches.uplinks: give one or more, each above 0"
+        );
+        ensure!(
+            self.mirror_uplink > 0,
+            "caches.mirror_uplink: must be above 0"
         );
         ensure!(
             self.advertised > 0.0 && self.advertised.is_finite(),
@@ -87,11 +103,21 @@ impl Caches {
         self.uplinks[ranks(count, Draw::Uplink, seed)[index] % self.uplinks.len()]
     }
 
-    /// The uplink that the authorities share, in kB/s. A herd is a tenth of the network or less, so
-    /// it gets about one authority's.
-    pub fn authorities_uplink(&self) -> u32 {
+    /// The uplink that the authorities share among the clients of `count` caches, in kB/s. Each has an
+    /// average cache's, and a slice gets its share of them all. A slice of no stated network gets one.
+    pub fn authorities_uplink(&self, count: usize) -> u32 {
         let sum: u64 = self.uplinks.iter().copied().map(u64::from).sum();
-        (sum / self.uplinks.len() as u64) as u32
+        let links = self
+            .slice_of
+            .map_or(1.0, |all| (AUTHORITIES * count) as f64 / all.get() as f64);
+        ((sum / self.uplinks.len() as u64) as f64 * links).ceil() as u32
+    }
+
+    /// The most fallbacks that a slice of `count` caches may have.
+    pub fn most_fallbacks(&self, count: usize) -> usize {
+        let share = |all: NonZeroUsize| (NETWORK_FALLBACKS * count).div_ceil(all.get());
+        self.slice_of
+            .map_or(usize::MAX, |all| share(all).max(LEAST_FALLBACKS))
     }
 
     /// The capacity that cache `index` of `count` is configured with, in kB/s.

@@ -1,17 +1,23 @@
 //! A scenario's `[clients]` section: who asks in one period, when, and over what path.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_format::Form;
+use lanternway_format::{Form, Period};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+
+use crate::draw::Draw;
+use crate::visit::Visit;
 
 /// The most clients in one period: one loopback address each.
 pub(crate) const MAX_CLIENTS: u64 = 1 << 23;
 /// The clients that one process starts on time in the herd, with some of its core to spare.
 const CLIENTS_PER_SHARD: u64 = 8_400;
+/// No run has a longer history.
+const MAX_LAG: u64 = 100_000;
 /// The least share of clients that verify from scratch.
 const MIN_REAL_SHARE: f64 = 1.0 / 500.0;
 
@@ -67,6 +73,8 @@ pub struct Clients {
     pub slow_readers: f64,
     /// The share whose first choice is an authority.
     pub at_authorities: f64,
+    /// The share that asks only the mirror. These are all real clients.
+    pub at_mirror: f64,
     /// The share that is the real client, verifying from scratch. At least 1 in 500.
     pub real: f64,
     /// Real clients are stopped this often, and start again with only their state folders.
@@ -76,6 +84,9 @@ pub struct Clients {
     pub one_request: bool,
     /// For how many periods a client keeps trying before it counts as never finishing.
     pub patience_periods: f64,
+    /// The number of the first, which [`number`](Self::number) sets.
+    #[serde(skip)]
+    pub first_number: u64,
 }
 
 /// One bar of the histogram of how far behind clients are.
@@ -131,6 +142,22 @@ pub(crate) struct PathShape {
     pub shared_address: Option<u64>,
 }
 
+impl PathShape {
+    /// Its kind of line, by which waits are reported apart.
+    pub fn kind(&self) -> String {
+        let speed = self.speed.map_or("fast".into(), |speed| {
+            let policed = speed.policed_burst.map_or("", |_| " policed");
+            format!("{} kB/s{policed}", speed.downlink)
+        });
+        speed
+            + if self.blocks_datagrams {
+                ", no UDP"
+            } else {
+                ""
+            }
+    }
+}
+
 /// How arrivals are spread over the window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -169,8 +196,10 @@ impl Default for Clients {
             aborts: 0.0,
             slow_readers: 0.0,
             at_authorities: 0.0,
+            at_mirror: 0.0,
             real: MIN_REAL_SHARE,
             patience_periods: 1.0,
+            first_number: 0,
         }
     }
 }
@@ -185,6 +214,7 @@ impl Clients {
             ("slow_readers", self.slow_readers),
             ("aborts + slow_readers", self.aborts + self.slow_readers),
             ("at_authorities", self.at_authorities),
+            ("at_mirror", self.at_mirror),
             ("real", self.real),
             (
                 "second_herd",
@@ -209,7 +239,9 @@ impl Clients {
             "clients.real: at least 1 client in 500 must be real"
         );
         ensure!(
-            !self.is_shaped() || self.count.saturating_add(self.shared_count()) < MAX_CLIENTS,
+            !self.is_shaped()
+                || self.count.saturating_add(self.shared_count())
+                    < MAX_CLIENTS.saturating_sub(self.first_number),
             "clients.count: shaped links have addresses for {MAX_CLIENTS} clients"
         );
         ensure!(
@@ -218,8 +250,12 @@ impl Clients {
         );
         for Behind { periods, share } in &self.behind {
             ensure!(
-                1 <= periods[0] && periods[0] <= periods[1] && *share > 0.0 && share.is_finite(),
-                "clients.behind: a bar needs periods = [least, most] from 1 up, and a share above 0"
+                1 <= periods[0]
+                    && periods[0] <= periods[1]
+                    && periods[1] <= MAX_LAG
+                    && *share > 0.0
+                    && share.is_finite(),
+                "clients.behind: a bar needs periods = [least, most] from 1 to {MAX_LAG}, and a share above 0"
             );
         }
         ensure!(
@@ -254,6 +290,7 @@ impl Clients {
             || self.packet_loss > 0.0
             || self.datagrams_blocked > 0.0
             || self.shared_addresses.is_some()
+            || self.at_mirror > 0.0
     }
 
     /// When the last asks, after the top of the period.
@@ -270,10 +307,50 @@ impl Clients {
         self.count.div_ceil(CLIENTS_PER_SHARD).clamp(1, 24) as usize
     }
 
-    /// The most periods that a client is behind.
-    pub fn most_behind(&self) -> u64 {
-        let most = self.behind.iter().map(|bar| bar.periods[1]);
-        most.max().unwrap_or(1)
+    /// Each number of periods that a client may be behind.
+    pub fn lags(&self) -> BTreeSet<u64> {
+        let bars = self.behind.iter();
+        bars.flat_map(|bar| bar.periods[0]..=bar.periods[1])
+            .collect()
+    }
+
+    /// The periods whose lists the clients of `period` may hold.
+    pub fn held_periods(&self, period: Period) -> BTreeSet<Period> {
+        let held = |lag| Period(period.0.saturating_sub(lag).max(1));
+        self.lags().into_iter().map(held).collect()
+    }
+
+    /// Numbers the clients of a run's periods. A client has one path for the whole run, since it may outlast its
+    /// period. So a period has the clients of an earlier one with the same paths, and otherwise new ones.
+    pub fn number(periods: &mut [&mut Self]) {
+        let mut next = 0u64;
+        for index in 0..periods.len() {
+            let is_alike = |other: &&&mut Self| other.paths() == periods[index].paths();
+            periods[index].first_number = match periods[..index].iter().find(is_alike) {
+                Some(earlier) => earlier.first_number,
+                None => {
+                    let most = periods.iter().filter(is_alike).map(|it| it.count).max();
+                    let after = next.saturating_add(most.unwrap_or(0));
+                    std::mem::replace(&mut next, after)
+                }
+            };
+        }
+    }
+
+    /// All that the link takes from this section.
+    fn paths(&self) -> impl PartialEq {
+        let faults = (self.packet_loss, self.datagrams_blocked);
+        (
+            self.round_trip_ms,
+            self.simple_paths,
+            &self.speeds,
+            faults,
+            self.shared_addresses,
+        )
+    }
+
+    pub(crate) fn fetches_ahead(&self, visit: &Visit) -> bool {
+        self.fetch_ahead && visit.behind == Some(1)
     }
 
     /// How many addresses are shared.
@@ -281,12 +358,21 @@ impl Clients {
         self.shared_addresses.map_or(0, |shared| shared.count.get())
     }
 
-    pub(crate) fn draw_round_trip(&self, rng: &mut impl Rng) -> Duration {
+    /// Between client `number` and the server at `site`.
+    pub(crate) fn round_trip(&self, seed: u64, number: u64, site: u64) -> Duration {
+        match self.simple_paths {
+            true => self.path(seed, number).round_trip,
+            false => self.draw_round_trip(&mut Draw::Pair.rng(seed, site << 32 | number)),
+        }
+    }
+
+    fn draw_round_trip(&self, rng: &mut impl Rng) -> Duration {
         let [least, most] = self.round_trip_ms.unwrap_or_default().map(u64::from);
         Duration::from_micros(rng.random_range(least * 1000..=most * 1000))
     }
 
-    pub(crate) fn draw_path(&self, rng: &mut impl Rng) -> PathShape {
+    pub(crate) fn path(&self, seed: u64, number: u64) -> PathShape {
+        let rng = &mut Draw::Path.rng(seed, number);
         let round_trip = self.draw_round_trip(rng);
         let mut lot: f64 = rng.random();
         let speed = self.speeds.iter().find(|speed| {

@@ -1,19 +1,19 @@
 //! One shard of the load: sets its clients up with old documents, then lets each wave go.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use lanternway_format::{Form, Period, UnverifiedLean};
 
+use crate::bodies::Body;
 use crate::guards::{Dealer, Kept};
 use crate::library::Library;
 use crate::preload::Preloader;
 use crate::questions::Questions;
 use crate::visit::Kind;
 use crate::wave::Wave;
-use crate::{Caches, Clients, Setup, WaveRecord, floor, visit};
+use crate::{Caches, Clients, Setup, WaveRecord, bodies, visit};
 
 const NAP: Duration = Duration::from_millis(1);
 
@@ -80,22 +80,25 @@ impl Generator {
         let is_simulated = setup.medium.is_simulated();
         // The real client's randomness takes no seed, and only stopping needs its state folder.
         if is_simulated && clients.stopped_every.is_none() {
-            let real = visits.iter_mut().filter(|visit| visit.kind == Kind::Real);
+            let real = visits
+                .iter_mut()
+                .filter(|visit| visit.kind == Kind::Real && !visit.uses_mirror);
             real.for_each(|visit| visit.kind = Kind::Light);
         }
 
         let schedule = setup.network.schedule();
         tokio::time::sleep_until(setup.instant(schedule.deadline(period.previous()))).await;
-        let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
+        let held = clients.held_periods(period);
+        let oldest = held.first().copied().unwrap_or(period);
         for library in [&self.lists, &self.maps] {
             library.forget(oldest.previous(), period.previous());
         }
         let preloader = self.preloader.clone();
-        preloader.fill(oldest, period).await?;
+        preloader.fill(&held, period).await?;
         let (library, lists) = (self.library(clients.holds).await?, self.lists.clone());
 
-        let lags = visits.iter().map(|visit| visit.behind);
-        let lags: BTreeSet<_> = lags.chain([None, Some(1)]).collect();
+        let mut lags = clients.lags();
+        lags.insert(1);
         let wave = Wave {
             questions: Questions::new(),
             dealer: Dealer::new(self.guards.clone(), setup, popularity),
@@ -113,17 +116,29 @@ impl Generator {
                 return Ok(());
             }
             tokio::time::sleep_until(cut).await;
-            preloader.rehearse(rehearsed, oldest, period).await
+            preloader.rehearse(rehearsed, held, period).await
         });
         let record = wave.run(visits).await;
         rehearsal.abort();
         let measure = move || {
+            let (record, finished) = record?;
+            let body_bytes = bodies::measure(&library, period, lags);
+            let bodies = bodies::by_lag(&body_bytes);
+            let sum = |bytes: fn(&Body) -> u64| {
+                let of_lag = |(lag, count): (_, &u64)| Some(bytes(bodies.get(lag)?) * count);
+                finished.iter().filter_map(of_lag).sum()
+            };
             anyhow::Ok(WaveRecord {
-                body_bytes: floor::body_bytes(&library, period, lags),
+                needed_bytes: sum(|body| body.bytes),
+                padding_bytes: sum(|body| body.padded_bytes - body.bytes),
+                entries: library
+                    .newest()
+                    .map_or(0, |held| held.document.entries().len()),
+                body_bytes,
                 key_proof_bytes: (library.form == Form::Map)
                     .then(|| lists.key_proof_bytes())
                     .flatten(),
-                ..record?
+                ..record
             })
         };
         tokio::task::spawn_blocking(measure).await?

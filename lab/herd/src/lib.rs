@@ -3,8 +3,10 @@
 //! A scenario's [`Clients`] and [`Caches`] sections describe one period's load. A [`Generator`]
 //! makes it, the [`link`] gives it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
 
+mod account;
 mod assignment;
 pub mod bad_cache;
+mod bodies;
 mod caches;
 mod clients;
 mod draw;
@@ -18,6 +20,7 @@ mod library;
 mod light;
 pub mod link;
 mod meter;
+pub mod mirror;
 mod path;
 mod preload;
 mod questions;
@@ -30,6 +33,7 @@ pub mod tor_sizes;
 mod visit;
 mod wave;
 
+pub use account::Account;
 pub use bad_cache::BadCache;
 pub use caches::{Caches, Popularity};
 pub use clients::{Arrival, Behind, Clients, SecondHerd, SharedAddresses, Speed};

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::Via;
 use crate::assignment::Assignment;
 use crate::library::{Held, Library, Update};
+use crate::meter::Metered;
 use crate::tally::{Effort, Ending};
 
 /// As curl's `--retry` waits at first.
@@ -28,6 +29,7 @@ pub(crate) async fn run(
     effort: &mut Effort,
 ) -> Ending {
     let (schedule, policy) = (library.network.schedule(), assignment.policy());
+    let path = Metered(assignment.path.clone(), effort.meter.clone());
     let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
     // It never sleeps.
     let (mut retries, mut watches) = (Retries::default(), Watches::new(Default::default));
@@ -61,7 +63,7 @@ pub(crate) async fn run(
             seed: rng.random(),
         };
         let start = Instant::now();
-        let report = download::run(job, guards, &assignment.path, &mut comparer).await;
+        let report = download::run(job, guards, &path, &mut comparer).await;
         effort.add(&report);
         if let Some(update) = comparer
             .update
@@ -109,6 +111,7 @@ pub(crate) async fn one_request(
     effort: &mut Effort,
 ) -> Ending {
     let fallbacks = library.network.fallbacks();
+    let path = Metered(assignment.path.clone(), effort.meter.clone());
     for url in fallbacks
         .iter()
         .cycle()
@@ -116,7 +119,7 @@ pub(crate) async fn one_request(
     {
         let fetch = async {
             let request = http::get(&wire::in_form(&wire::update_path(0), library.form));
-            let reply = http::send(&assignment.path, &url.parse()?, request).await?;
+            let reply = http::send(&path, &url.parse()?, request).await?;
             let bytes = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
             library.verify(None, bytes).map_err(anyhow::Error::msg)
         };
@@ -124,11 +127,7 @@ pub(crate) async fn one_request(
             .await
             .ok()
             .filter(|update| update.target.period() >= assignment.period);
-        effort.add_request(
-            update
-                .as_ref()
-                .map_or(0, |update| update.bytes.len() as u64),
-        );
+        effort.add_metered();
         if let Some(update) = update {
             return Ending {
                 source: None,

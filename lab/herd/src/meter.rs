@@ -1,7 +1,8 @@
-//! Counts a real client's traffic at its sockets, since a download that is cut off reports nothing.
+//! Counts a client's traffic at its sockets, and the servers that see it. A download that is cut off reports neither.
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::PublicKey;
 use lanternway_net::seal::{Agreement, SealError};
@@ -15,6 +16,8 @@ use crate::path::Path;
 pub(crate) struct Meter {
     sockets: AtomicU64,
     read_bytes: AtomicU64,
+    all_read_bytes: AtomicU64,
+    servers: Mutex<HashSet<Endpoint>>,
 }
 
 /// A path, or one of its sockets, with a meter.
@@ -29,7 +32,27 @@ impl Meter {
         )
     }
 
+    /// Since it was made.
+    pub fn all_read_bytes(&self) -> u64 {
+        self.all_read_bytes.load(Relaxed)
+    }
+
+    /// How many it has opened a socket to.
+    pub fn servers(&self) -> usize {
+        self.seen().len()
+    }
+
+    fn open(&self, server: &Endpoint) {
+        self.sockets.fetch_add(1, Relaxed);
+        self.seen().insert(server.clone());
+    }
+
+    fn seen(&self) -> MutexGuard<'_, HashSet<Endpoint>> {
+        self.servers.lock().expect("no holder panics")
+    }
+
     fn add(&self, bytes: usize) {
+        self.all_read_bytes.fetch_add(bytes as u64, Relaxed);
         self.read_bytes.fetch_add(bytes as u64, Relaxed);
     }
 }
@@ -37,7 +60,7 @@ impl Meter {
 impl Transport for Metered<Path> {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         let meter = self.1.clone();
-        meter.sockets.fetch_add(1, Relaxed);
+        meter.open(server);
         Box::pin(async move {
             let count = move |bytes: &[u8]| meter.add(bytes.len());
             Ok(Box::new(InspectReader::new(self.0.connect(server).await?, count)) as _)
@@ -49,7 +72,7 @@ impl Transport for Metered<Path> {
     }
 
     fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
-        self.1.sockets.fetch_add(1, Relaxed);
+        self.1.open(server);
         Box::pin(async {
             let socket = self.0.datagrams(server).await?;
             Ok(Box::new(Metered(socket, self.1.clone())) as _)

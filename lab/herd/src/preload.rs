@@ -2,6 +2,7 @@
 //!
 //! They come as a cache gets its own history: the newest, then each parent as a delta from its child.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -24,8 +25,8 @@ const DENIALS: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(250);
 const HEAD_TIMEOUT: Duration = Duration::from_millis(1500);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most deltas that are verified before the wave. Others are verified when they first come.
-const MAX_REHEARSED: usize = 48;
+/// Deltas over up to this many periods are verified before the wave. Others are verified when they first come.
+const MAX_REHEARSED_LAG: u64 = 48;
 
 pub(crate) struct Preloader {
     library: Arc<Library>,
@@ -43,14 +44,20 @@ impl Preloader {
         }
     }
 
-    /// Fetches the documents in use from `oldest` until just before `period`.
-    pub async fn fill(&self, oldest: Period, period: Period) -> anyhow::Result<()> {
+    /// Fetches the documents that were in use in the `held` periods, and the last before `period`.
+    pub async fn fill(&self, held: &BTreeSet<Period>, period: Period) -> anyhow::Result<()> {
         let newest = self.library.newest();
         if newest.as_deref().map(Held::period) < Some(period.previous()) {
             self.insist(&next_path(newest.as_deref()), newest).await;
         }
+        let is_lacking = |period: &&Period| {
+            self.library
+                .at_or_before(**period)
+                .is_none_or(|held| held.period() != **period)
+        };
+        let oldest = held.iter().find(is_lacking).unwrap_or(&Period(u64::MAX));
         let mut child = self.library.newest();
-        while let Some(held) = child.filter(|held| held.period() > oldest) {
+        while let Some(held) = child.filter(|held| held.period() > *oldest) {
             let Some(parent) = held.document.body().parent else {
                 break;
             };
@@ -72,7 +79,7 @@ impl Preloader {
     pub async fn rehearse(
         self: Arc<Self>,
         library: Arc<Library>,
-        oldest: Period,
+        held: BTreeSet<Period>,
         period: Period,
     ) -> anyhow::Result<()> {
         let target = loop {
@@ -89,8 +96,10 @@ impl Preloader {
             let target = library
                 .at_or_before(target.period())
                 .context("the list has no map")?;
-            let bases = (oldest.0..period.0).rev().take(MAX_REHEARSED);
-            let bases = bases.filter_map(|old| library.at_or_before(Period(old)));
+            let bases = held
+                .range(Period(period.0.saturating_sub(MAX_REHEARSED_LAG))..)
+                .rev();
+            let bases = bases.filter_map(|old| library.at_or_before(*old));
             for base in [None].into_iter().chain(bases.map(Some)) {
                 let held = base.as_ref().map(|base| &*base.document);
                 let bytes = lanternway_codec::encode_lean(held, &target.document);

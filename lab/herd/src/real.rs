@@ -3,14 +3,14 @@
 use std::path::Path;
 use std::time::Duration;
 
-use lanternway_client::{Client, Refresh, RefreshError};
+use lanternway_client::{Client, Refresh, RefreshError, Source};
 use tokio::time::Instant;
 
 use crate::assignment::Assignment;
 use crate::library::Library;
 use crate::meter::Metered;
 use crate::tally::{Effort, Ending};
-use crate::{Holding, Via};
+use crate::{Holding, Via, mirror};
 
 /// Follows the directory until a list of the assignment's period or a later one is in use.
 /// A client that is stopped starts again at once, and knows only what its state folder holds.
@@ -53,6 +53,9 @@ async fn follow(
     }
     if let Some(first) = &assignment.first {
         builder = builder.first_choice(first.clone());
+    }
+    if visit.uses_mirror {
+        builder = builder.only_from([Source::Mirror(mirror::url())]);
     }
     let client = builder.build().expect("the state folder is its own");
 

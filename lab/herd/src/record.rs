@@ -26,6 +26,14 @@ pub struct WaveRecord {
     pub goodput_bytes: Vec<u64>,
     /// The size of the body that a client needs, by how many periods it is behind; `None` is cold.
     pub body_bytes: Vec<(Option<u64>, u64)>,
+    /// How many entries the list has.
+    pub entries: usize,
+    /// The sum of those bodies, over the clients that finished.
+    pub needed_bytes: u64,
+    /// The sum of their padding.
+    pub padding_bytes: u64,
+    /// All that clients read from their sockets.
+    pub read_bytes: u64,
     /// For map clients, the length of a key proof. Each hop of each circuit brings one, from its relay.
     pub key_proof_bytes: Option<u64>,
     /// Clients that hung up or read slowly on purpose. They have no wait.
@@ -41,6 +49,10 @@ pub struct WaveRecord {
 pub struct Class {
     /// Every client's wait.
     pub waits: Histogram,
+    /// The same, for each kind of line.
+    pub waits_by_line: BTreeMap<String, Histogram>,
+    /// How many clients showed themselves to no server, to one, and so on.
+    pub seen_by: Vec<u64>,
     /// The waits of the real clients among them.
     pub real_waits: Histogram,
     /// For each client, the time from the top of the period until it finished.
@@ -108,6 +120,17 @@ pub enum Via {
     Snapshot,
 }
 
+impl Via {
+    /// What rebuilding and verifying a list took on real sockets, with 8,000 and with 80,000 relays.
+    pub(crate) fn typical_work(self, entries: usize) -> Duration {
+        let an_entry_ns = match self {
+            Self::Delta => 850,
+            Self::Snapshot => 2300,
+        };
+        Duration::from_nanos(an_entry_ns * entries as u64)
+    }
+}
+
 impl WaveRecord {
     /// Adds all that `other` counted.
     pub fn merge(&mut self, other: &Self) {
@@ -122,6 +145,10 @@ impl WaveRecord {
             self.add_goodput(second, *bytes);
         }
         self.key_proof_bytes = self.key_proof_bytes.max(other.key_proof_bytes);
+        self.entries = self.entries.max(other.entries);
+        self.needed_bytes += other.needed_bytes;
+        self.padding_bytes += other.padding_bytes;
+        self.read_bytes += other.read_bytes;
         self.nuisances += other.nuisances;
         for (cause, count) in &other.faults {
             *self.faults.entry(cause.clone()).or_default() += count;
@@ -154,11 +181,13 @@ impl WaveRecord {
     }
 
     pub(crate) fn add_goodput(&mut self, second: usize, bytes: u64) {
-        if self.goodput_bytes.len() <= second {
-            self.goodput_bytes.resize(second + 1, 0);
-        }
-        self.goodput_bytes[second] += bytes;
+        add_at(&mut self.goodput_bytes, second, bytes);
     }
+}
+
+pub(crate) fn add_at(counts: &mut Vec<u64>, index: usize, more: u64) {
+    counts.resize(counts.len().max(index + 1), 0);
+    counts[index] += more;
 }
 
 impl<'a> std::iter::Sum<&'a Self> for WaveRecord {
@@ -170,8 +199,29 @@ impl<'a> std::iter::Sum<&'a Self> for WaveRecord {
 }
 
 impl Class {
+    /// The mean number of servers that saw a client, and the most.
+    pub fn servers_seen(&self) -> (f64, usize) {
+        let sum: u64 = (0..)
+            .zip(&self.seen_by)
+            .map(|(servers, clients)| servers * clients)
+            .sum();
+        (
+            sum as f64 / self.waits.count() as f64,
+            self.seen_by.len().saturating_sub(1),
+        )
+    }
+
     fn merge(&mut self, other: &Self) {
         self.waits.merge(&other.waits);
+        for (kind, waits) in &other.waits_by_line {
+            self.waits_by_line
+                .entry(kind.clone())
+                .or_default()
+                .merge(waits);
+        }
+        for (servers, clients) in other.seen_by.iter().enumerate() {
+            add_at(&mut self.seen_by, servers, *clients);
+        }
         self.real_waits.merge(&other.real_waits);
         self.finished_at.merge(&other.finished_at);
         for (name, count) in &other.transports {
@@ -207,6 +257,14 @@ impl fmt::Display for WaveRecord {
                 class.real_waits.quantile(0.99),
                 transports.collect::<Vec<_>>().join(", "),
             )?;
+        }
+        for (name, class) in self.classes() {
+            let (mean, most) = class.servers_seen();
+            write!(f, "{name}: seen by {mean:.1} servers, {most} at most")?;
+            for (kind, waits) in &class.waits_by_line {
+                write!(f, "; p99 {:.2} s at {kind}", waits.quantile(0.99))?;
+            }
+            writeln!(f)?;
         }
         write!(
             f,

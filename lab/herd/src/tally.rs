@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::assignment::Assignment;
 use crate::meter::Meter;
+use crate::record::add_at;
 use crate::visit::Kind;
 use crate::{Holding, Refreshes, Via, WaveRecord};
 
@@ -27,7 +28,7 @@ pub(crate) struct Ending {
     pub parts: Vec<(Instant, u64)>,
 }
 
-/// What a client's downloads cost. One that is cut off counts only if its path has the meter.
+/// What a client's downloads cost.
 #[derive(Default)]
 pub(crate) struct Effort {
     /// What has passed since the last report.
@@ -54,11 +55,6 @@ impl Effort {
         let (sockets, bytes) = self.meter.take();
         self.requests += sockets;
         self.wire_bytes += bytes;
-    }
-
-    pub fn add_request(&mut self, wire_bytes: u64) {
-        self.requests += 1;
-        self.wire_bytes += wire_bytes;
     }
 
     /// Adds a download that reports only its failed requests.
@@ -93,10 +89,14 @@ impl Effort {
     }
 }
 
+/// How many clients finished, by their lag.
+pub(crate) type Finished = BTreeMap<Option<u64>, u64>;
+
 /// A [`WaveRecord`] in the making.
 #[derive(Default)]
 pub(crate) struct Tally {
     pub record: WaveRecord,
+    pub finished: Finished,
     refreshes: HashMap<(Option<SocketAddr>, Period, Holding, Via), u64>,
 }
 
@@ -118,6 +118,13 @@ impl Tally {
         };
         let wait = finish.as_ref().map(|finish| finish.wait);
         class.waits.record(wait);
+        class
+            .waits_by_line
+            .entry(assignment.line.clone())
+            .or_default()
+            .record(wait);
+        add_at(&mut class.seen_by, effort.meter.servers(), 1);
+        record.read_bytes += effort.meter.all_read_bytes();
         if assignment.visit.kind == Kind::Real {
             class.real_waits.record(wait);
         }
@@ -136,6 +143,7 @@ impl Tally {
         let Some(Finish { ending, top, .. }) = finish else {
             return;
         };
+        *self.finished.entry(assignment.visit.behind).or_default() += 1;
         class.added_work += ending.skipped_work;
         for (time, bytes) in ending.parts {
             record.add_goodput((time - top).as_secs() as usize, bytes);

@@ -70,7 +70,7 @@ pub async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::R
     let record = std::mem::take(&mut *record.lock().expect("no holder panics"));
     let lags = [None]
         .into_iter()
-        .chain((1..=clients.most_behind()).map(Some));
+        .chain((1..=clients.lags().pop_last().unwrap_or(1)).map(Some));
     let body_bytes = lags
         .map(|behind| (behind, size_for(behind) as u64))
         .collect();

@@ -33,6 +33,7 @@ pub(crate) struct Visit {
     /// How many periods old its list is; `None` if it has none.
     pub behind: Option<u64>,
     pub first_choice: FirstChoice,
+    pub uses_mirror: bool,
     /// Seeds the choices that the client's own code makes.
     pub seed: u64,
     /// From 0 to 1: its place among the clients that fetch ahead.
@@ -92,6 +93,7 @@ pub(crate) fn draw(
                 true => FirstChoice::Authority,
                 false => FirstChoice::Cache(caches.sample(rng)),
             },
+            uses_mirror: false,
             seed: rng.random(),
             ahead_fraction: rng.random(),
         };
@@ -100,9 +102,13 @@ pub(crate) fn draw(
         {
             visit.after_top += second.after;
         }
+        if visit.kind == Kind::Light && rng.random_bool(clients.at_mirror) {
+            (visit.kind, visit.uses_mirror) = (Kind::Real, true);
+        }
         visit
     };
-    let numbers = (shard.index as u64..clients.count).step_by(shard.count);
+    let numbers = clients.first_number..clients.first_number + clients.count;
+    let numbers = numbers.filter(|number| *number as usize % shard.count == shard.index);
     let mut visits: Vec<Visit> = numbers.map(visit).collect();
 
     // Counted out in each class, so that neither has fewer real clients than the scenario says.

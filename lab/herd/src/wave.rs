@@ -12,17 +12,14 @@ use crate::assignment::Assignment;
 use crate::guards::Dealer;
 use crate::library::{Held, Library};
 use crate::questions::Questions;
-use crate::tally::{Effort, Ending, Finish, Tally};
+use crate::tally::{Effort, Ending, Finish, Finished, Tally};
 use crate::visit::{self, FirstChoice, Kind, Visit};
-use crate::{Clients, Setup, Via, WaveRecord, light, real};
+use crate::{Clients, Setup, WaveRecord, light, real};
 
 /// Past this many caches only real clients name their source, or records would grow too large.
 const MAX_NAMED_SOURCES: usize = 64;
 /// A slow reader takes one piece of its reply, 64 KiB at most, this often.
 const SLOW_READ_INTERVAL: Duration = Duration::from_secs(5);
-/// What rebuilding and verifying a list took on real sockets, with 8,000 and with 80,000 relays.
-const DELTA_WORK_AN_ENTRY: Duration = Duration::from_nanos(850);
-const SNAPSHOT_WORK_AN_ENTRY: Duration = Duration::from_nanos(2300);
 
 pub(crate) struct Wave {
     pub setup: Arc<Setup>,
@@ -36,7 +33,7 @@ pub(crate) struct Wave {
 
 impl Wave {
     /// Runs the visits to their ends.
-    pub async fn run(self, visits: Vec<Visit>) -> anyhow::Result<WaveRecord> {
+    pub async fn run(self, visits: Vec<Visit>) -> anyhow::Result<(WaveRecord, Finished)> {
         let wave = Arc::new(self);
         let timed = visits
             .into_iter()
@@ -61,20 +58,20 @@ impl Wave {
         if let Some(real) = real {
             lateness.merge(&real.await??);
         }
-        let tally = std::mem::take(&mut *wave.tally.lock().expect("no holder panics"));
-        Ok(WaveRecord {
-            lateness,
-            ..tally.into_record()
-        })
-    }
-
-    fn fetches_ahead(&self, visit: &Visit) -> bool {
-        self.clients.fetch_ahead && visit.behind == Some(1)
+        let mut tally = std::mem::take(&mut *wave.tally.lock().expect("no holder panics"));
+        let finished = std::mem::take(&mut tally.finished);
+        Ok((
+            WaveRecord {
+                lateness,
+                ..tally.into_record()
+            },
+            finished,
+        ))
     }
 
     fn start_of(&self, visit: &Visit) -> Instant {
         let schedule = self.library.network.schedule();
-        if !self.fetches_ahead(visit) {
+        if !self.clients.fetches_ahead(visit) {
             return self
                 .setup
                 .instant(visit.true_time(schedule.valid_after(self.period)))
@@ -162,11 +159,7 @@ impl Wave {
     /// A measured time would make one seed's figures differ from run to run.
     fn typical_work(&self, ending: &Ending) -> Duration {
         let held = self.library.at_or_before(ending.period);
-        let entries = held.map_or(0, |held| held.document.entries().len() as u32);
-        match ending.via {
-            Via::Delta => DELTA_WORK_AN_ENTRY * entries,
-            Via::Snapshot => SNAPSHOT_WORK_AN_ENTRY * entries,
-        }
+        (ending.via).typical_work(held.map_or(0, |held| held.document.entries().len()))
     }
 
     fn held(&self, visit: &Visit, effort: &mut Effort) -> Option<Arc<Held>> {
@@ -214,9 +207,10 @@ impl Wave {
         let path = self.setup.medium.client(visit.number);
         Assignment {
             visit,
+            line: self.clients.path(self.setup.seed, visit.number).kind(),
             period: self.period,
             held,
-            ahead: self.fetches_ahead(&visit),
+            ahead: self.clients.fetches_ahead(&visit),
             datagrams: !self.clients.streams_only,
             first,
             path: match visit.kind {

@@ -9,7 +9,8 @@ use anyhow::{Context, bail, ensure};
 use lanternway_files::config;
 use lanternway_format::{Flags, Timestamp};
 use lanternway_herd::link::{Link, LinkReport};
-use lanternway_net::system_time;
+use lanternway_net::{Clock, system_time};
+use lanternway_server::{Archive, Follower, Gate};
 use lanternway_testnet::{Node, Ports};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -135,6 +136,9 @@ impl Host {
             shared.client_link.clone(),
             recorder.clone(),
         ));
+        if stage.scenario.has_mirror() {
+            chores.spawn(mirror(stage.clone()));
+        }
         let stopped = crate::signals::stopped()?;
         tokio::select! {
             result = supervise(&stage, supervisors) => result?,
@@ -159,6 +163,23 @@ impl Host {
             });
         }
         Ok(())
+    }
+}
+
+/// It starts from the history, and follows the authorities as `lanternway mirror` does.
+async fn mirror(stage: Arc<Stage>) -> anyhow::Result<()> {
+    let folder = stage.network_dir().join("mirror");
+    files::copy(&prebuilt::folder(&stage), &folder)?;
+    let archive = Archive::open(&folder, &stage.network, Clock::system())?;
+    let follower = Follower::new(
+        stage.network.clone(),
+        archive.clone(),
+        Gate::default(),
+        None,
+    );
+    tokio::select! {
+        never = follower.run() => match never {},
+        ended = lanternway_herd::mirror::listen(archive) => match ended? {},
     }
 }
 

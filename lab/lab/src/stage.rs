@@ -197,7 +197,11 @@ impl Stage {
 
     /// What each authority is configured to send on shaped links: its part of their one uplink.
     pub fn authority_capacity(&self) -> u32 {
-        let uplink = self.scenario.settings(1).caches.authorities_uplink();
+        let uplink = self
+            .scenario
+            .settings(1)
+            .caches
+            .authorities_uplink(self.scenario.run.caches);
         uplink.div_ceil(self.scenario.run.authorities as u32)
     }
 

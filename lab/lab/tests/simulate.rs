@@ -530,3 +530,56 @@ fn nobody_goes_without_when_a_third_of_the_caches_fail_and_deltas_overfill_the_r
         assert_eq!(waits[class]["unfinished"], 0, "{waits}");
     }
 }
+
+/// A few clients with every kind of path, of which some hold lists that no cache keeps.
+const VARIED: &str = r#"
+run = { quick = true, periods = 1, relays = 600, history = 200, caches = 6, fallbacks = 4 }
+caches = { uplinks = [300], popularity = "capacity" }
+[clients]
+count = 600
+cold = 0.1
+behind = [{ periods = [1, 12], share = 0.9 }, { periods = [190, 190], share = 0.1 }]
+round_trip_ms = [40, 300]
+speeds = [{ downlink = 30, share = 0.3 }]
+packet_loss = 0.01
+datagrams_blocked = 0.2
+"#;
+
+#[test]
+fn every_byte_is_accounted_for_and_no_wait_is_under_its_floor() {
+    let report = report(VARIED, &[]);
+    let (link, period) = (&report["link"], &report["periods"][0]);
+    let parts = link["account"].as_object().unwrap();
+    let sent = ["sent_bytes", "authorities_sent_bytes"].map(|key| link[key].as_i64().unwrap());
+    let bytes = Vec::from_iter(parts.values().map(|it| it.as_i64().unwrap()));
+    assert_eq!(bytes.iter().sum::<i64>(), sent[0] + sent[1]);
+    assert!(bytes.iter().all(|it| *it > 0), "{parts:?}");
+    assert!(parts["unread"].as_i64() < parts["bodies"].as_i64().map(|it| it / 5));
+    assert!(period["failed_requests"]["history too short"].is_null());
+    for waits in ["warm", "cold"].map(|class| &period["waits"][class]) {
+        let figure = |name: &str| waits[name].as_f64().unwrap();
+        // The slow line alone takes a second for a snapshot.
+        assert!((1.0..figure("p99")).contains(&figure("floor")), "{waits}");
+        assert!((1.0..figure("most_servers")).contains(&figure("servers_a_client")));
+        let p99 = |kind: &str| waits["p99_by_line"][kind].as_f64().unwrap();
+        assert!(
+            p99("30 kB/s, no UDP") > figure("floor") && p99("fast") > 0.0,
+            "{waits}"
+        );
+    }
+}
+
+#[test]
+fn clients_of_the_mirror_get_the_list_from_it_alone() {
+    let report = report(
+        VARIED,
+        &["--set", "clients.at_mirror=1", "--set", "clients.count=40"],
+    );
+    for waits in ["warm", "cold"].map(|class| &report["periods"][0]["waits"][class]) {
+        assert_eq!(
+            (&waits["unfinished"], &waits["most_servers"]),
+            (&0.into(), &1.into())
+        );
+        assert_eq!(waits["transports"]["plain"], waits["count"]);
+    }
+}

@@ -1,4 +1,4 @@
-//! A bad cache's public port on the kernel's sockets.
+//! The port of a bad cache, or of a mirror, on the kernel's sockets.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use lanternway_server::Carrier;
 use tokio::io::ReadBuf;
 use tokio::net::{TcpListener, UdpSocket};
 
-pub(super) struct Front {
+pub(crate) struct Front {
     listener: TcpListener,
     datagrams: UdpSocket,
 }

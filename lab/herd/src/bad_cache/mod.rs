@@ -26,10 +26,10 @@ use lanternway_server::Carrier;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+pub(crate) use self::front::Front;
 pub use self::kind::{BadCache, Misconduct};
 use self::upstream::Upstream;
 
-use self::front::Front;
 use crate::{Medium, sim};
 
 type Conduct = watch::Receiver<Option<Arc<Misconduct>>>;

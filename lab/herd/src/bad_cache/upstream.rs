@@ -180,6 +180,11 @@ impl Upstream {
         ) {
             return Ok(None);
         }
+        // A client that wants only the time names the largest period, which has no next to forge.
+        if held == u64::MAX && matches!(conduct.how, BadCache::FiveSignatures | BadCache::Dawdling)
+        {
+            return Ok(None);
+        }
         let mut forged = self.forged.lock().await;
         if !forged
             .get(&form)
@@ -191,7 +196,7 @@ impl Upstream {
     }
 
     async fn forge(&self, conduct: &Misconduct, held: u64, form: Form) -> anyhow::Result<Forged> {
-        let (how, next) = (conduct.how, held.max(conduct.old_period) + 1);
+        let (how, next) = (conduct.how, held.max(conduct.old_period).saturating_add(1));
         let (period, snapshot) = match how {
             BadCache::Dawdling => (next, Bytes::from_static(&FILLER)),
             BadCache::FiveSignatures => (next, self.snapshot(next, form, 5).await?),

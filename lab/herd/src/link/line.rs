@@ -85,8 +85,12 @@ impl<'a> Line<'a> {
             let (bytes, now) = (&mut buffer[..length], self.shared.epoch.elapsed());
             if let Some(headers) = Headers::read(bytes)
                 && let ends = [headers.from, headers.to]
-                && let Some(route) =
-                    (self.shared.paths).route(ends, headers.is_udp, headers.wire_bytes, now)
+                && let Some(route) = (self.shared.paths).route(
+                    ends,
+                    headers.is_udp,
+                    (headers.segments as u64, headers.wire_bytes),
+                    now,
+                )
             {
                 if route.ends != ends {
                     packet::readdress(bytes, route.ends)?;
@@ -139,6 +143,8 @@ impl<'a> Line<'a> {
                         downlink,
                     },
                 );
+            } else {
+                self.shared.paths.lose(route, wire_bytes);
             }
         }
         Ok(())
@@ -195,7 +201,7 @@ impl<'a> Line<'a> {
                 (payload.len() + DATAGRAM_HEADER_BYTES) as u64,
                 self.shared.epoch.elapsed(),
             );
-            if let Some(route) = self.shared.paths.route(ends, true, wire_bytes, now)
+            if let Some(route) = self.shared.paths.route(ends, true, (1, wire_bytes), now)
                 && !self.rng.random_bool(route.loss)
             {
                 let bytes = packet::datagram(route.ends, &payload)?.into();

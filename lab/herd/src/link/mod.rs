@@ -45,6 +45,8 @@ use crate::Histogram;
 
 /// Ethernet's, IPv4's and UDP's headers.
 pub(crate) const DATAGRAM_HEADER_BYTES: usize = 42;
+/// Ethernet's, IPv4's and TCP's, with timestamps.
+pub(crate) const SEGMENT_HEADER_BYTES: u64 = 66;
 /// The most threads that move packets.
 const MAX_THREADS: usize = 14;
 

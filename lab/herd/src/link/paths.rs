@@ -1,16 +1,17 @@
 //! What happens to a packet between a client and a server, on real sockets and in the simulation.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use super::queue::Queue;
 use super::traffic::Traffic;
 use super::translator::Translator;
+use super::{DATAGRAM_HEADER_BYTES, SEGMENT_HEADER_BYTES};
 use crate::clients::MAX_CLIENTS;
-use crate::draw::Draw;
-use crate::{Caches, Clients, Speed};
+use crate::{Caches, Clients, Speed, mirror};
 
 /// Clients' addresses fill the loopback range from here to its end.
 pub const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
@@ -23,11 +24,16 @@ pub struct Paths {
     shape: RwLock<Shape>,
     downlinks: Vec<Queue>,
     translator: Mutex<Translator>,
+    header_bytes: AtomicU64,
+    lost_bytes: AtomicU64,
 }
 
 #[derive(Default)]
 struct Shape {
-    clients: Clients,
+    /// Each kind of clients so far, by the number of its first.
+    clients: BTreeMap<u64, Clients>,
+    /// The most addresses that any share.
+    shared_count: u64,
     uplinks: HashMap<SocketAddr, Uplink>,
     /// Shared by the authorities.
     others: Uplink,
@@ -50,6 +56,8 @@ pub(crate) struct Route {
     pub due: Duration,
     /// The chance that it is lost on the way, after it has taken its time on the uplink.
     pub loss: f64,
+    /// Those of each of its packets, if it is from a server.
+    header_bytes: Option<u64>,
     /// The slow downlink that it has yet to pass when it is due.
     pub downlink: Option<Downlink>,
 }
@@ -58,6 +66,7 @@ pub(crate) struct Route {
 pub(crate) struct Downlink {
     client: u32,
     speed: Speed,
+    header_bytes: u64,
 }
 
 impl Paths {
@@ -65,17 +74,26 @@ impl Paths {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             seed,
-            shape: RwLock::default(),
+            shape: RwLock::new(Shape {
+                clients: BTreeMap::from([(0, Clients::default())]),
+                ..Shape::default()
+            }),
             downlinks: (0..DOWNLINKS).map(|_| Queue::default()).collect(),
             translator: Mutex::default(),
+            header_bytes: AtomicU64::default(),
+            lost_bytes: AtomicU64::default(),
         }
     }
 
-    /// Shapes the paths of `clients`, and the uplinks of the caches at `addresses`, from now on.
+    /// Shapes the paths of `clients`, and the uplinks of the caches at `addresses`, from now on. Other
+    /// clients keep their paths.
     pub fn configure(&self, clients: &Clients, caches: &Caches, addresses: &[SocketAddr]) {
         let mut shape = self.shape.write().expect("no holder panics");
-        shape.clients = clients.clone();
-        shape.others.kb_per_second = caches.authorities_uplink();
+        shape.clients.insert(clients.first_number, clients.clone());
+        shape.shared_count = shape.shared_count.max(clients.shared_count());
+        shape.others.kb_per_second = caches.authorities_uplink(addresses.len());
+        let mirror = shape.uplinks.entry(mirror::ADDRESS.into()).or_default();
+        (mirror.kb_per_second, mirror.site) = (caches.mirror_uplink, addresses.len() as u64 + 1);
         for (index, address) in addresses.iter().enumerate() {
             let uplink = shape.uplinks.entry(*address).or_default();
             uplink.kb_per_second = caches.uplink(index, addresses.len(), self.seed);
@@ -105,6 +123,8 @@ impl Paths {
             inbound_dropped_bytes: caches(|link| link.inbound.dropped_bytes()),
             authorities_sent_bytes: outbound.sent_bytes(),
             authorities_dropped_bytes: outbound.dropped_bytes() + inbound.dropped_bytes(),
+            header_bytes: self.header_bytes.load(Relaxed),
+            lost_bytes: self.lost_bytes.load(Relaxed),
         }
     }
 
@@ -114,12 +134,11 @@ impl Paths {
         &self,
         [mut from, mut to]: [SocketAddrV4; 2],
         is_udp: bool,
-        wire_bytes: u64,
+        (packets, wire_bytes): (u64, u64),
         now: Duration,
     ) -> Option<Route> {
         let shape = self.shape.read().expect("no holder panics");
-        let clients = &shape.clients;
-        if client_number(*to.ip()) > Some(shared_number(clients.shared_count())) {
+        if client_number(*to.ip()) > Some(shared_number(shape.shared_count)) {
             to = self.translator().behind(to, from)?;
         }
         let (mut client, server) = match (client_number(*from.ip()), client_number(*to.ip())) {
@@ -130,30 +149,27 @@ impl Paths {
                     ends: [from, to],
                     due: now,
                     loss: 0.0,
+                    header_bytes: None,
                     downlink: None,
                 });
             }
         };
         let is_reply = server == from;
         let uplink = shape.uplinks.get(&server.into()).unwrap_or(&shape.others);
-        let draw_path =
-            |client: u32| clients.draw_path(&mut Draw::Path.rng(self.seed, client.into()));
-        let mut path = draw_path(client);
+        let (_, clients) = shape.clients.range(..=u64::from(client)).next_back()?;
+        let mut path = clients.path(self.seed, client.into());
         if let Some(shared) = path.shared_address.map(shared_number) {
             if !is_reply {
                 from = (self.translator()).show(from, to, client_address(shared.into()));
             }
             if clients.simple_paths {
-                (client, path) = (shared, draw_path(shared));
+                (client, path) = (shared, clients.path(self.seed, shared.into()));
             }
         }
         if uplink.silent || (is_udp && path.blocks_datagrams) {
             return None;
         }
-        if !clients.simple_paths {
-            let pair = uplink.site << 32 | u64::from(client);
-            path.round_trip = clients.draw_round_trip(&mut Draw::Pair.rng(self.seed, pair));
-        }
+        let round_trip = clients.round_trip(self.seed, client.into(), uplink.site);
         let sent = match (is_reply, clients.simple_paths) {
             (true, _) => uplink
                 .outbound
@@ -163,13 +179,36 @@ impl Paths {
                 .admit(wire_bytes, uplink.kb_per_second, now)?,
             (false, true) => uplink.inbound.bypass(wire_bytes, now),
         };
+        let header_bytes = if is_udp {
+            DATAGRAM_HEADER_BYTES as u64
+        } else {
+            SEGMENT_HEADER_BYTES
+        };
+        if is_reply {
+            self.header_bytes.fetch_add(packets * header_bytes, Relaxed);
+        }
         let speed = path.speed.filter(|_| is_reply);
         Some(Route {
             ends: [from, to],
-            due: sent + path.round_trip / 2,
+            due: sent + round_trip / 2,
             loss: clients.packet_loss,
-            downlink: speed.map(|speed| Downlink { client, speed }),
+            header_bytes: is_reply.then_some(header_bytes),
+            downlink: speed.map(|speed| Downlink {
+                client,
+                speed,
+                header_bytes,
+            }),
         })
+    }
+
+    /// Counts one packet that was lost on its way.
+    pub(crate) fn lose(&self, route: &Route, wire_bytes: u64) {
+        (route.header_bytes).inspect(|header_bytes| self.count_lost(wire_bytes, *header_bytes));
+    }
+
+    fn count_lost(&self, wire_bytes: u64, header_bytes: u64) {
+        self.lost_bytes
+            .fetch_add(wire_bytes.saturating_sub(header_bytes), Relaxed);
     }
 
     fn translator(&self) -> MutexGuard<'_, Translator> {
@@ -179,15 +218,23 @@ impl Paths {
     /// When a packet that reaches `downlink` at `now` has passed it, unless it is dropped.
     pub(crate) fn pass(
         &self,
-        Downlink { client, speed }: Downlink,
+        Downlink {
+            client,
+            speed,
+            header_bytes,
+        }: Downlink,
         wire_bytes: u64,
         now: Duration,
     ) -> Option<Duration> {
         let queue = &self.downlinks[client as usize % DOWNLINKS];
-        match speed.policed_burst {
+        let passed = match speed.policed_burst {
             Some(burst_kb) => queue.police(wire_bytes, speed.downlink, burst_kb, now),
             None => queue.admit(wire_bytes, speed.downlink, now),
+        };
+        if passed.is_none() {
+            self.count_lost(wire_bytes, header_bytes);
         }
+        passed
     }
 }
 
@@ -248,7 +295,7 @@ mod tests {
     }
 
     fn send(paths: &Paths, from: SocketAddrV4, to: SocketAddrV4) -> Option<Route> {
-        paths.route([from, to], true, 1000, Duration::ZERO)
+        paths.route([from, to], true, (1, 1000), Duration::ZERO)
     }
 
     #[test]
@@ -265,6 +312,7 @@ mod tests {
                 inbound_dropped_bytes: dropped_bytes,
                 authorities_sent_bytes: 100_000,
                 authorities_dropped_bytes: 50_000 + dropped_bytes,
+                header_bytes: 100 * 42,
                 ..Traffic::default()
             };
             assert_eq!(paths.traffic(), expected);
@@ -304,6 +352,39 @@ mod tests {
                 replies.map(|reply| paths.pass(reply.downlink.unwrap(), 1000, Duration::ZERO));
             assert_eq!(passed.map(|time| time.unwrap().as_millis()), expected_ms);
         }
+    }
+
+    #[test]
+    fn a_client_keeps_its_path_when_the_next_period_has_others() {
+        let of = |trip: u32| Clients {
+            count: 10,
+            round_trip_ms: Some([trip; 2]),
+            ..Clients::default()
+        };
+        let mut periods = [of(40), of(600), of(40)];
+        Clients::number(&mut periods.each_mut());
+        assert_eq!(periods.each_ref().map(|it| it.first_number), [0, 10, 0]);
+        let paths = Paths::new(1);
+        for clients in &periods[..2] {
+            paths.configure(clients, &Caches::default(), &[cache(0).into()]);
+        }
+        let delay = |number| {
+            send(&paths, cache(0), client(number))
+                .unwrap()
+                .due
+                .as_millis()
+        };
+        assert_eq!([9, 10].map(delay), [20, 300]);
+    }
+
+    #[test]
+    fn a_slice_gets_its_share_of_the_authorities_links() {
+        let caches: Caches = toml::from_str("uplinks = [1000]\nslice_of = 2000").unwrap();
+        assert_eq!(
+            [20, 2000].map(|count| caches.authorities_uplink(count)),
+            [90, 9000]
+        );
+        assert_eq!([20, 400].map(|count| caches.most_fallbacks(count)), [4, 8]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Traffic {
-    /// What the caches' uplinks sent.
+    /// What the uplinks of the caches and the mirror sent.
     pub sent_bytes: u64,
     /// What they dropped because their queues were full.
     pub dropped_bytes: u64,
@@ -20,6 +20,10 @@ pub struct Traffic {
     pub authorities_sent_bytes: u64,
     /// What their link dropped, either way.
     pub authorities_dropped_bytes: u64,
+    /// The headers in all that servers sent.
+    pub header_bytes: u64,
+    /// What never reached its client of the rest.
+    pub lost_bytes: u64,
 }
 
 impl std::ops::AddAssign for Traffic {
@@ -30,6 +34,8 @@ impl std::ops::AddAssign for Traffic {
         self.inbound_dropped_bytes += other.inbound_dropped_bytes;
         self.authorities_sent_bytes += other.authorities_sent_bytes;
         self.authorities_dropped_bytes += other.authorities_dropped_bytes;
+        self.header_bytes += other.header_bytes;
+        self.lost_bytes += other.lost_bytes;
     }
 }
 

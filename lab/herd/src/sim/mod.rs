@@ -171,7 +171,10 @@ impl Network {
     fn send(&self, mut packet: Packet, now: Duration) {
         let is_udp = matches!(packet.content, Content::Datagram(_));
         let ends = [packet.from, packet.to];
-        let Some(route) = self.paths.route(ends, is_udp, packet.wire_bytes(), now) else {
+        let Some(route) = self
+            .paths
+            .route(ends, is_udp, (1, packet.wire_bytes()), now)
+        else {
             return;
         };
         [packet.from, packet.to] = route.ends;
@@ -184,6 +187,8 @@ impl Network {
         };
         if route.loss == 0.0 || !self.state().rng.random_bool(route.loss) {
             self.schedule(due, Event::Packet(packet, route.downlink));
+        } else {
+            self.paths.lose(&route, packet.wire_bytes());
         }
     }
 

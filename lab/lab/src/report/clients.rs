@@ -32,7 +32,7 @@ pub struct Waits {
     pub unfinished: u64,
     /// Pairs of a share of the class, and the seconds within which that share had finished.
     pub quantiles: Vec<(f64, f64)>,
-    /// The p99 that the bytes alone would cause.
+    /// The least p99 that the links allow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub floor: Option<f64>,
     #[serde(flatten)]
@@ -45,6 +45,11 @@ pub struct Cost {
     pub bytes_a_client: f64,
     /// The real client's processor time, which was added to the waits of light ones.
     pub added_s_a_client: f64,
+    /// How many servers saw a client, on average.
+    pub servers_a_client: f64,
+    pub most_servers: usize,
+    /// The p99 of each kind of line.
+    pub p99_by_line: BTreeMap<String, f64>,
     /// How many clients finished over each.
     pub transports: BTreeMap<String, u64>,
 }
@@ -71,6 +76,8 @@ pub struct Outcome {
     pub failed_requests: BTreeMap<String, u64>,
     /// From a list published after its top until 99% of the clients that held an older one used it.
     pub late_list_s: Option<f64>,
+    /// The least that the links allow for that.
+    pub late_list_floor_s: Option<f64>,
     /// What each hop of a map client's circuit sends it. No wait includes that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key_proof_bytes: Option<u64>,
@@ -86,7 +93,7 @@ impl Outcome {
     ) -> anyhow::Result<Self> {
         let wave: &WaveRecord = &slices.iter().map(|(_, wave)| *wave).sum();
         let top = slices[0].0.begin(round + 1);
-        let (mut floor, mut goodput) = (None::<Floor>, None);
+        let (mut floors, mut goodput) = (Vec::new(), None);
         if let Some(published) = published.filter(|_| !wave.body_bytes.is_empty()) {
             let mut all_uplinks = Vec::new();
             for (stage, wave) in slices {
@@ -94,8 +101,9 @@ impl Outcome {
                     (stage.scenario.settings(round), live_uplinks(stage, round)?);
                 let demand = Demand {
                     clients: &settings.clients,
-                    popularity: &(settings.caches)
-                        .popularity(stage.scenario.run.caches, stage.layout.seed),
+                    caches: &settings.caches,
+                    fallbacks: stage.scenario.run.fallbacks,
+                    entries: wave.entries,
                     seed: stage.layout.seed,
                     schedule: stage.schedule(),
                     period: stage.period(round),
@@ -103,43 +111,59 @@ impl Outcome {
                     published,
                     uplinks: &uplinks,
                 };
-                let (all, own) = (floor.get_or_insert_default(), demand.floor()?);
-                all.warm.merge(&own.warm);
-                all.cold.merge(&own.cold);
-                all_uplinks.push(uplinks);
+                floors.push(demand.floor()?);
+                let sum =
+                    |(from, each): (_, Vec<u32>)| (from, each.into_iter().map(u64::from).sum());
+                all_uplinks.push(Vec::from_iter(uplinks.into_iter().map(sum)));
             }
             goodput = Goodput::of(&wave.goodput_bytes, top, &all_uplinks);
         }
+        let mean = |of_class: fn(&Floor) -> Option<f64>| {
+            let each = Vec::from_iter(floors.iter().filter_map(of_class));
+            (!each.is_empty()).then(|| each.iter().sum::<f64>() / each.len() as f64)
+        };
+        let floor = Floor {
+            warm: mean(|it| it.warm),
+            cold: mean(|it| it.cold),
+            late_list: mean(|it| it.late_list),
+        };
         let mut running = wave.warm.finished_at.clone();
         running.merge(&wave.ahead.finished_at);
         let late = published.filter(|published| *published > top && running.count() > 0);
         Ok(Self {
-            waits: Waits::by_class(wave, floor.as_ref()),
+            waits: Waits::by_class(wave, floor),
             void: wave.lateness.quantile(0.99) > MAX_LATENESS_S,
             goodput,
             key_proof_bytes: wave.key_proof_bytes,
             failed_requests: wave.faults.clone(),
+            late_list_floor_s: floor.late_list,
             late_list_s: late.map(|late| running.quantile(0.99) - late.since(top).as_secs_f64()),
         })
     }
 }
 
 impl Waits {
-    pub fn by_class(wave: &WaveRecord, floor: Option<&Floor>) -> BTreeMap<&'static str, Self> {
+    pub fn by_class(wave: &WaveRecord, floor: Floor) -> BTreeMap<&'static str, Self> {
         let of_class = |(name, class): (&'static str, &Class)| {
-            let floor = floor.and_then(|floor| match name {
-                "warm" => Some(&floor.warm),
-                "cold" => Some(&floor.cold),
+            let floor = match name {
+                "warm" => floor.warm,
+                "cold" => floor.cold,
                 _ => None,
-            });
+            };
+            let (servers_a_client, most_servers) = class.servers_seen();
+            let by_line = class.waits_by_line.iter();
             let clients = class.waits.count() as f64;
             let cost = Cost {
                 requests_a_client: class.requests as f64 / clients,
                 bytes_a_client: class.wire_bytes as f64 / clients,
                 added_s_a_client: class.added_work.as_secs_f64() / clients,
+                servers_a_client,
+                most_servers,
+                p99_by_line: by_line
+                    .map(|(kind, waits)| (kind.clone(), waits.quantile(0.99)))
+                    .collect(),
                 transports: class.transports.clone(),
             };
-            let floor = floor.map(|floor| floor.quantile(0.99));
             (
                 name,
                 Self {
@@ -196,8 +220,8 @@ impl Goodput {
     }
 }
 
-/// The sum of the uplinks of the caches that can serve a client, in kB/s, from each time on.
-fn live_uplinks(stage: &Stage, round: u32) -> anyhow::Result<Vec<(Timestamp, u64)>> {
+/// Each cache's uplink in kB/s, or 0 if it can serve no client, from each time on.
+fn live_uplinks(stage: &Stage, round: u32) -> anyhow::Result<Vec<(Timestamp, Vec<u32>)>> {
     let mut outages = Vec::new();
     for episode in plan::episodes(stage)? {
         let is_useless = match episode.kind {
@@ -222,17 +246,17 @@ fn live_uplinks(stage: &Stage, round: u32) -> anyhow::Result<Vec<(Timestamp, u64
         &stage.scenario.settings(round).caches,
         stage.scenario.run.caches,
     );
-    let uplinks: Vec<u64> = (0..count)
-        .map(|index| caches.uplink(index, count, stage.layout.seed).into())
+    let uplinks: Vec<u32> = (0..count)
+        .map(|index| caches.uplink(index, count, stage.layout.seed))
         .collect();
-    let sum = |time: Timestamp| {
+    let at = |time: Timestamp| {
         let mut live = uplinks.clone();
         for (index, _) in outages.iter().filter(|(_, span)| span.contains(&time)) {
             live[*index] = 0;
         }
-        (time, live.iter().sum())
+        (time, live)
     };
-    Ok(times.into_iter().map(sum).collect())
+    Ok(times.into_iter().map(at).collect())
 }
 
 #[cfg(test)]

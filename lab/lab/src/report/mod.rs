@@ -67,6 +67,7 @@ struct LinkFigures {
     lateness: Waits,
     #[serde(flatten)]
     traffic: lanternway_herd::link::Traffic,
+    account: lanternway_herd::Account,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -125,6 +126,7 @@ impl Report {
                         congestion_control: congestion_control.clone(),
                         lateness: Waits::of(lateness),
                         traffic: *traffic,
+                        account: lanternway_herd::Account::new(traffic, &wave),
                     });
                 }
                 Event::Note { what } => notes.push(format!("{}: {what}", line.node)),
@@ -164,7 +166,7 @@ impl Report {
             cut_to_served_s: Spread::of(periods.iter().filter_map(|round| round.last_served_s)),
             fan_out_s: Spread::of(periods.iter().filter_map(|round| round.fan_out_s)),
             work_s: figures::work(&history),
-            waits: Waits::by_class(&wave, None),
+            waits: Waits::by_class(&wave, Default::default()),
             link,
             wave,
             uploads: Uploads::of(&history, Timestamp(0)..history.stage.end()),

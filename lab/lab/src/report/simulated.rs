@@ -4,9 +4,9 @@ use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
 
 use lanternway_format::Timestamp;
-use lanternway_herd::WaveRecord;
 use lanternway_herd::link::Traffic;
 use lanternway_herd::sim::Work;
+use lanternway_herd::{Account, WaveRecord};
 use serde::Serialize;
 
 use super::clients::Outcome;
@@ -20,9 +20,16 @@ pub struct Simulated {
     title: Title,
     simulated: bool,
     slices: usize,
-    link: Traffic,
+    link: LinkFigures,
     caches_work: Work,
     pub periods: Vec<Period>,
+}
+
+#[derive(Serialize)]
+struct LinkFigures {
+    #[serde(flatten)]
+    traffic: Traffic,
+    account: Account,
 }
 
 #[derive(Serialize)]
@@ -79,7 +86,10 @@ impl Simulated {
             title: Title::of(&first.stage.layout),
             simulated: true,
             slices: slices.len(),
-            link,
+            link: LinkFigures {
+                traffic: link,
+                account: Account::new(&link, &slices.iter().flat_map(|it| &it.waves).sum()),
+            },
             caches_work,
             periods: rounds.map(period).collect::<anyhow::Result<_>>()?,
         })
@@ -112,6 +122,10 @@ impl Display for Simulated {
                 .iter()
                 .map(|period| (period.round, &period.clients)),
         )?;
-        write!(f, "{}\ncaches took {}", self.link, self.caches_work)
+        write!(
+            f,
+            "{}\n{}\ncaches took {}",
+            self.link.traffic, self.link.account, self.caches_work
+        )
     }
 }

@@ -42,8 +42,11 @@ impl Display for Report {
             if let Some(link) = &self.link {
                 writeln!(
                     f,
-                    "link late by {:.3} s at p99, {:.3} s at most\n{}",
-                    link.lateness.seconds.p99, link.lateness.seconds.max, link.traffic
+                    "link late by {:.3} s at p99, {:.3} s at most\n{}\n{}",
+                    link.lateness.seconds.p99,
+                    link.lateness.seconds.max,
+                    link.traffic,
+                    link.account
                 )?;
             }
             if let Some(share) = self.caches_starved {
@@ -232,7 +235,7 @@ pub(super) fn write_floors<'a>(
     )?;
     writeln!(
         f,
-        "   #    p99   floor     p99   floor   warm   cold    peak uplinks   to 99%, s"
+        "   #    p99   floor     p99   floor   warm   cold    peak uplinks   to 99%, s   floor"
     )?;
     let waves = rounds.filter(|(_, clients)| !clients.waits.is_empty());
     for (round, clients) in waves.take(MAX_ROWS) {
@@ -251,10 +254,11 @@ pub(super) fn write_floors<'a>(
         let goodput = clients.goodput.as_ref();
         writeln!(
             f,
-            "{:>7.0} {:>7.0} {:>11.1}",
+            "{:>7.0} {:>7.0} {:>11.1} {:>7.1}",
             Cell(goodput.map(|goodput| goodput.of_peak * 100.0)),
             Cell(goodput.map(|goodput| goodput.of_uplinks * 100.0)),
-            Cell(clients.late_list_s)
+            Cell(clients.late_list_s),
+            Cell(clients.late_list_floor_s)
         )?;
         if let Some(bytes) = clients.key_proof_bytes {
             writeln!(

@@ -189,7 +189,21 @@ impl Scenario {
         };
         let rounds = (1..=run.periods)
             .map(|round| settings(round).with_context(|| format!("in period {round}")));
-        let rounds: Vec<_> = rounds.collect::<anyhow::Result<_>>()?;
+        let mut rounds: Vec<_> = rounds.collect::<anyhow::Result<_>>()?;
+        Clients::number(&mut Vec::from_iter(
+            rounds.iter_mut().map(|round| &mut round.clients),
+        ));
+        for Settings {
+            clients, caches, ..
+        } in &rounds
+        {
+            clients.check()?;
+            let most = caches.most_fallbacks(run.caches);
+            ensure!(
+                run.fallbacks.min(run.caches) <= most,
+                "run.fallbacks: this slice of the network may have {most}"
+            );
+        }
         let waves = rounds.iter().filter(|round| round.clients.count > 0);
         let generators = waves.map(|round| round.clients.shards().max(run.generators));
         let generators = generators.max().unwrap_or(0);
@@ -213,7 +227,12 @@ impl Scenario {
         for round in &mut self.rounds {
             round.clients.count = round.clients.count.div_ceil(times.get().into());
             round.caches.cpu = round.caches.cpu.map(|share| share / f64::from(times.get()));
-            for uplink in &mut round.caches.uplinks {
+            for uplink in round
+                .caches
+                .uplinks
+                .iter_mut()
+                .chain([&mut round.caches.mirror_uplink])
+            {
                 *uplink = uplink.div_ceil(times.get());
             }
         }
@@ -227,6 +246,13 @@ impl Scenario {
     /// Before the first round they are the first's, and after the last the last's.
     pub fn settings(&self, round: u32) -> &Settings {
         &self.rounds[round.clamp(1, self.run.periods) as usize - 1]
+    }
+
+    /// Whether any client asks the mirror.
+    pub fn has_mirror(&self) -> bool {
+        self.rounds
+            .iter()
+            .any(|round| round.clients.at_mirror > 0.0)
     }
 
     /// Whether clients on one machine need shaped links.

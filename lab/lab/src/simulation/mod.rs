@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lanternway_format::{Document, Period, Timestamp, UnverifiedLean};
-use lanternway_herd::{Generator, Medium, Setup, Shard, WaveRecord, sim};
+use lanternway_herd::{Generator, Medium, Setup, Shard, WaveRecord, mirror, sim};
 use lanternway_net::Clock;
-use lanternway_server::Archive;
+use lanternway_server::{Archive, HISTORY_DOCUMENTS};
 use tokio::task::JoinSet;
 
 use crate::layout::{Deployment, Layout, Order, Role};
@@ -23,7 +23,7 @@ use crate::plan::Episode;
 use crate::report::{Simulated, Slice};
 use crate::scenario::{Kind, Servers};
 use crate::stage::{self, Launch, Stage};
-use crate::{parallel, plan, prebuilt};
+use crate::{held_lists, parallel, plan, prebuilt};
 
 /// Any fixed time would do. The documents' bytes depend on it.
 const START: Timestamp = Timestamp(1_800_000_000_000);
@@ -93,15 +93,22 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Slice> {
     // Slow clients outlast their period, and must then cope with the next document.
     let periods = world.stage.scenario.run.periods;
     let last_round = (world.stage).open_round_at(world.stage.last_client());
+    let (generator, held) = (
+        Generator::new(world.setup()?),
+        held_lists::periods(&world.stage),
+    );
+    let in_run = world.stage.period(1)..=world.stage.period(periods);
     prebuilt::sign(&world.stage, last_round.max(periods), |document| {
-        documents.push(document);
+        let period = document.period();
+        if held.contains(&period) || in_run.contains(&period) {
+            generator.add(UnverifiedLean::clone(&document))?;
+        }
+        // Servers would drop an older one at once.
+        if period.0 + HISTORY_DOCUMENTS as u64 >= in_run.start().0 {
+            documents.push(document);
+        }
         Ok(())
     })?;
-    let generator = Generator::new(world.setup()?);
-    let in_run = |document: &&Document| document.period() <= world.stage.period(periods);
-    for document in documents.iter().filter(in_run) {
-        generator.add(UnverifiedLean::clone(document))?;
-    }
 
     let mut parts = JoinSet::<anyhow::Result<()>>::new();
     parts.spawn(world.clone().shape_paths());
@@ -111,6 +118,10 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Slice> {
         .into_iter()
         .map(|document| Ok((published(document.period())?, document)));
     parts.spawn(world.clone().publish(timed.collect::<anyhow::Result<_>>()?));
+    if world.stage.scenario.has_mirror() {
+        let serving = mirror::serve(world.network.bind(mirror::ADDRESS), world.archive.clone());
+        parts.spawn(async { match serving.await {} });
+    }
     let roles = (0..run.authorities).map(Role::Authority);
     let mut caches = Vec::new();
     for role in roles.chain((0..run.caches).map(Role::Cache)) {

@@ -19,10 +19,9 @@ use std::time::Duration;
 use self::end::{End, READER, WRITER};
 pub(crate) use self::stream::Stream;
 use super::{Content, Event, Network, Packet};
+use crate::link::SEGMENT_HEADER_BYTES;
 use crate::link::TICK;
 
-/// Ethernet's, IPv4's and TCP's headers, with timestamps.
-const HEADER_BYTES: u64 = 66;
 /// The seconds between a client's tries at the handshake.
 const HANDSHAKE_PAUSES_S: [u64; 11] = [1, 1, 1, 1, 1, 2, 4, 8, 16, 32, 64];
 /// The least part of a timeout, and how long the handshake's last packet waits for a request.
@@ -208,8 +207,8 @@ impl Segment {
             Self::Data {
                 part: Some((_, part)),
                 ..
-            } => HEADER_BYTES + part.end - part.start,
-            _ => HEADER_BYTES,
+            } => SEGMENT_HEADER_BYTES + part.end - part.start,
+            _ => SEGMENT_HEADER_BYTES,
         }
     }
 }
