@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from commitments import check_frontier, check_log, check_parts, final_leaves, held_verdict, values
 from maps import FIRST_WORD, check_spelling, read_map
+from tenure import check_tenure
 
 UNITS = {
     "nanos nsec ns": Fraction(1, 10**9),
@@ -201,6 +202,7 @@ def verify_parent(document: bytes, parent: bytes, annex: bytes) -> None:
     require(b"\nparent " + leaf in document, "another parent")
     verify_annex(body, annex)
     check_log(document.decode("ascii"), leaf, body.decode("ascii"), annex.decode("ascii"))
+    check_tenure(document.decode("ascii"), body.decode("ascii"), annex.decode("ascii"))
 
 
 def annex_beside(document: Path) -> Path:
@@ -217,7 +219,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--parent",
         type=Path,
-        help="check the log against this file and its annex, and with --annex the random value",
+        help="check the log and tenures by this file and its annex, and with --annex the random value",
     )
     parser.add_argument("--proof", nargs=2, metavar=("POSITION", "FILE"), help="check it against a map")
     parser.add_argument("--log", type=Path, help="check these leaves, which `audit log --save` wrote")

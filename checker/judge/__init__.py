@@ -25,7 +25,7 @@ def judge_history(folder: Path) -> Report:
             conduct.check_accusations(history),
             conduct.check_crashes(history),
             conduct.check_invalid_uploads(history),
-            one_list.check_chain(catalogue),
+            one_list.check_chain(history, catalogue),
             on_time.check_recovery(history, catalogue, availability),
             on_time.check_caches(history, catalogue, availability),
             current.check(history, catalogue),

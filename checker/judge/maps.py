@@ -1,12 +1,10 @@
 """Promise 4 for map clients: each holds exactly the map that a signed list commits to."""
 
-import re
-
 from .catalogue import Catalogue
 from .commitments import parts, parts_line, spell
 from .events import Refreshes
 from .history import History
-from .network import milliseconds
+from .tenure import proves_keys
 
 
 class Maps:
@@ -40,14 +38,3 @@ def committed(body: str) -> list[str] | str:
     if not proves_keys(body):
         return "no relay proves its key under that list, so its map is of no use"
     return [spell(part) for part in hashes]
-
-
-def proves_keys(body: str) -> bool:
-    required = re.search(r"(?m)^required-version (\d+(?:\.\d+)*)\S* (\S+)$", body)
-    starts = re.findall(r"(?m)^valid-after (\S+)$", body)[0]
-    return (
-        "\nparam key-proofs " in body
-        and required is not None
-        and [int(number) for number in required[1].split(".")] >= [0, 5]
-        and milliseconds(required[2]) <= milliseconds(starts)
-    )

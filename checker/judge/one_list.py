@@ -7,6 +7,7 @@ from .catalogue import Catalogue
 from .events import Refreshes, Served, Signature
 from .findings import Finding
 from .history import History
+from .tenure import check_tenure
 
 
 def check(history: History, catalogue: Catalogue) -> Finding:
@@ -47,7 +48,7 @@ def pool(history: History, catalogue: Catalogue) -> dict[int, dict[str, set[str]
     return signers
 
 
-def check_chain(catalogue: Catalogue) -> Finding:
+def check_chain(history: History, catalogue: Catalogue) -> Finding:
     """Each document builds on an earlier one, and the network never starts again from nothing."""
     finding = Finding("chain", needs="parents checked")
     by_period = {header.period: header for header in catalogue.documents}
@@ -61,4 +62,11 @@ def check_chain(catalogue: Catalogue) -> Finding:
             finding.count("parents checked")
             if period >= header.period or (digest, header.height) != (parent.digest, parent.height + 1):
                 finding.violate(f"period {header.period} doesn't follow from its parent, period {period}")
+                continue
+            try:
+                # Without the parent's annex, that checks the lists with key proofs, and the first after them.
+                body, earlier = (history.body(it.digest).decode("ascii") for it in (header, parent))
+                check_tenure(body, earlier, "")
+            except ValueError as error:
+                finding.violate(f"period {header.period} has a {error}")
     return finding

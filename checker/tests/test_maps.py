@@ -49,3 +49,10 @@ def test_a_map_that_no_line_commits_to_fails(run: Sample) -> None:
 def test_a_map_fails_where_relays_prove_nothing(run: Sample, old: str, new: str) -> None:
     hold(run, publish(run, IN_FORCE.replace(old, new)))
     assert run.failures() == {"exact-bytes"}
+
+
+@pytest.mark.parametrize(("word", "failures"), [(" since=4", set()), (" since=3", {"chain"}), ("", {"chain"})])
+def test_a_relay_that_has_moved_must_say_since_when(run: Sample, word: str, failures: set[str]) -> None:
+    body = run.body(4).replace("merge 2", "merge 7").replace("\nrelay ", f"\n{IN_FORCE}relay ")
+    run.publish(4, body.replace("127.0.0.1:1", "127.0.0.2:1")[:-1] + f"{word}\n")
+    assert run.failures() == failures

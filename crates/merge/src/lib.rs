@@ -38,6 +38,7 @@ pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
 pub use random::{Contribution, Draw, Elements};
 pub use tally::sanctions;
+pub use tenure::record_tenure;
 pub use versions::{
     MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, Version, plan_after,
 };
@@ -148,7 +149,7 @@ fn draft<'a>(
         }));
     }
     if version >= Version::V7 {
-        tenure::record(network, &old, &mut body);
+        record_tenure(network, &old, &mut body);
         left::merge(&old, &mut body);
     }
     body.position_weights = position_weights(&body.entries);

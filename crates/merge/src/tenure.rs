@@ -13,8 +13,8 @@ use lanternway_format::{
 
 use crate::continues;
 
-/// The body must have its entries and its log.
-pub(crate) fn record(network: &Network, old: &Body, body: &mut Body) {
+/// Gives a body that has its entries and its log the words `since=` that follow from its parent's.
+pub fn record_tenure(network: &Network, old: &Body, body: &mut Body) {
     let period = body.period;
     let is_recent = |then: &Period| period.0 < then.0.saturating_add(TENURE_PERIODS);
     if !body.proves_keys() {

@@ -9,7 +9,7 @@ use lanternway_format::{
 };
 use lanternway_judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_log::Leaves;
-use lanternway_merge::{MERGE_VERSION, position_weights, round_weight};
+use lanternway_merge::{MERGE_VERSION, position_weights, record_tenure, round_weight};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::Archive;
 use lanternway_testnet::Node;
@@ -119,10 +119,13 @@ pub fn sign(
         body.position_weights = position_weights(&body.entries);
         body.merge_version = MERGE_VERSION;
         lanternway_format::testing::add_changing_lines(&mut body, parent.as_deref());
-        match stage.scenario.proves_keys() {
-            true => testing::prove_keys(&mut body),
-            false => body.commit_to_parts(),
+        if stage.scenario.proves_keys() {
+            testing::prove_keys(&mut body);
         }
+        if let Some(parent) = &parent {
+            record_tenure(&stage.network, parent.body(), &mut body);
+        }
+        body.commit_to_parts();
         let document = signing.sign(body);
         each(document.clone())?;
         (parent, period) = (Some(document), period.next());

@@ -1,0 +1,1 @@
+../../verifier/tenure.py
