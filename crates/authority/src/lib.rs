@@ -33,5 +33,6 @@ mod uploads;
 
 pub use config::Config;
 pub use error::Error;
+pub use lanternway_judge::{Pattern, Patterns};
 pub use start::{Context, honest, run};
 pub use transparency::LogFolder;

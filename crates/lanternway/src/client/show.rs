@@ -1,11 +1,14 @@
 //! `show`: one document, or what changed between two.
 
+mod named;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
+use lanternway_authority::Pattern;
 use lanternway_client::ChoiceError;
 use lanternway_files::config;
 use lanternway_format::limits::MAX_ANNEX_BYTES;
@@ -34,6 +37,9 @@ pub struct Options {
     /// List them even if the value wasn't drawn, so that a lying authority may have steered it
     #[arg(long, requires = "responsible_for")]
     even_if_undrawn: bool,
+    /// Print only the ids of those that this address, range or family names in it, as lines for `reject` or `bad_exits`
+    #[arg(long, value_name = "PATTERN", requires = "network", conflicts_with_all = ["brief", "responsible_for", "later"])]
+    named_by: Option<Pattern>,
     /// A document. Nicknames are shown if its annex is beside it, as FILE.annex
     file: PathBuf,
     /// A later document, to show how it differs from the first
@@ -154,6 +160,9 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         Shown::with_any_annex(document, path)
     };
     let (document, verified) = (read(&options.file)?, trust.is_some());
+    if let Some(pattern) = options.named_by {
+        return named::report(&document, pattern, output);
+    }
     let Some(later) = options.later.as_deref().map(read).transpose()? else {
         let listing = Listing {
             verified,

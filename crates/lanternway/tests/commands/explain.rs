@@ -83,7 +83,7 @@ fn a_sanctioned_relay_is_told_what_it_was_named_by_also_as_it_is_dropped() {
         assert_eq!(explanation["listed"], is_listed);
         let reason = explanation["reason"].as_str().unwrap();
         assert!(
-            reason.contains("sanctioned with the address 127.222.0.1"),
+            reason.contains("named it when it had the address 127.222.0.1"),
             "{reason}"
         );
     }

@@ -11,6 +11,7 @@ mod founding;
 mod handover;
 mod log;
 mod merge_order;
+mod named;
 mod responsible;
 mod saved;
 mod split;

@@ -296,3 +296,28 @@ fn a_relay_that_changes_its_key_carries_circuits_of_the_lists_before_and_after()
         (proved.0 == MontgomeryPoint::mul_base_clamped(secret).0).then_some(())
     });
 }
+
+#[test]
+fn a_stranger_who_takes_the_address_of_a_guard_that_was_never_contacted_gets_no_circuit() {
+    let mut net = Routed::start();
+    let (dir, period) = (net.folder.path().to_owned(), net.client.newest_period());
+    let guards = || {
+        let directory = net.client.directory().unwrap();
+        Vec::from_iter(directory.guards().unwrap().flat_map(|it| it.address()))
+    };
+    let drawn = guards();
+    let (address, agent) = (net.agents.iter_mut().find(|it| it.0 == drawn[0])).unwrap();
+    agent.terminate();
+    await_some("the agent to stop", || agent.exit_status());
+    let files = Files(dir.join(address.port().to_string()));
+    fs::remove_dir_all(&files.0).unwrap();
+    files.be_honest();
+    *agent = start_agent(&dir, *address);
+    await_some("a map in which the stranger is a guard", || {
+        let directory = net.client.directory().ok()?;
+        let relay = directory.relay_at(drawn[0]).ok()??;
+        (relay.flags.contains(Flags::GUARD) && !relay.has_held_since(period?)).then_some(())
+    });
+    assert_eq!(guards()[..2], drawn[1..]);
+    assert_ne!(net.carry(), drawn[0]);
+}
