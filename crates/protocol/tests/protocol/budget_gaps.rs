@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 
-use lanternway_format::{Entry, ExitPolicy, SignedDescriptor, testing};
+use lanternway_format::{Entry, ExitPolicy, SignedDescriptor, revision, testing};
 use lanternway_protocol::{
     Message,
     StoragePlace::{self, Disk, Journal},
@@ -340,8 +340,8 @@ fn control_an_upload_that_comes_later_brings_back_none() {
     assert!(!rig.accepts(&upload));
 }
 
-/// A relay has a waiting revision for each of these two listed policies. Returns how many newcomers its range
-/// can afford less, if both policies then leave the list.
+/// A relay has a waiting revision for each of these, which name three listed policies. Returns how many newcomers its range
+/// can afford less, if the first two then leave the list.
 fn arrears_in_newcomers(policies: &[usize]) -> usize {
     let both = [1000, 2000].map(long_policy);
     let room = |is_gone: bool| {
@@ -354,8 +354,14 @@ fn arrears_in_newcomers(policies: &[usize]) -> usize {
             set(body, "narrow-burst-bytes", 60 * NEWCOMER_BYTES);
             set(body, "narrow-rate-bytes", 1);
         });
-        for (policy, revision) in policies.iter().zip(1..) {
-            let policy = both[*policy].clone();
+        for (policy, revision) in policies
+            .iter()
+            .zip((revision::at(rig.time()) - 60..).step_by(7))
+        {
+            let policy = both
+                .get(*policy)
+                .cloned()
+                .unwrap_or(testing::entry(0).profile.policy);
             let upload = rig.profile(1, |it| (it.revision, it.policy) = (revision, policy));
             assert!(rig.accepts(&upload));
         }
@@ -371,10 +377,10 @@ fn arrears_in_newcomers(policies: &[usize]) -> usize {
 
 #[test]
 fn waiting_revisions_pay_arrears_once_for_each_time_that_a_policy_could_come_back() {
-    let all = [&[0][..], &[0, 0, 0], &[0, 1, 0]].map(arrears_in_newcomers);
-    let [once, repeated, in_turn] = all;
+    let all = [&[0][..], &[0, 0, 0], &[0, 1, 0], &[0, 2, 0]].map(arrears_in_newcomers);
+    let [once, repeated, in_turn, twice] = all;
     assert!(
-        once > 1 && repeated <= once + 1 && in_turn > 2 * once,
+        once > 1 && repeated <= once + 1 && in_turn > 2 * once && twice >= 2 * once - 1,
         "{all:?}"
     );
 }

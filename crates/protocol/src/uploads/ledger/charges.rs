@@ -139,20 +139,24 @@ impl Ledger {
     /// go into debt if they must, and holding a certificate back gains nothing.
     pub(super) fn charge_arrears(&mut self, cx: &Context, effects: &mut Effects) {
         let bytes = |charge: Charge| charge.prefix_bytes + charge.allowance_bytes;
-        let paid = self.waiting.all().filter(|it| bytes(it.charge) > 0);
-        let arrears = paid.filter_map(|upload| {
-            let price = self
-                .budgets
-                .price(listed(cx, &upload.profile), &[], &upload.profile);
-            let owed = bytes(price.charge).saturating_sub(bytes(upload.charge));
-            (owed > 0).then(|| (upload.clone(), owed))
-        });
-        let mut previous: Option<(Profile, u32)> = None;
-        for (mut upload, owed) in Vec::from_iter(arrears) {
-            // Revisions in a row that have one policy can bring it back only once between them.
-            let shared = (previous.replace((upload.profile.clone(), owed)))
+        let owed = |upload: &WaitingUpload| {
+            let price = || (self.budgets).price(listed(cx, &upload.profile), &[], &upload.profile);
+            match bytes(upload.charge) {
+                0 => 0,
+                paid => bytes(price().charge).saturating_sub(paid),
+            }
+        };
+        let (mut arrears, mut previous) = (Vec::new(), None);
+        for upload in self.waiting.all() {
+            let owed = owed(upload);
+            // Revisions in a row that have one policy can bring it back only once between them. Whoever has
+            // accepted another between the two charges each in full, and any quorum has one of those.
+            let shared = (previous.replace((&upload.profile, owed)))
                 .filter(|(earlier, _)| is_continued_by(earlier, &upload.profile))
                 .map_or(0, |(_, owed)| owed);
+            arrears.extend((owed > 0).then(|| (upload.clone(), owed, shared)));
+        }
+        for (mut upload, owed, shared) in arrears {
             let change = |prefix_bytes| Change {
                 listed: listed(cx, &upload.profile),
                 profile: &upload.profile,
@@ -258,11 +262,10 @@ impl Ledger {
     }
 }
 
-/// Whether `next` is the very next revision of a relay that stays, with the same policy and in the same ranges.
+/// Whether `next` is another revision of a relay that stays, with the same policy and in the same ranges.
 fn is_continued_by(earlier: &Profile, next: &Profile) -> bool {
     (earlier.identity, &earlier.policy) == (next.identity, &next.policy)
         && earlier.standing == Standing::Active
-        && earlier.revision.checked_add(1) == Some(next.revision)
         && earlier.prefixes().eq(next.prefixes())
 }
 
