@@ -1,4 +1,4 @@
-"""Promise 3: an acknowledged upload is listed when promised, and stays listed."""
+"""Promise 3: an acknowledged upload is listed when promised, stays listed, and doesn't come back."""
 
 import math
 from bisect import bisect_right
@@ -11,6 +11,8 @@ from .findings import Finding
 from .history import DEAD, History
 
 IDLE_DOCUMENTS = 24
+# A lower revision is a counter, which begins again once the list has forgotten its key.
+FIRST_TIMED = 1 << 30
 
 
 def check(history: History, catalogue: Catalogue) -> Finding:
@@ -19,17 +21,26 @@ def check(history: History, catalogue: Catalogue) -> Finding:
     # For each relay, its receipt of the highest revision that has fallen due.
     owed: dict[str, Receipt] = {}
     idle_since: dict[str, int] = {}
+    # For each relay that has been dropped, the revision that it had a receipt for.
+    dropped: dict[str, int] = {}
     wipes = find_wipes(history)
     for header in catalogue.documents:
         fresh = []
         while waiting and waiting[-1][0] <= header.period:
             fresh.append(waiting.pop()[1])
-        if not fresh and not owed:
+        if not fresh and not owed and not dropped:
             continue
         entries = read_entries(history.body(header.digest), history.body(header.annex))
         for relay, since in idle_since.items():
             if relay not in entries and header.height - since >= IDLE_DOCUMENTS:
-                del owed[relay]
+                dropped[relay] = owed.pop(relay).revision
+        for relay in dropped.keys() & entries.keys():
+            was, now = dropped.pop(relay), entries[relay][0]
+            finding.count("returns judged")
+            if FIRST_TIMED <= now <= was:
+                finding.violate(
+                    f"period {header.period} revives revision {now} of {relay}, which left at {was}"
+                )
         cut_ms = history.network.cut_ms(header.period)
         for receipt in fresh:
             is_listed = entries.get(receipt.relay, (0, None))[0] >= receipt.revision

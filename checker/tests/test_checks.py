@@ -280,6 +280,16 @@ def test_a_relay_leaves_only_after_24_idle_documents(run: Sample, idle_since: st
     assert run.failures() == failures
 
 
+@pytest.mark.parametrize(("later", "is_revived"), [(-1, True), (0, True), (1, False)])
+def test_only_a_later_revision_brings_a_dropped_relay_back(run: Sample, later: int, is_revived: bool) -> None:
+    timed = 1_800_000_000
+    run.receipt(run.cut(3) - 20_000, timed, listed_from=3)
+    run.publish(3, run.body(3, timed, idle="80"))
+    run.publish(4, run.body(4, revision=None))
+    run.publish(5, run.body(5, timed + later))
+    assert any("revives" in it for it in run.judge()["uploads"].examples) == is_revived
+
+
 @pytest.mark.parametrize(("disks", "gap_ms", "owed"), [(5, 0, True), (6, 0, False), (9, 2500, True)])
 def test_only_six_disks_lost_at_once_excuse_an_upload(run: Sample, disks: int, gap_ms: int, owed: bool) -> None:
     run.receipt(run.cut(4) - 40_000, revision=3, listed_from=4)

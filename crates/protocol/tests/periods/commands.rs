@@ -79,13 +79,20 @@ pub fn add_to(script: &mut Script, dice: &mut Dice, has_snapshots: bool) {
                 dice.pick(&[0, 500 * (voided + 1)]) * u64::from(is_astray),
             );
         }
-        if skips < 2 && dice.percent(12) {
+        if skips < 2 && dice.percent(15) {
             skips += 1;
+            // Most long waits begin with farewells, and have lists that can drop those.
+            if dice.percent(70) {
+                add(20_000, Verb::Cut, dice.some(2, FOUNDERS), 0);
+                add(20_000, Verb::First, HONEST, 0);
+                (relays.iter())
+                    .for_each(|it| add(33_000, Verb::Leave, dice.some(1, FOUNDERS), *it));
+            }
             add(
                 39_000,
                 Verb::Skip,
                 Hosts(0),
-                dice.pick(&[14, PERIODS_TO_DROP]),
+                dice.pick(&[14, PERIODS_TO_DROP, PERIODS_TO_DROP]),
             );
         }
     }

@@ -80,6 +80,16 @@ fn two_thieves_beside_a_snapshot_undo_no_final_document() {
     two_thieves_undo_nothing_after("snapshot");
 }
 
+/// A known issue: it takes no thief. The two liars and the one that forgot are all that two quorums share.
+#[test]
+#[should_panic(expected = "FinalUndone")]
+fn a_snapshot_beside_two_liars_undoes_no_final_document() {
+    let script =
+        "start 23; 2 -20000 cut 356; 2 -20000 first 0124; 6 -9000 snapshot 4 5; 6 -9000 alone 012;
+        6 -9000 first -; 6 -8000 second 3456; 8 29234 heal -";
+    assert_free_of(&[Fault::FinalUndone], script);
+}
+
 #[test]
 fn control_two_thieves_undo_none_if_the_key_folder_stays() {
     two_thieves_undo_nothing_after("old-disk");

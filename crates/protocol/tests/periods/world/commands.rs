@@ -1,5 +1,7 @@
 //! The relays' agents.
 
+use std::time::Duration;
+
 use lanternway_agents::{Bias, Folder, Relay, Signing, worst_time};
 use lanternway_format::{Digest, PublicKey, SignedDescriptor, Standing, testing};
 use lanternway_protocol::{Input, Node as _};
@@ -43,7 +45,9 @@ impl World {
 
     fn signing(&self, relay: u32, folder: Folder) -> Option<Signing> {
         if relay % 3 == 2 {
-            return Some(Signing::Counted(self.now(0).wall));
+            let (right, error) = (self.now(0).wall, Duration::from_secs(3600));
+            let clocks = [right + error, right, right - error, right];
+            return Some(Signing::Counted(clocks[relay as usize / 3 % 4]));
         }
         let answers = HONEST.iter().filter_map(|host| {
             let told = self.hosts[host].node.as_ref()?.time()?;
