@@ -37,6 +37,8 @@ impl World {
         let was_ahead = std::mem::take(&mut self.periods_ahead) > 0;
         let next = if was_ahead { self.round() } else { last }.next();
         self.record.void(first..=last, next);
+        // Whoever has used a void period forgets its journal.
+        self.rebooted = self.time;
         for host in &mut self.hosts {
             (host.published).retain(|period, _| !(first..=last).contains(period));
         }
