@@ -17,7 +17,7 @@ from pathlib import Path
 
 from rig.network import lines
 from rig.nodes import Node
-from rig.product import succeed
+from rig.product import release, succeed
 from rig.waiting import now_ms, sleep_until, wait_for
 
 from .testnet import Testnet
@@ -44,9 +44,14 @@ def move(net: Testnet, seat: int, first_period: int) -> None:
     folder.mkdir()
     table = "".join(f'{key} = "{value}"\n' for key, value in member.items())
     (folder / "public").write_text(f"format = 1\n[authority]\n{table}")
+    hand_over(net, folder, member["name"], first_period, net.authorities)
+
+
+def hand_over(net: Testnet, folder: Path, leaver: str, first_period: int, install_at: list[Node]) -> None:
+    """Gives a seat to the authority of the file `public` in this folder."""
     (folder / "document").write_bytes(newest(net, net.authorities))
     current = ["--network", net.network_file, "--document", folder / "document"]
-    terms = ["--replace", member["name"], "--with", folder / "public", "--from", first_period]
+    terms = ["--replace", leaver, "--with", folder / "public", "--from", first_period]
     succeed("handover", "draft", *current, *terms, "--out", folder / "draft")
     approvals = [folder / node.name for node in net.authorities[:6]]
     for node, out in zip(net.authorities, approvals, strict=False):
@@ -61,8 +66,9 @@ def move(net: Testnet, seat: int, first_period: int) -> None:
             folder / "draft",
         )
     succeed("handover", "combine", *current, "--out", folder / "done", *approvals)
-    for node in net.authorities:
-        succeed("handover", "install", *current, "--keys", node.home / "keys", folder / "done")
+    for node in install_at:
+        with release(node.command[0]):
+            succeed("handover", "install", *current, "--keys", node.home / "keys", folder / "done")
 
 
 def await_handovers(net: Testnet, count: int) -> None:
