@@ -1,29 +1,31 @@
 //! Keeps one relay or cache listed.
 
 mod scribe;
+mod signing;
 mod watching;
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
     Descriptor, Document, Network, Period, Schedule, SignedDescriptor, Standing, Timestamp, Trust,
     Word,
 };
-use lanternway_net::{SentFrom, Tcp, Transport, system_time};
+use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::scribe::Scribe;
+use self::signing::Told;
 use self::watching::Coverage;
 use crate::listing::{self, Truce};
 use crate::probe::Responder;
 use crate::upload::{NoteFailure, upload_noting};
 use crate::{
-    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, UploadError, old_key,
-    published, succession, upload, upload_order, vouching,
+    Acknowledgement, Description, Event, Identity, Margin, NoReceipt, ProbeLog, UploadError,
+    old_key, published, succession, upload, upload_order, vouching,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -32,9 +34,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest that it stays away when told to, since the reason may end sooner.
 const MAX_WAIT_PERIODS: u32 = 24;
-/// How many revisions it skips on the word of authorities that may be lying.
-const MAX_DOUBTFUL_STEP: u32 = 1024;
 
+type Outcome = Result<(SignedDescriptor, Acknowledgement), NoReceipt>;
 type NoteReceipt = dyn Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync;
 
 /// Uploads a descriptor until it has a receipt, and again when it changes or a document lacks it.
@@ -50,7 +51,16 @@ pub struct Agent {
     key: Arc<dyn Identity>,
     description: Description,
     changes: watch::Receiver<Descriptor>,
-    signed: SignedDescriptor,
+    /// What is to be listed, but for its revision and date.
+    wanted: Descriptor,
+    /// That, once it is signed.
+    signed: Option<SignedDescriptor>,
+    /// Above each revision that its key is known to have signed.
+    least_revision: u32,
+    told: Option<Told>,
+    /// Those that sent no reply to the last question for the time.
+    unreached: BTreeSet<Word>,
+    margin: Margin,
     /// The last revision for which this agent got a receipt.
     acknowledged: Option<u32>,
     /// That of its first receipt. A farewell in another document is from before it was started.
@@ -63,7 +73,6 @@ pub struct Agent {
     doubtful_conflicts: u32,
     scribe: Scribe,
     note_revision: Option<Arc<dyn Fn(u32) + Send + Sync>>,
-    noted: Option<u32>,
     note_receipt: Option<Arc<NoteReceipt>>,
     note_failure: Box<NoteFailure>,
     /// The last descriptor that got a receipt, in this run or an earlier one.
@@ -72,15 +81,16 @@ pub struct Agent {
     key_alone_failed: Option<Period>,
     /// A revision that the authorities have, and the period by which a document shows it if it has a receipt.
     unseen: Option<(u32, Period)>,
-    started: Timestamp,
-    /// The date of its key's last upload, if authorities have shown that our clock was behind that.
-    least_date: Timestamp,
+    /// The first time that it was told.
+    started: Option<Timestamp>,
     /// While the network takes no capabilities or second key, the relay is listed without them.
     omits_extras: bool,
 }
 
 impl Agent {
-    /// An agent for a descriptor whose identity must be `key`'s. It raises the revision as needed.
+    /// An agent for a descriptor whose identity must be `key`'s.
+    ///
+    /// It signs the authorities' time as the revision, unless the descriptor's own is higher.
     pub fn new(
         network: Arc<Network>,
         key: impl Identity,
@@ -89,9 +99,12 @@ impl Agent {
         let description = description.into();
         Self {
             changes: description.changes(),
-            signed: description
-                .get()
-                .sign_with(&network, |statement| key.sign(statement)),
+            wanted: description.get(),
+            signed: None,
+            least_revision: description.get().profile.revision,
+            told: None,
+            unreached: BTreeSet::new(),
+            margin: Margin::default(),
             trust: Trust::new(network),
             seen: None,
             watched: None,
@@ -107,14 +120,12 @@ impl Agent {
             doubtful_conflicts: 0,
             scribe: Scribe::default(),
             note_revision: None,
-            noted: None,
             note_receipt: None,
             note_failure: Box::new(|_, _| {}),
             promised: None,
             key_alone_failed: None,
             unseen: None,
-            started: system_time(),
-            least_date: Timestamp::default(),
+            started: None,
             omits_extras: false,
         }
     }
@@ -144,9 +155,15 @@ impl Agent {
         Self { transport, ..self }
     }
 
+    /// Keeps `margin` up to date, for an owner that may drop the future of [`run`](Self::run), as on a signal.
+    #[must_use]
+    pub fn keeping(self, margin: Margin) -> Self {
+        Self { margin, ..self }
+    }
+
     /// Tells `note` of each revision before it is first sent, so that a later run can start above it.
     ///
-    /// A liar may keep a descriptor that got no receipt, and have it listed in place of a later one.
+    /// That matters after a kill within the [`Margin`], and for a key whose revisions are ahead of the time.
     /// Notes of revisions and receipts are called in order on another thread. The agent waits up to 10 s for each.
     #[must_use]
     pub fn noting_revisions(self, note: impl Fn(u32) + Send + Sync + 'static) -> Self {
@@ -201,7 +218,7 @@ impl Agent {
         }
     }
 
-    /// Runs until `report` breaks.
+    /// Runs until `report` breaks, and then waits out the [`Margin`].
     ///
     /// `newest` gives the newest verified document, if there is one yet. From it the agent
     /// learns of its listing, and of authorities that replaced those in the network file. It may go back
@@ -210,37 +227,50 @@ impl Agent {
     /// A receipt is reported only if its stamps count by a list that a quorum of authorities then confirms. If
     /// neither `newest` nor [`trusting`](Self::trusting) gives that list, the agent fetches it from them.
     pub async fn run<T>(
+        self,
+        newest: impl Fn() -> Option<Document>,
+        report: impl FnMut(Event<'_>) -> ControlFlow<T>,
+    ) -> T {
+        let margin = self.margin.clone();
+        let result = self.keep_listed(newest, report).await;
+        margin.wait().await;
+        result
+    }
+
+    async fn keep_listed<T>(
         mut self,
         newest: impl Fn() -> Option<Document>,
         mut report: impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> T {
         loop {
             let outcome = match self.get_receipt(&newest, &mut report).await {
-                ControlFlow::Continue(from) => self.watch(from, &newest, &mut report).await,
+                ControlFlow::Continue((own, from)) => {
+                    self.watch(&own, from, &newest, &mut report).await
+                }
                 ControlFlow::Break(result) => return result,
             };
             if let ControlFlow::Break(result) = outcome {
                 return result;
             }
-            self.revise_above(self.revision());
+            self.revise();
         }
     }
 
-    /// Uploads until there is a receipt, and returns the first period that it covers.
+    /// Uploads until there is a receipt, and returns what it is for, and the first period that it covers.
     async fn get_receipt<T>(
         &mut self,
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
-    ) -> ControlFlow<T, Period> {
+    ) -> ControlFlow<T, (SignedDescriptor, Period)> {
         let period_length = self.trust.network().schedule().length;
         let mut retry = lanternway_net::Backoff::new(FIRST_RETRY, period_length / 4);
         loop {
             if let Some(document) = newest() {
                 self.go_by(&document);
                 if self.has_wrong_extras() {
-                    self.revise_above(self.revision());
+                    self.revise();
                 }
-                let own = self.signed.profile();
+                let own = &self.wanted.profile;
                 if own.standing != Standing::Retired
                     && listing::is_retired(&document, &own.identity)
                 {
@@ -254,27 +284,27 @@ impl Agent {
                 self.trust = trust();
             }
             let error = match self.upload(newest).await {
-                Ok(acknowledgement) => {
+                Ok((signed, acknowledgement)) => {
                     self.doubtful_conflicts = 0;
-                    report(Event::Acknowledged(&self.signed, &acknowledgement))?;
-                    return ControlFlow::Continue(acknowledgement.listed_from);
+                    report(Event::Acknowledged(&signed, &acknowledgement))?;
+                    return ControlFlow::Continue((signed, acknowledgement.listed_from));
                 }
                 Err(error) => error,
             };
             if error.is_retirement(&self.trust) {
-                let period = self.trust.network().schedule().period_at(system_time());
+                let period = self.trust.network().schedule().period_at(self.now());
                 report(Event::Retired(period))?;
                 match self.stand_down(Event::Retired, newest, report).await? {}
             }
             if self.seen.is_none()
-                && !self.signed.profile().extras.is_empty()
+                && !self.wanted.profile.extras.is_empty()
                 && published::is_none(&*self.transport, &self.trust).await
             {
                 tracing::warn!(
                     "a network with no list takes no capabilities or second key; they will be announced once it has one"
                 );
                 self.omits_extras = true;
-                self.revise_above(self.revision());
+                self.revise();
                 continue;
             }
             let mut pause = retry.pause(rand::random());
@@ -282,7 +312,7 @@ impl Agent {
             if let Some(told) = wait {
                 self.upload_key_alone(newest).await;
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
-                let later = past_round(self.trust.network().schedule(), system_time() + pause);
+                let later = past_round(self.trust.network().schedule(), self.now() + pause);
                 if !later.is_zero() {
                     pause += later + (period_length / 4).mul_f64(rand::random());
                 }
@@ -292,7 +322,7 @@ impl Agent {
                 is_refusal: error.is_refusal(&self.trust),
                 retry_at: Timestamp::from_secs((system_time() + pause).0.div_ceil(1000)),
             })?;
-            let (own, promised) = (self.signed.profile(), self.promised.as_ref());
+            let (own, promised) = (&self.wanted.profile, self.promised.as_ref());
             if newest().is_some_and(|it| old_key::stays_listed(it.body(), own, promised)) {
                 tracing::error!(
                     "the list has an old onion key, so the relay loses Running until the new one gets a receipt"
@@ -303,7 +333,7 @@ impl Agent {
                 None => self.changes_within(pause).await,
             };
             if has_changed {
-                self.revise_above(self.revision());
+                self.revise();
             }
         }
     }
@@ -337,45 +367,29 @@ impl Agent {
     }
 
     /// Tries every authority, and once more if they ask for a higher revision.
-    async fn upload(
-        &mut self,
-        newest: &impl Fn() -> Option<Document>,
-    ) -> Result<Acknowledgement, NoReceipt> {
-        // Sign again if the date is off in either direction, since the clock may have been ahead before.
-        let (now, published) = (self.date(), self.signed.descriptor().published);
-        if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
-            self.revise_above(self.revision());
-        }
+    async fn upload(&mut self, newest: &impl Fn() -> Option<Document>) -> Outcome {
         let error = match self.try_for_vouched(newest).await {
-            Ok(acknowledgement) => return Ok(acknowledgement),
+            Ok(acknowledged) => return Ok(acknowledged),
             Err(error) => error,
-        };
-        // A liar may hold an upload from a clock that was once far ahead, and authorities would refuse that date.
-        let least_date = error.least_date(system_time() + MAX_DATE_ERROR);
-        self.least_date = match error.is_refusal(&self.trust) {
-            true => Timestamp::default(),
-            false => self.least_date.max(least_date.unwrap_or_default()),
         };
         let conflicts = error.conflicts();
         if conflicts.is_empty() {
             return Err(error);
         }
-        // A liar could name the last revision there is, and so retire this key for good. Only a
-        // figure that an honest authority reaches is believed. Else the revision creeps up, since with
-        // three down one conflict leaves no quorum. It does so ever less often, because each revision
+        // Only a figure that an honest authority reaches is believed. But with three down one conflict leaves no
+        // quorum, so after any other it signs a later second. It does so ever less often, because each revision
         // takes one of the places that the key has until the next document.
         let vouched = conflicts.get(self.trust.committee().liars()).copied();
-        if let Some(revision) = vouched {
-            let round = self.trust.network().schedule().round_at(system_time());
+        if let Some(revision) = vouched.filter(|it| self.pass(*it, newest())) {
+            let round = self.trust.network().schedule().round_at(self.now());
             self.unseen = Some((revision, round.next()));
-        } else if self.least_date <= self.signed.descriptor().published {
+        } else {
             self.doubtful_conflicts = self.doubtful_conflicts.saturating_add(1);
             if !self.doubtful_conflicts.is_power_of_two() {
                 return Err(error);
             }
         }
-        let step = conflicts[0].min(self.revision().saturating_add(MAX_DOUBTFUL_STEP));
-        self.revise_above(vouched.unwrap_or(step).max(self.revision()));
+        self.revise();
         self.try_for_vouched(newest).await
     }
 
@@ -389,72 +403,65 @@ impl Agent {
         if self.may_lag_a_receipt(&document) {
             return;
         }
-        let whole = self.signed.descriptor().clone();
+        let whole = self.wanted.clone();
         let alone = old_key::replaced_alone(document.body(), &whole, self.promised.as_ref());
         let Some(alone) = alone.filter(|_| !self.is_withdrawn(&document)) else {
             return;
         };
-        self.sign_above(alone, self.revision());
+        self.want(alone);
         match self.try_for_vouched(newest).await {
-            Ok(Acknowledgement { listed_at, .. }) => tracing::info!(
+            Ok((_, Acknowledgement { listed_at, .. })) => tracing::info!(
                 "the new onion key or address is listed from {listed_at}, and the other changes wait"
             ),
             // Each try takes a revision, and only a new document refills a budget.
             Err(_) => self.key_alone_failed = Some(document.period()),
         }
-        self.sign_above(whole, self.revision());
+        self.want(whole);
     }
 
     /// Whether another host may have a receipt that withdraws what the document still shows.
     fn may_lag_a_receipt(&self, document: &Document) -> bool {
         let promised = self.promised.as_ref();
-        let Some(known) = old_key::last_known(document.body(), self.signed.profile(), promised)
+        let Some(known) = old_key::last_known(document.body(), &self.wanted.profile, promised)
         else {
             return false;
         };
         let is_ours = promised.is_some_and(|it| it.profile.revision >= known.revision);
-        let predates_us = self.trust.network().schedule().cut(document.period()) < self.started;
+        let cut = self.trust.network().schedule().cut(document.period());
+        let predates_us = self.started.is_none_or(|it| cut < it);
         let is_unseen =
             |(revision, shown_by)| known.revision < revision && document.period() < shown_by;
         predates_us && !is_ours || self.unseen.is_some_and(is_unseen)
     }
 
     /// Tries every authority for a receipt that a current list vouches for. No other is noted or reported.
-    async fn try_for_vouched(
-        &mut self,
-        newest: &impl Fn() -> Option<Document>,
-    ) -> Result<Acknowledgement, NoReceipt> {
-        let revision = self.revision();
-        if let Some(note) = self.note_revision.clone()
-            && self.noted != Some(revision)
-        {
-            self.scribe.write(move || note(revision)).await;
-            self.noted = Some(revision);
-        }
+    async fn try_for_vouched(&mut self, newest: &impl Fn() -> Option<Document>) -> Outcome {
+        let signed = self.descriptor_to_send().await?;
         // A liar's receipt may fail only by the confirmed list, so others get their turn.
         let mut failures = Vec::new();
         while failures.len() <= self.trust.committee().liars() {
-            let acknowledgement = match self.try_each_committee(&failures).await {
+            let acknowledgement = match self.try_each_committee(&signed, &failures).await {
                 Ok(acknowledgement) => acknowledgement,
                 Err(error) => {
                     failures.extend(error.failures);
                     break;
                 }
             };
-            if let Err(error) = self.vouch_for(&acknowledgement, newest).await {
+            if let Err(error) = self.vouch_for(&signed, &acknowledgement, newest).await {
                 (self.note_failure)(&acknowledgement.authority, &error);
                 failures.push((acknowledgement.authority, error));
                 continue;
             }
-            self.acknowledged = Some(self.revision());
+            self.margin.end_by_receipt();
+            self.acknowledged = Some(signed.profile().revision);
             let coverage = self.coverage(acknowledgement.listed_from);
             self.first_coverage.get_or_insert(coverage);
-            self.promised = Some(self.signed.descriptor().clone());
+            self.promised = Some(signed.descriptor().clone());
             if let Some(note) = self.note_receipt.clone() {
-                let (signed, given) = (self.signed.clone(), acknowledgement.clone());
+                let (signed, given) = (signed.clone(), acknowledgement.clone());
                 self.scribe.write(move || note(&signed, &given)).await;
             }
-            return Ok(acknowledgement);
+            return Ok((signed, acknowledgement));
         }
         Err(NoReceipt { failures })
     }
@@ -462,6 +469,7 @@ impl Agent {
     /// Checks a receipt again, by a list that the authorities confirm.
     async fn vouch_for(
         &mut self,
+        signed: &SignedDescriptor,
         Acknowledgement {
             authority, receipt, ..
         }: &Acknowledgement,
@@ -489,7 +497,7 @@ impl Agent {
         )
         .await
         {
-            true => upload::check(&self.trust, receipt, &self.signed),
+            true => upload::check(&self.trust, receipt, signed),
             false => Err(UploadError::Unchecked),
         }
     }
@@ -498,11 +506,12 @@ impl Agent {
     /// is new to us.
     async fn try_each_committee(
         &mut self,
+        signed: &SignedDescriptor,
         failed: &[(Word, UploadError)],
     ) -> Result<Acknowledgement, NoReceipt> {
-        match self.try_each_authority(failed).await {
+        match self.try_each_authority(signed, failed).await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
-                self.try_each_authority(failed).await
+                self.try_each_authority(signed, failed).await
             }
             outcome => outcome,
         }
@@ -510,45 +519,22 @@ impl Agent {
 
     async fn try_each_authority(
         &self,
+        signed: &SignedDescriptor,
         failed: &[(Word, UploadError)],
     ) -> Result<Acknowledgement, NoReceipt> {
-        let mut authorities = upload_order(&self.trust, self.signed.profile());
+        let mut authorities = upload_order(&self.trust, &self.wanted.profile);
         authorities.retain(|authority| failed.iter().all(|(name, _)| *name != authority.name));
-        authorities.sort_by_key(|authority| Some(&authority.name) != self.first_choice.as_ref());
-        // Only an upload from the relay's own address gets a turn at its range's budget.
-        let own = self.signed.profile().address().map(|it| it.ip());
+        let is_preferred = |it: &Word| Some(it) == self.first_choice.as_ref();
+        authorities.sort_by_key(|it| (self.unreached.contains(&it.name), !is_preferred(&it.name)));
         upload_noting(
-            &SentFrom(own, &*self.transport),
+            &self.own_transport(),
             &self.trust,
             &authorities,
-            &self.signed,
+            signed,
             PATIENCE,
             &*self.note_failure,
         )
         .await
-    }
-
-    fn date(&self) -> Timestamp {
-        system_time().max(self.least_date)
-    }
-
-    fn revision(&self) -> u32 {
-        self.signed.profile().revision
-    }
-
-    fn revise_above(&mut self, revision: u32) {
-        self.changes.mark_unchanged();
-        self.sign_above(self.description.get(), revision);
-    }
-
-    fn sign_above(&mut self, mut descriptor: Descriptor, revision: u32) {
-        descriptor.profile.revision = revision.saturating_add(1);
-        descriptor.published = self.date();
-        if self.omits_extras {
-            descriptor.profile.extras = Default::default();
-        }
-        let sign = |statement: &_| self.key.sign(statement);
-        self.signed = descriptor.sign_with(self.trust.network(), sign);
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 pub struct Description(watch::Sender<Descriptor>);
 
 impl Description {
-    /// A copy of it. The agent sets the date, and raises the revision as needed.
+    /// A copy of it. The agent signs the authorities' time in place of its date and revision.
     pub fn get(&self) -> Descriptor {
         self.0.borrow().clone()
     }

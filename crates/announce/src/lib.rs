@@ -1,8 +1,8 @@
 //! Gets a relay or a cache listed in the Lanternway directory.
 //!
 //! Authorities list only what answers their [`probe`]s, so serve those first. Then an [`Agent`]
-//! uploads the descriptor, verifies the receipt and watches the listing. [`upload`] and
-//! [`upload_to_any`] are its steps, for callers that keep their own state. They judge a receipt
+//! uploads the descriptor, verifies the receipt and watches the listing. [`ask_time`], [`upload`] and
+//! [`upload_to_any`] are its steps, for callers that keep their own state. They judge an answer
 //! only by the `Trust` that they are given, so that must be of the list in use.
 
 #![warn(missing_docs)]
@@ -13,12 +13,14 @@ mod description;
 mod event;
 mod identity;
 mod listing;
+mod margin;
 mod old_key;
 pub mod probe;
 mod published;
 mod reachability;
 mod succession;
 mod testimony;
+mod time;
 mod upload;
 mod vouching;
 
@@ -27,6 +29,8 @@ pub use agent::{Agent, PATIENCE};
 pub use description::{Description, describe, set_addresses};
 pub use event::Event;
 pub use identity::Identity;
+pub use margin::Margin;
 pub use published::{coming_document, published_document};
 pub use reachability::{ProbeLog, Unusable};
+pub use time::ask_time;
 pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_order, upload_to_any};

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use lanternway_format::admission::Departures;
 use lanternway_format::{Document, Flags, Period, PublicKey, SignedDescriptor, Standing};
 
 /// After this many documents of peace, an entry is taken back at once again.
@@ -29,15 +30,13 @@ impl Listing {
     /// `document` must be one that the receipt for `own` covers.
     pub fn find(document: &Document, signed: &SignedDescriptor) -> Self {
         let own = signed.profile();
-        if is_retired(document, &own.identity) {
+        if shows_retirement(document, &own.identity) {
             return Self::Retired;
         }
         let Some(entry) = document.body().entry(&own.identity) else {
             return Self::Missing;
         };
-        if entry.profile.standing == Standing::Retired {
-            Self::Retired
-        } else if signed.is_shown_by(entry) {
+        if signed.is_shown_by(entry) {
             Self::Own {
                 flags: entry.flags,
                 weight: entry.weight,
@@ -53,8 +52,22 @@ impl Listing {
     }
 }
 
+/// The key's revision in its entry, or else as it was dropped.
+pub(crate) fn revision(document: &Document, identity: &PublicKey) -> Option<u32> {
+    let (body, id) = (document.body(), identity.id());
+    let listed = body.entry(identity).map(|it| it.profile.revision);
+    listed.or_else(|| Departures::of(body).revision(id))
+}
+
 pub(crate) fn is_retired(document: &Document, identity: &PublicKey) -> bool {
     document.body().retired.contains_key(&identity.id())
+}
+
+/// The same, or the key's entry is about to go that way.
+pub(crate) fn shows_retirement(document: &Document, identity: &PublicKey) -> bool {
+    let entry = document.body().entry(identity);
+    is_retired(document, identity)
+        || entry.is_some_and(|it| it.profile.standing == Standing::Retired)
 }
 
 /// Whether `document` shows that another holder of the key took it out of use, after the upload

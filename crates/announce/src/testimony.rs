@@ -1,18 +1,15 @@
 //! What one authority says about the list that the agent holds.
 
-mod release_0_4;
-
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{
-    Digest, Member, Period, Receipt, Sealing, Seat, Testimony, Timestamp, Trust,
-};
-use lanternway_net::http::{self, Response, StatusCode};
+use lanternway_format::{Digest, Member, Period, Receipt, Seat, Testimony, Timestamp, Trust};
+use lanternway_net::http::{self, Response};
 use lanternway_net::{Transport, wire};
 use tokio::time::{sleep, timeout};
 
+use crate::UploadError;
 use crate::published::TIMEOUT;
 
 /// Long enough for a new document to reach every authority, and for a burst of clients to pass.
@@ -33,39 +30,35 @@ pub(crate) struct Witness<'a> {
     receipt: &'a Receipt,
     seat: Seat,
     pub member: &'a Member,
-    sealing: Sealing,
     was_reached: AtomicBool,
 }
 
 impl<'a> Witness<'a> {
     /// One for each member of the committee.
     pub fn all(transport: &'a dyn Transport, trust: &'a Trust, receipt: &'a Receipt) -> Vec<Self> {
-        let witness = |(seat, (member, sealing))| Self {
+        let witness = |(seat, member)| Self {
             transport,
             trust,
             receipt,
             seat,
             member,
-            sealing,
             was_reached: AtomicBool::new(false),
         };
         let seats = trust.committee().seats();
-        seats.zip(trust.sealings()).map(witness).collect()
+        seats
+            .zip(trust.committee().members())
+            .map(witness)
+            .collect()
     }
 
     /// Asks it, and once more if it failed or was behind.
     pub async fn hear(&self) -> Option<Stance> {
-        self.twice(|| self.ask()).await
+        self.twice(None).await
     }
 
     /// The same, by way of another authority. That one is the path, so only a signed answer counts.
     pub async fn hear_through(&self, origin: &Member) -> Option<Stance> {
-        self.twice(|| async {
-            let nonce = Digest(rand::random());
-            let path = wire::testimony_path(&nonce, Some(&self.member.identity));
-            self.read(self.get(origin, &path).await?.body(), &nonce)
-        })
-        .await
+        self.twice(Some(origin)).await
     }
 
     /// Whether any reply has come from its own address, even one that says nothing of a list.
@@ -73,10 +66,8 @@ impl<'a> Witness<'a> {
         self.was_reached.load(Relaxed)
     }
 
-    async fn twice<F: Future<Output = Option<Stance>>>(
-        &self,
-        ask: impl Fn() -> F,
-    ) -> Option<Stance> {
+    async fn twice(&self, origin: Option<&Member>) -> Option<Stance> {
+        let ask = || self.ask(origin);
         let first = timeout(TIMEOUT, ask()).await.ok()?;
         match first {
             Some(Stance::Confirms) => first,
@@ -88,23 +79,13 @@ impl<'a> Witness<'a> {
         }
     }
 
-    async fn ask(&self) -> Option<Stance> {
-        let nonce = Digest(rand::random());
-        let path = wire::testimony_path(&nonce, None);
-        let reply = self.get(self.member, &path).await?;
-        self.was_reached.store(true, Relaxed);
-        match reply.status() {
-            StatusCode::NOT_FOUND => self.ask_as_client(&self.member.url.parse().ok()?).await,
-            _ => self.read(reply.body(), &nonce),
-        }
-    }
-
     /// The caller sets the time limit, so that silence isn't taken for a failure and waited out twice.
-    async fn get(&self, authority: &Member, path: &str) -> Option<Response<Bytes>> {
-        let server = authority.url.parse().ok()?;
-        let (request, limit_bytes) = (http::get(path), Testimony::MAX_BYTES);
-        let reply = http::exchange(self.transport, &server, request, limit_bytes, Duration::MAX);
-        reply.await.ok()
+    async fn ask(&self, origin: Option<&Member>) -> Option<Stance> {
+        let nonce = Digest(rand::random());
+        let reply = request(self.transport, self.member, origin, &nonce, Duration::MAX);
+        let reply = reply.await.ok()?;
+        self.was_reached.fetch_or(origin.is_none(), Relaxed);
+        self.read(reply.body(), &nonce)
     }
 
     fn read(&self, answer: &[u8], nonce: &Digest) -> Option<Stance> {
@@ -116,7 +97,7 @@ impl<'a> Witness<'a> {
         let is_next = newest == self.trust.newest_period().next();
         let current = said.in_use.filter(|_| is_next).or(said.newest);
         match current == self.trust.newest() {
-            true => self.confirmation(Some(Timestamp::from_secs(said.now_s))),
+            true => self.confirmation(Timestamp::from_secs(said.now_s)),
             false => Some(Stance::Names(newest)),
         }
     }
@@ -124,8 +105,8 @@ impl<'a> Witness<'a> {
     /// What it is worth that it holds our list, at this time by its clock.
     ///
     /// One that is cut off knows of no later list either. A stamper has asked five peers for theirs.
-    fn confirmation(&self, clock: Option<Timestamp>) -> Option<Stance> {
-        let would_know = self.has_stamped() || clock.is_none_or(|it| self.is_timely(it));
+    fn confirmation(&self, clock: Timestamp) -> Option<Stance> {
+        let would_know = self.has_stamped() || self.is_timely(clock);
         would_know.then_some(Stance::Confirms)
     }
 
@@ -143,4 +124,17 @@ impl<'a> Witness<'a> {
         let latest = clock + Duration::from_secs(1) + schedule.skew();
         (schedule.cut(held)..schedule.cut(held.next().next())).contains(&latest)
     }
+}
+
+/// Puts the question with this nonce to `member`, by way of `origin` if there is one.
+pub(crate) async fn request(
+    transport: &dyn Transport,
+    member: &Member,
+    origin: Option<&Member>,
+    nonce: &Digest,
+    limit: Duration,
+) -> Result<Response<Bytes>, UploadError> {
+    let path = wire::testimony_path(nonce, origin.and(Some(&member.identity)));
+    let (server, request) = (origin.unwrap_or(member).url.parse()?, http::get(&path));
+    Ok(http::exchange(transport, &server, request, Testimony::MAX_BYTES, limit).await?)
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hyper::HeaderMap;
 use lanternway_format::admission::{Prefix, Width};
 use lanternway_format::{
     Digest, Epoch, Member, Period, Profile, Receipt, ReceiptError, Revoked, SignedDescriptor,
@@ -162,17 +161,9 @@ pub async fn upload(
                 receipt,
             })
         }
-        (StatusCode::CONFLICT, Some(revision)) => {
-            let revision = revision.try_into().unwrap_or(u32::MAX);
-            Err(match revision < descriptor.profile().revision {
-                true => UploadError::Predates {
-                    revision,
-                    cause: cause(),
-                    least_date: proven_date(trust, descriptor, reply.headers()),
-                },
-                false => UploadError::Conflict { revision },
-            })
-        }
+        (StatusCode::CONFLICT, Some(revision)) => Err(UploadError::Conflict {
+            revision: revision.try_into().unwrap_or(u32::MAX),
+        }),
         (StatusCode::TOO_MANY_REQUESTS, _) => {
             let seconds = wire::number(reply.headers(), &hyper::header::RETRY_AFTER);
             Err(UploadError::Postponed {
@@ -185,21 +176,6 @@ pub async fn upload(
         (status, _) if status.is_client_error() => Err(UploadError::Refused(cause())),
         _ => Err(UploadError::Unavailable(cause())),
     }
-}
-
-/// The date that a refusal asks for, if the descriptor's own key has signed one as late.
-///
-/// On its bare word, a liar could have an upload dated ahead, keep it, and displace a later one with it.
-fn proven_date(trust: &Trust, own: &SignedDescriptor, headers: &HeaderMap) -> Option<Timestamp> {
-    let (millis, proof) = wire::least_date(headers)?;
-    let (date, proof) = (
-        Timestamp(millis),
-        SignedDescriptor::parse(proof.into()).ok()?,
-    );
-    let is_proven = proof.profile().identity == own.profile().identity
-        && date <= proof.descriptor().published
-        && proof.verify(trust.network()).is_ok();
-    is_proven.then_some(date)
 }
 
 /// Checks a receipt that has just been made, so its keys and its committee must be today's.
@@ -238,7 +214,7 @@ pub(crate) fn is_disowned(trust: &Trust, receipt: &Receipt) -> bool {
 }
 
 /// A server's words, made safe for a terminal or a log.
-fn printable(body: &[u8]) -> String {
+pub(crate) fn printable(body: &[u8]) -> String {
     let text = String::from_utf8_lossy(body);
     let plain = |c: char| if c.is_ascii_graphic() { c } else { ' ' };
     text.trim()
@@ -251,21 +227,25 @@ fn printable(body: &[u8]) -> String {
 /// Why one authority gave no good receipt.
 #[derive(Debug, thiserror::Error)]
 pub enum UploadError {
-    /// It says that it has another descriptor of this revision or a later one.
+    /// It says that it has another descriptor that this one must follow, and doesn't.
     #[error("it already has revision {revision}")]
     Conflict {
         /// The revision to exceed.
         revision: u32,
     },
-    /// It says that a lower revision was signed later, or may have been.
-    #[error("refused for its date: {cause}")]
-    Predates {
-        /// That revision.
-        revision: u32,
-        /// Its words.
-        cause: String,
-        /// The date that it asks for, if it has shown that the key has signed one as late.
-        least_date: Option<Timestamp>,
+    /// It told the time, and too few others did.
+    #[error("it told the time, but too few others did, so nothing was signed")]
+    Untimed {
+        /// The period of its list in use.
+        in_use: Period,
+    },
+    /// Its answer to the question for the time doesn't verify.
+    #[error(
+        "it told the time under no key that counts; check the network file and this machine's clock"
+    )]
+    UnknownSigner {
+        /// The period of the list that it says is in use, which may name its key.
+        in_use: Period,
     },
     /// It finds fault with the descriptor.
     #[error("refused: {0}")]
@@ -312,7 +292,18 @@ pub enum UploadError {
 impl UploadError {
     fn conflict(&self) -> Option<u32> {
         match self {
-            Self::Conflict { revision } | Self::Predates { revision, .. } => Some(*revision),
+            Self::Conflict { revision } => Some(*revision),
+            _ => None,
+        }
+    }
+
+    /// The period of a list that may show a committee that `trust` doesn't know.
+    pub(crate) fn later_list(&self, trust: &Trust) -> Option<Period> {
+        match *self {
+            Self::NewCommittee { newest } => Some(newest),
+            Self::Untimed { in_use } | Self::UnknownSigner { in_use } => {
+                (in_use > trust.newest_period()).then_some(in_use)
+            }
             _ => None,
         }
     }
@@ -335,15 +326,6 @@ impl NoReceipt {
             .collect();
         revisions.sort_by(|a, b| b.cmp(a));
         revisions
-    }
-
-    /// The latest proven date that any authority asks for, up to a limit.
-    pub(crate) fn least_date(&self, limit: Timestamp) -> Option<Timestamp> {
-        let date = |(_, error): &(Word, UploadError)| match error {
-            UploadError::Predates { least_date, .. } => least_date.filter(|it| *it <= limit),
-            _ => None,
-        };
-        self.failures.iter().filter_map(date).max()
     }
 
     /// How long to wait before uploading again, if more authorities ask for a wait than can be lying. The

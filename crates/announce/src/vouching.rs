@@ -63,8 +63,7 @@ pub(crate) async fn catch_up(
             verdict = owners => verdict,
         };
         match verdict {
-            // Where no sealing key is known, the path can write the answers. But it can't write the stamps,
-            // which show how long the chain is at least.
+            // Whoever forges the answers may still lack the stamps, which show how long the chain is at least.
             Verdict::Confirmed => {
                 return receipt.batch.height <= trust.newest_height().after(MAX_BATCH_LEAD);
             }
@@ -207,7 +206,7 @@ impl<'a> Tally<'a> {
 
     /// The place in `untried` of a holder of the list that most have named.
     ///
-    /// An earlier list brings back sealing keys that may have been stolen since, so it takes a quorum's word.
+    /// An earlier list brings back keys that may have been revoked since, so it takes a quorum's word.
     fn best_offer(&self, trust: &Trust) -> Option<usize> {
         let offers = self
             .untried

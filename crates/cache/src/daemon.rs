@@ -12,7 +12,8 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::{
-    AddressError, Addresses, Agent, Description, Event, describe, probe::Responder, set_addresses,
+    AddressError, Addresses, Agent, Description, Event, Margin, describe, probe::Responder,
+    set_addresses,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::{create_dir, create_private_dir, keyring::Keyring, lock_dir};
@@ -59,6 +60,21 @@ pub enum CacheError {
 
 /// Runs a cache until the future is dropped.
 pub async fn run(config: Config) -> Result<Infallible, CacheError> {
+    serve(config, Margin::default()).await
+}
+
+/// Runs a cache until `stop` is ready, and then waits out its agent's [`Margin`].
+pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> Result<(), CacheError> {
+    let margin = Margin::default();
+    tokio::select! {
+        () = stop => {}
+        failure = serve(config, margin.clone()) => match failure? {},
+    }
+    margin.wait().await;
+    Ok(())
+}
+
+async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     // First, since it may be the parent of the other.
     create_private_dir(&config.keys)?;
@@ -119,7 +135,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     {
         status.checkup.expect_proxy();
     }
-    let agent = Agent::new(network.clone(), key, description.clone());
+    let agent = Agent::new(network.clone(), key, description.clone()).keeping(margin);
     let probes = agent.responder();
     let announce = async {
         let addresses = match addresses.inspect_err(Finding::log) {

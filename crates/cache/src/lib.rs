@@ -10,4 +10,4 @@ mod parts_check;
 mod status;
 
 pub use config::Config;
-pub use daemon::{CacheError, run};
+pub use daemon::{CacheError, run, run_until};

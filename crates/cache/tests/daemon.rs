@@ -8,7 +8,7 @@ use http::StatusCode;
 use lanternway_cache::{CacheError, Config};
 use lanternway_files::config::read_key;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Period, SignedDescriptor};
+use lanternway_format::{Document, Period};
 use lanternway_net::http::{get, post};
 use lanternway_net::seal::{Ask, Question};
 use lanternway_net::wire;
@@ -22,6 +22,9 @@ use tokio::task::JoinSet;
 #[allow(dead_code, reason = "the server's own tests use the rest")]
 #[path = "../../server/tests/api/support.rs"]
 mod support;
+
+#[path = "../../relay/tests/support/seats.rs"]
+mod seats;
 
 use support::*;
 
@@ -130,24 +133,12 @@ fn configure(folder: &TempDir, test: &TestNetwork, address: SocketAddr) -> Confi
 }
 
 /// A source that gives every request this body; also counts the requests.
-async fn canned(tasks: &mut JoinSet<()>, listener: TcpListener, body: Vec<u8>) -> Arc<AtomicUsize> {
-    canned_as(tasks, listener, StatusCode::OK, body)
-}
-
-fn canned_as(
-    tasks: &mut JoinSet<()>,
-    listener: TcpListener,
-    status: StatusCode,
-    body: Vec<u8>,
-) -> Arc<AtomicUsize> {
+fn canned(tasks: &mut JoinSet<()>, listener: TcpListener, body: Vec<u8>) -> Arc<AtomicUsize> {
     let asked = Arc::new(AtomicUsize::new(0));
     let count = asked.clone();
     tasks.spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
-            let head = format!(
-                "HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n",
-                body.len()
-            );
+            let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len());
             let _ = stream.read(&mut [0; 4096]).await;
             let _ = stream.write_all(&[head.as_bytes(), &body].concat()).await;
             count.fetch_add(1, Ordering::Relaxed);
@@ -257,7 +248,7 @@ async fn bad_sources_are_passed_over() {
     ];
     let (mut tasks, mut counts) = (JoinSet::new(), Vec::new());
     for (listener, body) in listeners.into_iter().zip(bodies) {
-        counts.push(canned(&mut tasks, listener, body).await);
+        counts.push(canned(&mut tasks, listener, body));
     }
     let cache = Cache::start(&test, &documents[..2]);
     eventually("each is asked", async || {
@@ -294,29 +285,16 @@ async fn a_cache_proves_that_it_is_at_its_address() {
 
 #[tokio::test]
 async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each() {
-    let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let test = network(1, authority.local_addr().unwrap(), &[]);
+    let authorities = seats::Seats::bind().await;
+    let test = network_at(1, |file| authorities.put_in(file));
     let (port, folder) = (free_address().port(), TempDir::new().unwrap());
     let both = ["127.0.0.1", "[::1]"].map(|host| format!("{host}:{port}"));
     configure(&folder, &test, format!("[::]:{port}").parse().unwrap());
     let file = folder.path().join("cache.toml");
     let start = fs::read_to_string(&file).unwrap();
     fs::write(&file, format!("{start}address = {both:?}\n")).unwrap();
-    let upload = async {
-        loop {
-            let (mut request, mut stream) = (Vec::new(), authority.accept().await.unwrap().0);
-            stream.read_buf(&mut request).await.unwrap();
-            while request.starts_with(b"POST") {
-                let body = request.windows(4).position(|end| end == b"\r\n\r\n");
-                match body.map(|end| SignedDescriptor::parse(request[end + 4..].to_vec().into())) {
-                    Some(Ok(descriptor)) => return descriptor.profile().clone(),
-                    _ => assert_ne!(stream.read_buf(&mut request).await.unwrap(), 0),
-                }
-            }
-        }
-    };
     let check = async {
-        let profile = upload.await;
+        let profile = authorities.first_upload(&test).await.profile().clone();
         assert!(profile.addresses().map(|each| each.to_string()).eq(both));
         for address in profile.addresses() {
             let question = Question::new(&profile.onion_key, &Ask::update(0)).unwrap();
@@ -392,7 +370,7 @@ async fn a_cache_passes_over_a_document_from_the_far_future() {
     let test = network(10, honest, &[misled.local_addr().unwrap()]);
     let future = chain(&test, [14], relays(20)).remove(0);
     let mut tasks = JoinSet::new();
-    let asked = canned(&mut tasks, misled, lanternway_codec::encode(None, &future)).await;
+    let asked = canned(&mut tasks, misled, lanternway_codec::encode(None, &future));
     let cache = Cache::start(&test, &[]);
     eventually("a second request", async || {
         asked.load(Ordering::Relaxed) > 1
@@ -413,10 +391,18 @@ async fn a_cache_passes_over_a_document_from_the_far_future() {
 
 #[tokio::test]
 async fn a_cache_that_the_authorities_refuse_says_why_and_their_words_stay_text() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let test = network(2, listener.local_addr().unwrap(), &[]);
-    let (mut tasks, cause) = (JoinSet::new(), b"<b>the range is full".to_vec());
-    canned_as(&mut tasks, listener, StatusCode::FORBIDDEN, cause);
+    let authorities = seats::Seats::bind().await;
+    let test = network_at(2, |file| authorities.put_in(file));
+    let (mut tasks, net) = (JoinSet::new(), test.clone());
+    tasks.spawn(async move {
+        loop {
+            let request = authorities.next().await;
+            match request.time(&net, None) {
+                Some(time) => request.answer(200, "", &time).await,
+                None => request.answer(403, "", b"<b>the range is full").await,
+            }
+        }
+    });
     let cache = Cache::start(&test, &chain(&test, 1..=2, relays(20)));
     cache.first_answer("/v1/update/1").await;
     for protocol in ["TCP", "UDP"] {
@@ -637,8 +623,7 @@ async fn a_cache_whose_clock_is_far_behind_the_signed_lists_is_not_healthy() {
         &mut tasks,
         server,
         lanternway_codec::encode(None, &documents[1]),
-    )
-    .await;
+    );
     let cache = Cache::start(&test, &documents[..1]);
     cache.says("the authorities have signed period 15").await;
     assert_eq!(

@@ -51,7 +51,7 @@ impl ToldTime {
         Signed::seal(self, network, signer, nonce)
     }
 
-    /// Reads an answer, as [`Testimony::verify`] does. An authority of release 0.5 answers with a testimony.
+    /// Reads an answer, as [`Testimony::verify`] does. An authority of release 0.5.1 answers with a testimony.
     pub fn verify(
         bytes: &[u8],
         trust: &Trust,

@@ -434,11 +434,6 @@ impl Trust {
         self.height
     }
 
-    /// The signatures that it came with.
-    pub fn newest_signatures(&self) -> &[Endorsement] {
-        &self.signatures
-    }
-
     /// Each member of the newest committee, and how it may be asked.
     pub fn sealings(&self) -> impl Iterator<Item = (&Member, Sealing)> {
         let committee = self.committee();

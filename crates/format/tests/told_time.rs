@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_format::testing::TestNetwork;
+use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     AuthoritiesTime, Digest, Period, Seat, Testimony, Times, Timestamp, ToldTime, VoidPeriods,
     revision,
@@ -44,7 +44,7 @@ fn an_answer_counts_only_for_its_seat_and_its_question() {
 }
 
 #[test]
-fn a_testimony_of_release_0_5_tells_the_time_with_the_askers_lead() {
+fn a_testimony_of_release_0_5_1_tells_the_time_with_the_askers_lead() {
     let (net, nonce) = (network(), ToldTime::nonce([1; 32]));
     let list = net.sign(net.body(Period(1), None, Vec::new())).id();
     let testimony = Testimony {
@@ -61,6 +61,17 @@ fn a_testimony_of_release_0_5_tells_the_time_with_the_askers_lead() {
     assert_eq!(read(&answer, 0, &nonce), Some(told));
     let in_use = ToldTime::unverified_in_use(&answer, &net.network);
     assert_eq!(in_use, Some(Period(1)));
+}
+
+#[test]
+fn a_key_tells_no_time_past_its_own_end() {
+    let (net, nonce) = (network(), ToldTime::nonce([1; 32]));
+    let end = net.network.schedule().valid_until(Period(5));
+    let signer = testing::expiring_signer(&net.identities[0], end);
+    for (time, counts) in [(end - Duration::from_secs(30), true), (end, false)] {
+        let answer = ToldTime { time, ..TOLD }.sign(&net.network, &signer, &nonce);
+        assert_eq!(read(&answer, 0, &nonce).is_some(), counts);
+    }
 }
 
 #[test]

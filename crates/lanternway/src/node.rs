@@ -43,7 +43,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         }
         Command::Cache { config } => {
             let config = lanternway_cache::Config::load(&config)?;
-            signals::until_stopped(async { match lanternway_cache::run(config).await? {} }).await?;
+            lanternway_cache::run_until(config, signals::stopped()?).await?;
         }
     }
     output.report(&json!({ "stopped": true }), "Stopped")

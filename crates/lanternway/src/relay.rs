@@ -7,7 +7,7 @@ use anyhow::ensure;
 use clap::{ArgGroup, Args};
 use lanternway_format::{Capabilities, Contact, ExitPolicy, Fingerprint, Nickname, Standing, Word};
 use lanternway_net::Endpoint;
-use lanternway_relay::{Outcome, Relay, Settings};
+use lanternway_relay::{Margin, Outcome, Relay, Settings};
 use serde_json::json;
 
 use crate::output::{Output, remark};
@@ -85,11 +85,14 @@ pub struct Options {
 pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
     // A flood of connections must leave it files for its key proofs.
     lanternway_server::raise_open_files_limit();
-    if options.runs_until_stopped() {
-        signals::until_stopped(options.run(output)).await
-    } else {
-        options.run(output).await
+    let margin = Margin::default();
+    let work = options.run(output, margin.clone());
+    if !options.runs_until_stopped() {
+        return signals::deferring(work, margin.wait()).await;
     }
+    let result = signals::until_stopped(work).await;
+    margin.wait().await;
+    result
 }
 
 impl Options {
@@ -97,13 +100,14 @@ impl Options {
         !self.once && self.standing() == Standing::Active
     }
 
-    async fn run(&self, output: &Output) -> anyhow::Result<()> {
+    async fn run(&self, output: &Output, margin: Margin) -> anyhow::Result<()> {
         let (network, standing) = (
             lanternway_files::read_network(&self.network)?,
             self.standing(),
         );
         let key = self.identity_key.as_deref();
         let mut relay = Relay::open(network, &self.dir, key, standing == Standing::Active)?
+            .keeping(margin)
             .capabilities(self.capabilities.clone().unwrap_or_default());
         if let Some(file) = &self.second_key {
             relay = relay.second_key(file);

@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::io::{self, IsTerminal as _};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -22,13 +22,7 @@ const HANG_UPS: [c_int; 3] = [SIGHUP, SIGUSR1, SIGUSR2];
 const TERMINAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A parent that leaves SIGHUP ignored, as `trap '' HUP` does, wants the command to outlive the terminal.
-static IS_DETACHED: LazyLock<bool> = LazyLock::new(|| {
-    // Asking `sigaction` would take unsafe code.
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|it| it.strip_prefix("SigIgn:"));
-    let mask = mask.and_then(|it| u128::from_str_radix(it.trim(), 16).ok());
-    mask.is_some_and(|it| it >> (SIGHUP - 1) & 1 == 1)
-});
+static IS_DETACHED: LazyLock<bool> = LazyLock::new(|| is_ignored(SIGHUP));
 
 /// True until [`stopped`] takes the signals over.
 static STOPS_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
@@ -81,6 +75,40 @@ pub fn stopped() -> io::Result<impl Future<Output = ()>> {
             () = terminal_closed => {}
         }
     })
+}
+
+/// Runs `work`, which ends by itself. A signal that would end the program first lets `last` finish.
+pub async fn deferring<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+    last: impl Future<Output = ()>,
+) -> anyhow::Result<T> {
+    let endings = STOPS.into_iter().chain(HANG_UPS);
+    let endings = Vec::from_iter(endings.filter(|it| !is_ignored(*it)));
+    // The flags come first, so one is set before the pipe wakes us.
+    let came = Arc::new(AtomicUsize::default());
+    for signal in &endings {
+        flag::register_usize(*signal, came.clone(), *signal as usize)?;
+    }
+    let mut caught = Caught::new(endings)?;
+    STOPS_AT_ONCE.store(false, SeqCst);
+    tokio::select! {
+        result = work => return result,
+        () = caught.next() => last.await,
+    }
+    let signal = came.load(SeqCst) as c_int;
+    // A container's first process can't die of its own signal.
+    if std::process::id() != 1 {
+        signal_hook::low_level::emulate_default_handler(signal)?;
+    }
+    std::process::exit(128 + signal)
+}
+
+fn is_ignored(signal: c_int) -> bool {
+    // Asking `sigaction` would take unsafe code.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|it| it.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|it| u128::from_str_radix(it.trim(), 16).ok());
+    mask.is_some_and(|it| it >> (signal - 1) & 1 == 1)
 }
 
 /// Under `nohup` or a supervisor it has none.

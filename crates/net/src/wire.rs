@@ -168,12 +168,6 @@ pub fn format_least_date(millis: u64, proof: &[u8]) -> String {
     format!("{millis} {}", hex::encode(proof))
 }
 
-/// The date and the unchecked proof in a [`LEAST_DATE`] header.
-pub fn least_date(headers: &HeaderMap) -> Option<(u64, Vec<u8>)> {
-    let (millis, proof) = headers.get(LEAST_DATE)?.to_str().ok()?.split_once(' ')?;
-    Some((millis.parse().ok()?, hex::decode(proof).ok()?))
-}
-
 /// The value for a [`CACHES`] header.
 pub fn format_hints(caches: impl IntoIterator<Item = SocketAddr>) -> String {
     let caches = caches.into_iter().take(MAX_HINTS);

@@ -31,12 +31,10 @@ pub enum RelayError {
     NoSuchAuthority { name: Word, known: String },
     #[error("{0}")]
     Refused(String),
-    #[error("the list already shows this relay as leaving, and a further farewell is refused: {0}")]
-    HasLeft(String),
     #[error(
-        "the relay may stay in use, since the authorities hold a newer descriptor of it than any list shows; give its present --address, or try again after the next list: {0}"
+        "the list already shows this relay as leaving, and a further farewell is refused. If it has been started since that list, it may stay in use; then give its present --address, or try again after the next list: {0}"
     )]
-    Overtaken(String),
+    HasLeft(String),
     #[error("{cause}; try again at {retry_at}")]
     Postponed { cause: String, retry_at: Timestamp },
     #[error("gave up after {}: {cause}", Span::from(*limit))]

@@ -8,9 +8,7 @@ use lanternway_announce::Acknowledgement;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::create_private_dir;
 use lanternway_files::{Draft, checked, lock_dir};
-use lanternway_format::{
-    Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor, Timestamp,
-};
+use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
 
 use crate::evidence;
 
@@ -82,14 +80,6 @@ impl Folder {
         }
     }
 
-    /// When the [last](Self::last) descriptor was acknowledged, by its receipt. A void period shows no time.
-    pub fn acknowledged(&self, network: &Network) -> Option<Timestamp> {
-        let (descriptor, receipt) = evidence::read_evidence(&self.dir).ok()?;
-        let period = receipt.batch.period;
-        (receipt.covers(descriptor.digest()) && !network.is_void(period))
-            .then(|| network.schedule().valid_after(period))
-    }
-
     /// The highest revision of this key that was sent, with a receipt or without. The authorities know
     /// all but those that liars have kept, so a file that can't be read stops nothing.
     pub fn highest_sent(&self, key: PublicKey) -> Option<u32> {
@@ -100,10 +90,6 @@ impl Folder {
     pub fn revision_writer(&self, key: PublicKey) -> impl Fn(u32) + Send + Sync + use<> {
         let path = self.dir.join(REVISION);
         move |revision| {
-            // A farewell may repeat a listed revision that is below one that was sent.
-            if read_revision(&path, key) >= Some(revision) {
-                return;
-            }
             let line = format!("{} {revision}\n", key.id());
             if let Err(error) = config::write_atomically(&path, line.as_bytes()) {
                 tracing::warn!("the revision is not saved: {error}");
@@ -136,11 +122,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_highest_revision_that_was_sent_never_falls() {
-        let dir = tempfile::tempdir().unwrap();
-        let (folder, key) = (Folder::open(dir.path()).unwrap(), PublicKey([7; 32]));
-        [3, 2].into_iter().for_each(folder.revision_writer(key));
-        assert_eq!(folder.highest_sent(key), Some(3));
+    fn the_last_descriptor_of_release_0_1_is_read() {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/relay-v1");
+        let network = lanternway_files::read_network(&fixture.join("network.toml")).unwrap();
+        let (dir, name) = (tempfile::tempdir().unwrap(), evidence::DESCRIPTOR);
+        std::fs::copy(fixture.join(name), dir.path().join(name)).unwrap();
+        let key = "vrFO1gb6e0CzOEkE6itFbkqBKswB6PxjvRLvjTHIAJ8"
+            .parse()
+            .unwrap();
+        let last = Folder::open(dir.path()).unwrap().last(&network, key);
+        assert_eq!(last.unwrap().unwrap().profile.revision, 1);
     }
 
     #[test]

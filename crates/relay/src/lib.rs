@@ -18,6 +18,7 @@ mod settings;
 
 pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
+pub use lanternway_announce::Margin;
 pub use proofs::KeyProofs;
 pub use relay::{Outcome, Relay};
 pub use settings::Settings;

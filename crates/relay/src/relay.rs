@@ -9,13 +9,13 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use lanternway_announce::{
-    Acknowledgement, Addresses, Agent, Description, Event, Identity, coming_document, describe,
-    published_document,
+    Acknowledgement, Addresses, Agent, Description, Event, Identity, Margin, coming_document,
+    describe, published_document,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Capabilities, Descriptor, Document, Entry, Extras, Fingerprint, Network, Period, PublicKey,
-    Role, Standing, Timestamp, Trust, Word,
+    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey, Role,
+    Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use tokio::time::timeout;
@@ -40,6 +40,7 @@ pub struct Relay {
     proofs: KeyProofs,
     capabilities: Capabilities,
     second_key: Option<PathBuf>,
+    margin: Margin,
 }
 
 /// An upload that has its receipt.
@@ -94,6 +95,7 @@ impl Relay {
             proofs: KeyProofs::default(),
             capabilities: Capabilities::default(),
             second_key: None,
+            margin: Margin::default(),
         })
     }
 
@@ -111,6 +113,12 @@ impl Relay {
     pub fn second_key(self, file: impl Into<PathBuf>) -> Self {
         let second_key = Some(file.into());
         Self { second_key, ..self }
+    }
+
+    /// Keeps `margin` up to date. Its methods wait that out before they return, and so must an owner that drops one.
+    #[must_use]
+    pub fn keeping(self, margin: Margin) -> Self {
+        Self { margin, ..self }
     }
 
     /// Its name in the document.
@@ -220,39 +228,27 @@ impl Relay {
             // They are enough to retire it, though the annex hasn't come.
             addresses = in_use;
         }
-        let until_dropped = self.network.schedule().length * Entry::IDLE_DOCUMENTS as u32;
         let known = Known {
             identity,
             last,
-            acknowledged: self.folder.acknowledged(&self.network),
             sent: self.folder.highest_sent(identity),
             listed,
-            // Half of that leaves room for a wrong clock, if the receipt is gone.
-            recent: (document.as_ref()).map_or_else(Timestamp::default, |it| {
-                it.body().valid_after - until_dropped / 2
-            }),
             addresses: &addresses,
         };
         let farewell = known
             .farewell(standing)
             .ok_or(RelayError::Unknown(self.id()))?;
-        let (own, (note, sent)) = (farewell.profile.clone(), mpsc::channel());
-        let store = self.folder.revision_writer(identity);
-        let agent = self
-            .agent(farewell.into())?
-            .noting_revisions(move |revision| {
-                store(revision);
-                let _ = note.send(revision);
-            });
+        let is_leaving = |it: Standing| it == Standing::Leaving;
+        let has_left =
+            is_leaving(standing) && listed.is_some_and(|it| is_leaving(it.profile.standing));
+        let agent = self.agent(farewell.into())?;
         let outcome = tokio::select! {
             never = documents.follow() => match never {},
             outcome = self.first_receipt(agent, limit) => outcome,
         };
         outcome.map_err(|error| match error {
             RelayError::TimedOut { .. } => RelayError::Unsettled(error.into()),
-            RelayError::Refused(cause) => {
-                crate::farewell::refusal(cause, &own, sent.try_iter().max(), listed)
-            }
+            RelayError::Refused(cause) if has_left => RelayError::HasLeft(cause),
             error => error,
         })
     }
@@ -293,7 +289,7 @@ impl Relay {
         let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
         let period = self.network.schedule().length;
         let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
-        tokio::select! {
+        let result = tokio::select! {
             never = probes => match never {},
             never = self.documents()?.keep_proved(prover) => match never {},
             never = self.documents()?.follow() => match never {},
@@ -301,7 +297,9 @@ impl Relay {
             never = follow_keys(keys, &description, &log, period) => match never {},
             error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
             result = work(agent) => result,
-        }
+        };
+        self.margin.wait().await;
+        result
     }
 
     fn descriptor(
@@ -389,6 +387,7 @@ impl Relay {
         Ok(
             Agent::new(self.network.clone(), self.key.clone(), description)
                 .prefer(self.authority.clone())
+                .keeping(self.margin.clone())
                 .trusting(self.documents()?.trust())
                 .noting_revisions(self.folder.revision_writer(self.key.public()))
                 .noting_receipts(last, self.folder.receipt_writer()),

@@ -1,17 +1,23 @@
-//! A folder that release 0.1 wrote, against an authority that only listens.
+//! A folder that release 0.1 wrote, against authorities that only tell the time.
+
+#[path = "support/seats.rs"]
+mod seats;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lanternway_format::{ExitPolicy, Network, Profile, SignedDescriptor};
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{ExitPolicy, Network, Profile, revision};
+use lanternway_net::system_time;
 use lanternway_relay::{Relay, Settings};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::net::TcpListener;
 
-/// What the agent uploads from a copy of the folder, after `change`.
-async fn uploaded(change: impl FnOnce(&Path)) -> Profile {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/relay-v1");
+fn fixture() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/relay-v1")
+}
+
+/// Runs the agent on a copy of the folder, after `change`, until `watch` has seen enough.
+async fn run<T>(network: Network, change: impl FnOnce(&Path), watch: impl Future<Output = T>) -> T {
     let dir = tempfile::tempdir().unwrap();
     fs::create_dir(dir.path().join("documents")).unwrap();
     for name in [
@@ -21,16 +27,10 @@ async fn uploaded(change: impl FnOnce(&Path)) -> Profile {
         "receipt",
         "documents/document-1",
     ] {
-        fs::copy(fixture.join(name), dir.path().join(name)).unwrap();
+        fs::copy(fixture().join(name), dir.path().join(name)).unwrap();
     }
     change(dir.path());
-    let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let network = lanternway_files::read_network(&fixture.join("network.toml")).unwrap();
-    let mut file = network.file().clone();
-    for member in &mut file.authorities {
-        member.url = format!("http://{}", authority.local_addr().unwrap());
-    }
-    let relay = Relay::open(Network::new(file).unwrap(), dir.path(), None, true).unwrap();
+    let relay = Relay::open(network, dir.path(), None, true).unwrap();
     let settings = Settings {
         listen: "127.0.0.1:0".into(),
         addresses: Vec::new(),
@@ -45,34 +45,41 @@ async fn uploaded(change: impl FnOnce(&Path)) -> Profile {
     };
     tokio::select! {
         outcome = relay.list_once(&settings, Duration::from_secs(60)) => panic!("{outcome:?}"),
-        upload = first_upload(authority) => upload.profile().clone(),
+        seen = watch => seen,
     }
 }
 
-async fn first_upload(authority: TcpListener) -> SignedDescriptor {
-    loop {
-        let (mut stream, mut head) = (
-            BufReader::new(authority.accept().await.unwrap().0),
-            String::new(),
-        );
-        while stream
-            .read_line(&mut head)
-            .await
-            .is_ok_and(|bytes| bytes > 2)
-        {}
-        if let Some((_, rest)) = head
-            .split_once("content-length: ")
-            .filter(|_| head.contains("/v1/upload"))
-        {
-            let mut body = vec![0; rest.lines().next().unwrap().parse().unwrap()];
-            stream.read_exact(&mut body).await.unwrap();
-            return SignedDescriptor::parse(body.into()).unwrap();
-        }
-    }
+/// What it uploads to another network, since the keys of its own authorities are gone.
+async fn uploaded(change: impl FnOnce(&Path)) -> Profile {
+    let (seats, before) = (seats::Seats::bind().await, system_time());
+    let net = TestNetwork::with(before, Duration::from_secs(60), |it| seats.put_in(it));
+    let change = |dir: &Path| {
+        fs::remove_dir_all(dir.join("documents")).unwrap();
+        change(dir)
+    };
+    let upload = run(
+        Network::clone(&net.network),
+        change,
+        seats.first_upload(&net),
+    )
+    .await;
+    let profile = upload.profile().clone();
+    assert!((revision::at(before)..=revision::at(system_time())).contains(&profile.revision));
+    profile
 }
 
 #[tokio::test]
-async fn it_keeps_its_keys_and_counts_on_from_its_revision() {
+async fn it_opens_whole_and_asks_its_own_authorities_for_the_time() {
+    let seats = seats::Seats::bind().await;
+    let network = lanternway_files::read_network(&fixture().join("network.toml")).unwrap();
+    let mut file = network.file().clone();
+    seats.put_in(&mut file);
+    let asked = async { while seats.next().await.nonce().is_none() {} };
+    run(Network::new(file).unwrap(), |_| {}, asked).await;
+}
+
+#[tokio::test]
+async fn it_keeps_its_keys() {
     let profile = uploaded(|_| {}).await;
     assert_eq!(
         profile.identity.to_string(),
@@ -82,11 +89,10 @@ async fn it_keeps_its_keys_and_counts_on_from_its_revision() {
         profile.onion_key.to_string(),
         "R9grAL79nTwDITCfbARe2w00gGUI/kNkdBkiMf6sNUk"
     );
-    assert_eq!(profile.revision, 2);
 }
 
 #[tokio::test]
 async fn a_damaged_descriptor_does_not_stop_it() {
     let profile = uploaded(|dir| fs::write(dir.join("descriptor"), "junk").unwrap()).await;
-    assert_eq!(profile.revision, 1);
+    assert_eq!(profile.identity, uploaded(|_| {}).await.identity);
 }

@@ -1,23 +1,28 @@
-//! What the agent keeps in its folder, against an authority that gives a receipt for anything.
+//! What the agent keeps in its folder, against authorities that give a receipt for anything.
+
+#[path = "support/seats.rs"]
+mod seats;
 
 use std::fs;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Document, Epoch, ExitPolicy, Network, Period, SignedDescriptor, Standing};
+use lanternway_format::{
+    Document, Epoch, ExitPolicy, Network, Period, Standing, Testimony, revision,
+};
 use lanternway_net::{system_time, wire};
 use lanternway_relay::{Outcome, Relay, RelayError, Settings, read_evidence};
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+
+use seats::{Request, Seats};
 
 const LIMIT: Duration = Duration::from_secs(60);
 
 struct World {
     net: TestNetwork,
-    authority: TcpListener,
+    authorities: Seats,
     gives_receipts: AtomicBool,
     /// That of its receipts.
     epoch: Epoch,
@@ -25,6 +30,10 @@ struct World {
     published: Vec<Document>,
     folder: TempDir,
     family_key: Option<&'static str>,
+    /// The revision that it tells the first run.
+    first: u32,
+    /// That for this run. It is a minute less each time, so the agent counts on from its folder.
+    told: AtomicU32,
 }
 
 impl World {
@@ -33,18 +42,18 @@ impl World {
     }
 
     async fn since_genesis(age: Duration, period: Duration) -> Self {
-        let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", authority.local_addr().unwrap());
-        let net = TestNetwork::with(system_time() - age, period, |file| {
-            (file.authorities.iter_mut()).for_each(|member| member.url = url.clone());
-        });
+        let authorities = Seats::bind().await;
+        let net = TestNetwork::with(system_time() - age, period, |it| authorities.put_in(it));
+        let first = revision::at(system_time()) + 86_400;
         Self {
             net,
-            authority,
+            authorities,
             gives_receipts: true.into(),
             epoch: Epoch(0),
             published: Vec::new(),
             family_key: None,
+            first,
+            told: first.into(),
             folder: tempfile::tempdir().unwrap(),
         }
     }
@@ -53,16 +62,22 @@ impl World {
         self.folder.path()
     }
 
+    /// The revision is counted from 1.
     async fn run(&self, standing: Standing) -> Result<Outcome, RelayError> {
         let serve = async {
             loop {
-                let _ = self.answer(self.authority.accept().await.unwrap().0).await;
+                self.answer(self.authorities.next().await).await;
             }
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             outcome = self.upload(standing, LIMIT) => outcome,
             never = serve => never,
-        }
+        };
+        self.told.fetch_sub(60, Relaxed);
+        outcome.map(|it| Outcome {
+            revision: it.revision + 1 - self.first,
+            ..it
+        })
     }
 
     async fn upload(&self, standing: Standing, limit: Duration) -> Result<Outcome, RelayError> {
@@ -86,43 +101,38 @@ impl World {
         }
     }
 
-    async fn answer(&self, stream: TcpStream) -> std::io::Result<()> {
-        let (mut stream, mut head) = (BufReader::new(stream), String::new());
-        while stream.read_line(&mut head).await? > 2 {}
-        let (mut status, mut reply) = (404, Vec::new());
+    async fn answer(&self, request: Request) {
+        let newest = self.published.last().map(|it| it.id());
+        if request.path.starts_with(wire::NEXT_PREFIX) {
+            let period = newest.map_or(0, |it| it.period.0);
+            let header = format!("{}: {period}\r\n", wire::PERIOD);
+            return request.answer(204, &header, &[]).await;
+        }
+        let mut reply = request.nonce().map(|nonce| {
+            let testimony = Testimony {
+                now_s: system_time().as_secs(),
+                newest,
+                in_use: newest,
+            };
+            testimony.sign(&self.net.network, &self.net.signers[request.seat], &nonce)
+        });
+        reply = (request.time(&self.net, Some(self.told.load(Relaxed)))).or(reply);
         for document in &self.published {
-            let (path, period) = (head.split(' ').nth(1).unwrap_or(""), document.period().0);
-            if path == wire::document_path(period) {
-                (status, reply) = (200, document.text().to_vec());
-            } else if path == wire::annex_path(period) {
-                (status, reply) = (200, document.annex_text().to_vec());
+            if request.path == wire::document_path(document.period().0) {
+                reply = Some(document.text().to_vec());
+            } else if request.path == wire::annex_path(document.period().0) {
+                reply = Some(document.annex_text().to_vec());
             }
         }
-        if let Some((_, rest)) = head.split_once("content-length: ") {
-            let mut body = vec![0; rest.lines().next().unwrap().parse().unwrap()];
-            stream.read_exact(&mut body).await?;
-            if let Ok(upload) = SignedDescriptor::parse(body.into())
-                && self.gives_receipts.load(Relaxed)
-            {
-                (status, reply) = (
-                    200,
-                    (self
-                        .net
-                        .receipt_in(self.epoch, upload.digest(), Period(2), 6))
-                    .to_bytes(),
-                );
-            }
+        if let Some(upload) = request
+            .upload()
+            .filter(|_| self.gives_receipts.load(Relaxed))
+        {
+            let receipt = (self.net).receipt_in(self.epoch, upload.digest(), Period(2), 6);
+            reply = Some(receipt.to_bytes());
         }
-        let mut headers = String::new();
-        if head.contains(wire::NEXT_PREFIX) {
-            let newest = self.published.last().map_or(0, |it| it.period().0);
-            (status, headers) = (204, format!("{}: {newest}\r\n", wire::PERIOD));
-        }
-        let head = format!(
-            "HTTP/1.1 {status} -\r\n{headers}content-length: {}\r\n\r\n",
-            reply.len()
-        );
-        stream.write_all(&[head.as_bytes(), &reply].concat()).await
+        let status = if reply.is_some() { 200 } else { 404 };
+        request.answer(status, "", &reply.unwrap_or_default()).await;
     }
 
     /// Puts a list in the folder, as an earlier fetch does.
@@ -137,7 +147,7 @@ impl World {
     fn proven(&self) -> u32 {
         let (descriptor, receipt) = read_evidence(self.dir()).unwrap();
         assert!(receipt.covers(descriptor.digest()));
-        descriptor.profile().revision
+        descriptor.profile().revision + 1 - self.first
     }
 }
 
@@ -266,16 +276,12 @@ async fn a_try_that_outlasts_the_limit_names_the_causes_that_it_has_met() {
     let serve = async {
         let (mut held, mut has_refused) = (Vec::new(), false);
         loop {
-            let mut stream = BufReader::new(world.authority.accept().await.unwrap().0);
-            let mut head = String::new();
-            while stream.read_line(&mut head).await.unwrap_or(0) > 2 {}
-            let reply = match head.contains(wire::UPLOAD_PATH) {
-                false => "HTTP/1.1 404 -\r\ncontent-length: 0\r\n\r\n",
-                true if std::mem::replace(&mut has_refused, true) => "",
-                true => "HTTP/1.1 503 -\r\ncontent-length: 10\r\n\r\nno seventh",
-            };
-            let _ = stream.write_all(reply.as_bytes()).await;
-            held.push(stream);
+            let request = world.authorities.next().await;
+            match request.upload() {
+                None => world.answer(request).await,
+                Some(_) if std::mem::replace(&mut has_refused, true) => held.push(request),
+                Some(_) => request.answer(503, "", b"no seventh").await,
+            }
         }
     };
     let error = tokio::select! {

@@ -81,11 +81,14 @@ impl Agent {
                 tokio::time::sleep(left().min(PATIENCE)).await;
             }
         };
-        tokio::select! {
+        let margin = self.margin.clone();
+        let outcome = tokio::select! {
             biased;
-            outcome = self.run(newest, report) => Some(outcome),
+            outcome = self.keep_listed(newest, report) => Some(outcome),
             () = time_is_up => None,
-        }
+        };
+        margin.wait().await;
+        outcome
     }
 }
 

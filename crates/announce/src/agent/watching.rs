@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use lanternway_format::{
-    Advice, DescriptorError, Document, Flags, Period, Role, STALE_PERIODS, Trust,
+    Advice, DescriptorError, Document, Flags, Period, Role, STALE_PERIODS, SignedDescriptor, Trust,
 };
 use lanternway_net::system_time;
 use tokio::time::Instant;
@@ -61,12 +61,13 @@ impl Agent {
     /// Whether it has signed others than those that should be listed now.
     pub(super) fn has_wrong_extras(&self) -> bool {
         let wanted = (!self.omits_extras).then(|| self.description.get().profile.extras);
-        self.signed.profile().extras != wanted.unwrap_or_default()
+        self.wanted.profile.extras != wanted.unwrap_or_default()
     }
 
     /// Watches the documents that follow a receipt, until another upload is needed.
     pub(super) async fn watch<T>(
         &mut self,
+        signed: &SignedDescriptor,
         listed_from: Period,
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
@@ -90,7 +91,7 @@ impl Agent {
             if self.has_wrong_extras() {
                 return ControlFlow::Continue(());
             }
-            let (period, own) = (document.period(), self.signed.profile());
+            let (period, own) = (document.period(), signed.profile());
             let body = document.body();
             let for_relay = (own.role == Role::Relay).then(|| body.relay_advice(&own.version));
             let advice: Vec<_> = for_relay
@@ -106,7 +107,7 @@ impl Agent {
                 }
             }
             told_advice = advice;
-            match Listing::find(&document, &self.signed) {
+            match Listing::find(&document, signed) {
                 Listing::Missing => return report(Event::Missing(period)),
                 Listing::Retired => report(Event::Retired(period))?,
                 // A copy that runs is more likely a move than a theft, and a thief would only
@@ -159,9 +160,9 @@ impl Agent {
     }
 
     /// Before its first receipt nothing is, since starting the agent is how a relay returns. Nor is it by a
-    /// document from before that receipt, whatever the revision: those begin anew once an entry is dropped.
+    /// document from before that receipt, whatever the revision, since that list may be void.
     pub(super) fn is_withdrawn(&self, document: &Document) -> bool {
-        let identity = &self.signed.profile().identity;
+        let identity = &self.wanted.profile.identity;
         self.first_coverage.is_some_and(|it| it.includes(document))
             && (self.acknowledged)
                 .is_some_and(|revision| listing::is_withdrawn(document, identity, revision))
@@ -179,10 +180,10 @@ impl Agent {
         loop {
             if let Some(document) = newest().filter(|document| told != Some(document.period())) {
                 told = Some(document.period());
-                report(match Listing::find(&document, &self.signed) {
-                    Listing::Retired => Event::Retired(document.period()),
-                    _ => why(document.period()),
-                })?;
+                let is_retired = listing::shows_retirement(&document, &self.key.public());
+                report(if is_retired { Event::Retired } else { why }(
+                    document.period(),
+                ))?;
             }
             tokio::time::sleep(self.look_interval()).await;
         }

@@ -4,10 +4,8 @@ mod passed_on;
 
 use std::ops::Range;
 
-use lanternway_format::{Body, Height, Seat, Signer, Testimony, Timestamp};
-use lanternway_net::seal::{self, AnswerKind, Outline};
+use lanternway_format::{Body, Height, Signer, Testimony, Timestamp};
 
-use super::mock::sealing_key;
 use super::revoked::{Origin, assert_unchecked, outcome};
 use super::*;
 
@@ -15,7 +13,7 @@ const NOW: Period = Period(100);
 /// The height of the first list that revokes the stolen keys.
 const REVOKED: u64 = 98;
 
-/// Seats 0 and 1 lie, and the receipts of seat 0 have stamps by the stolen keys. The file has sealing keys.
+/// Seats 0 and 1 lie, and the receipts of seat 0 have stamps by the stolen keys.
 #[derive(Clone)]
 struct World {
     net: TestNetwork,
@@ -29,14 +27,10 @@ struct World {
     dated: Period,
     /// The authorities' clock.
     now: Timestamp,
-    /// What the path writes as the newest period in each plain answer, while it refuses all sealed questions.
+    /// What the path writes as the newest period in each answer, with no signature.
     forged: Option<Period>,
     /// The seats that the agent reaches.
     reached: Range<u16>,
-    /// Added to a seat, for the sealing key that it has.
-    key_offset: u16,
-    /// The seats that sign testimonies. The others run release 0.4.
-    upgraded: Range<u16>,
     /// Whether no authority gives out a list.
     sheds_downloads: bool,
 }
@@ -44,7 +38,7 @@ struct World {
 impl World {
     fn new(stolen: Range<u8>) -> Self {
         let genesis = system_time() - mock::PERIOD * (NOW.0 as u32 - 1);
-        let net = mock::sealed_network(genesis);
+        let net = mock::network(genesis);
         let mut world = Self {
             now: net.network.schedule().valid_after(NOW),
             net,
@@ -54,8 +48,6 @@ impl World {
             dated: NOW.next(),
             forged: None,
             reached: 0..9,
-            key_offset: 0,
-            upgraded: 0..0,
             sheds_downloads: false,
         };
         world.chain = vec![world.revoking(NOW)];
@@ -101,9 +93,8 @@ impl World {
         }
         let held = self.held_by(seat);
         if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) {
-            let is_known = self.upgraded.contains(&seat) && self.forged.is_none();
             return Some(match question.parse() {
-                Ok(nonce) if is_known => {
+                Ok(nonce) if self.forged.is_none() => {
                     self.testify(&self.net.signers[usize::from(seat)], held, &nonce)
                 }
                 _ => mock::refusal(404),
@@ -113,15 +104,10 @@ impl World {
         if path.starts_with(wire::NEXT_PREFIX) {
             return Some(mock::newest_is(self.forged.unwrap_or(newest)));
         }
-        let reply = if path == wire::SEALED_PATH {
-            self.answer(seat, held, &body)
-                .filter(|_| self.forged.is_none())
-        } else {
-            let forged = self.forged.map(|it| self.unaware(it));
-            let mut lists = forged.iter().chain(held);
-            let list = lists.find(|it| path == wire::document_path(it.period().0));
-            (list.filter(|_| !self.sheds_downloads)).map(|it| it.text().to_vec())
-        };
+        let forged = self.forged.map(|it| self.unaware(it));
+        let mut lists = forged.iter().chain(held);
+        let list = lists.find(|it| path == wire::document_path(it.period().0));
+        let reply = (list.filter(|_| !self.sheds_downloads)).map(|it| it.text().to_vec());
         let status = if reply.is_some() { 200 } else { 400 };
         let reply = Response::builder()
             .status(status)
@@ -150,35 +136,8 @@ impl World {
         Response::new(testimony.sign(&self.net.network, signer, nonce).into())
     }
 
-    fn answer(&self, seat: u16, held: &[Document], question: &[u8]) -> Option<Vec<u8>> {
-        let opened = sealing_key(seat + self.key_offset).open(question).ok()?;
-        let in_use = self.in_use(held);
-        let kind = match in_use.or(held.first()).filter(|_| opened.ask.held == 0) {
-            Some(list) => AnswerKind::Outline(Outline::of_parts(list.period().0, &[0], 0, &[])),
-            None => AnswerKind::Unchanged {
-                newest: held.last().map_or(0, |it| it.period().0),
-            },
-        };
-        let now_s = self.now.as_secs();
-        Some(opened.reply(&seal::Answer { now_s, kind }, &[]))
-    }
-
-    /// Whose receipt an agent with this list takes. That is the same before, during and after an upgrade.
+    /// Whose receipt an agent with this list takes. That is the same whether it announces, leaves or retires.
     async fn outcome(&self, held: Option<Document>) -> Result<Origin, String> {
-        let before = self.outcome_as_it_is(held.clone()).await;
-        for upgraded in [0..4, 4..9, 0..9] {
-            let world = Self {
-                upgraded,
-                ..self.clone()
-            };
-            let outcome = world.outcome_as_it_is(held.clone()).await;
-            assert_eq!(outcome, before, "with {:?} upgraded", world.upgraded);
-        }
-        before
-    }
-
-    /// It is also the same whether it announces, leaves or retires.
-    async fn outcome_as_it_is(&self, held: Option<Document>) -> Result<Origin, String> {
         let mut outcomes = Vec::new();
         for standing in [Standing::Active, Standing::Leaving, Standing::Retired] {
             let (world, mut descriptor) = (self.clone(), testing::descriptor(0, system_time()));
@@ -274,29 +233,8 @@ async fn the_list_in_use_is_enough_beside_the_next_until_that_one_is_in_use() {
     assert_eq!(world.outcome(held).await, Ok(Origin::Honest));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_sealing_key_that_the_list_has_replaced_confirms_nothing() {
-    let mut world = World::new(0..0);
-    let mut body = world.body(NOW);
-    let replaced = |seat| (Seat(seat), sealing_key(u16::from(seat) + 20).public());
-    body.sealing_keys = (0..9).map(replaced).collect();
-    world.chain = vec![world.net.sign(body)];
-    let held = world.chain.last().cloned();
-    assert_unchecked(world.outcome_as_it_is(held.clone()).await);
-    world.key_offset = 20;
-    assert_eq!(world.outcome(held).await, Ok(Origin::Liar));
-}
-
-#[tokio::test(start_paused = true)]
-async fn those_that_sign_confirm_a_list_though_it_lacks_their_new_sealing_keys() {
-    let mut world = World::new(0..0);
-    (world.key_offset, world.upgraded) = (20, 0..9);
-    let held = world.chain.last().cloned();
-    assert_eq!(world.outcome_as_it_is(held).await, Ok(Origin::Liar));
-}
-
-/// Seats 0 to 5 have stamped. Those that confirm could be two liars, a thief on the path who has the sealing
-/// key too, and three that were cut off before the revocation.
+/// Seats 0 to 5 have stamped. Those that confirm could be two liars, a thief on the path, and
+/// three that were cut off before the revocation.
 #[tokio::test(start_paused = true)]
 async fn once_a_later_list_could_be_final_only_the_stampers_confirm_one() {
     let mut world = World::new(5..6);
@@ -318,50 +256,4 @@ async fn once_a_later_list_could_be_final_only_the_stampers_confirm_one() {
         world.reached = 3..9;
         assert_eq!(world.outcome(held.clone()).await.is_ok(), is_timely);
     }
-}
-
-/// Three are down. The others take each upload, and of an agent's other requests only every `nth`.
-async fn outcome_among_busy_authorities(nth: usize) -> (Result<Origin, String>, usize) {
-    let mut world = World::new(0..0);
-    world.reached = 1..7;
-    let (net, held) = (world.net.clone(), world.chain.last().cloned());
-    let requests = Arc::new(Mutex::new([0; 9]));
-    let (counts, descriptor) = (requests.clone(), testing::descriptor(0, system_time()));
-    let agent = mock::bare_agent(&net, descriptor.into(), move |seat, path, body| {
-        let reply = world.reply(seat, path, body.clone())?;
-        if SignedDescriptor::parse(body).is_err() {
-            let count = &mut counts.lock().unwrap()[usize::from(seat)];
-            *count += 1;
-            if *count % nth != 0 {
-                return Response::builder().status(503).body(wire::BUSY.into()).ok();
-            }
-        }
-        Some(reply)
-    });
-    let outcome = outcome(agent, || held.clone()).await;
-    (outcome, *requests.lock().unwrap().iter().max().unwrap())
-}
-
-#[tokio::test(start_paused = true)]
-async fn six_that_turn_away_nine_requests_in_ten_confirm_a_list() {
-    assert_eq!(
-        outcome_among_busy_authorities(10).await,
-        (Ok(Origin::Honest), 20)
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn those_that_stay_busy_are_asked_at_most_four_times_a_second_and_not_for_ever() {
-    let start = tokio::time::Instant::now();
-    let (outcome, requests) = outcome_among_busy_authorities(usize::MAX).await;
-    assert_unchecked(outcome);
-    assert!(requests as u64 <= 4 * start.elapsed().as_secs());
-}
-
-/// A limit: release 0.4 signs no testimony, so nobody else can speak for one that turns the agent away.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no receipt")]
-async fn authorities_of_release_0_4_that_stay_busy_cost_no_receipt() {
-    let (outcome, _) = outcome_among_busy_authorities(usize::MAX).await;
-    outcome.expect("no receipt");
 }

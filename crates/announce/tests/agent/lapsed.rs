@@ -15,10 +15,11 @@ async fn holder_of_seat_0(age: u32, receipt: (Epoch, Period), named: Period, hel
     let net = mock::network(system_time() - mock::PERIOD * age);
     let list = net.lapsing_with_handover(OLD);
     let (signing, text) = (net.clone(), Bytes::from(list.text().to_vec()));
+    let named = Some(list.id()).filter(|it| it.period == named);
     let description = Description::from(testing::descriptor(0, system_time()));
-    let agent = mock::bare_agent(&net, description.clone(), move |_, path, body| {
+    let agent = mock::agent_of(&net, description.clone(), move |seat, path, body| {
         Some(match SignedDescriptor::parse(body) {
-            Ok(upload) if upload.profile().revision == 1 => {
+            Ok(upload) if mock::nth(&upload) == 1 => {
                 let (epoch, from) = receipt;
                 let receipt = mock::first_receipt(&signing, epoch, upload.digest(), from, 6);
                 Response::new(receipt.to_bytes().into())
@@ -28,7 +29,7 @@ async fn holder_of_seat_0(age: u32, receipt: (Epoch, Period), named: Period, hel
                 .body(Full::default())
                 .unwrap(),
             Err(_) if path == wire::document_path(OLD.0) => Response::new(text.clone().into()),
-            Err(_) => mock::newest_is(named),
+            Err(_) => mock::testimony(&signing, seat, path, named)?,
         })
     });
     let mut is_first = true;

@@ -6,7 +6,7 @@ use super::*;
 async fn a_document_that_retires_the_key_ends_its_uploads_whatever_the_authorities_say() {
     let authorities = Authorities::new(|_, _| Answer::Status(503, "busy"));
     let mut body = authorities.network.body(LISTED_FROM, None, Vec::new());
-    body.retired.insert(testing::entry(0).id(), 0);
+    body.retired.insert(mock::entry().id(), 0);
     let newest = authorities.network.sign(body);
     let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Retired(_)));
     assert!(
@@ -23,9 +23,9 @@ async fn leaving_from_another_machine_is_not_undone() {
     let description = Description::from(testing::descriptor(0, system_time()));
     let mut left = Entry {
         flags: Flags::VALID,
-        ..testing::entry(0)
+        ..mock::entry()
     };
-    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, mock::revision(2));
     let (network, period) = (&authorities.network, Mutex::new(LISTED_FROM));
     let newest = || {
         let period = *period.lock().unwrap();
@@ -33,9 +33,7 @@ async fn leaving_from_another_machine_is_not_undone() {
         Some(network.sign(network.body(period, None, entries.into_iter().collect())))
     };
     let report = |event: Event<'_>| match event {
-        Event::Acknowledged(signed, _) if signed.profile().revision == 1 => {
-            ControlFlow::Continue(())
-        }
+        Event::Acknowledged(signed, _) if mock::nth(signed) == 1 => ControlFlow::Continue(()),
         Event::Withdrawn(Period(10)) => ControlFlow::Break(()),
         // Neither a new description nor the entry's end, in period 8, may bring it back.
         Event::Withdrawn(seen) => {
@@ -56,8 +54,8 @@ async fn an_upload_that_was_postponed_does_not_undo_leaving() {
         _ => Answer::Wait { seconds: 600 },
     });
     let description = Description::from(testing::descriptor(0, system_time()));
-    let mut left = testing::entry(0);
-    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let mut left = mock::entry();
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, mock::revision(2));
     let (network, newest) = (&authorities.network, Mutex::new(None::<Document>));
     let report = |event: Event<'_>| {
         match event {
@@ -100,8 +98,8 @@ async fn a_farewell_from_before_its_return_holds_up_no_new_onion_key() {
     let authorities = Authorities::new(|_, _| GOOD);
     let description = Description::from(testing::descriptor(0, system_time()));
     // The next document drops this entry, so revisions begin anew.
-    let mut left = testing::entry(0);
-    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let mut left = mock::entry();
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, mock::revision(2));
     let network = &authorities.network;
     let in_use = network.sign(network.body(LISTED_FROM.previous(), None, vec![left]));
     let new_key = testing::key("onion", 99).public();

@@ -120,7 +120,7 @@ async fn who_acknowledges_a_retirement(
             _ => ok(receipt),
         }
     });
-    let newest = authorities.document(NOW, vec![testing::entry(0)]);
+    let newest = authorities.document(NOW, vec![mock::entry()]);
     authorities.publish(newest.clone());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(_, it) => {
@@ -193,7 +193,7 @@ async fn a_silent_authority_does_not_hold_up_a_new_committees_receipt() {
     let (document, signing) = (net.after_moves(NOW, 1), net.clone());
     let description = testing::descriptor(0, system_time()).into();
     let agent =
-        mock::bare_agent(
+        mock::agent_of(
             &net,
             description,
             move |seat, path, body| match SignedDescriptor::parse(body) {
@@ -205,7 +205,8 @@ async fn a_silent_authority_does_not_hold_up_a_new_committees_receipt() {
                     NOW.next(),
                     6,
                 ))),
-                Err(_) => mock::about_list(Some(&document), path),
+                Err(_) => mock::testimony(&signing, seat, path, Some(document.id()))
+                    .or_else(|| mock::about_list(Some(&document), path)),
             },
         );
     let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Acknowledged(..)));
@@ -255,7 +256,7 @@ async fn receipts_of_a_dropped_relay(liars_period: Period) -> usize {
         }
         ok(receipt)
     });
-    receipts_during(&authorities, &[vec![testing::entry(0)], Vec::new()]).await
+    receipts_during(&authorities, &[vec![mock::entry()], Vec::new()]).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -274,10 +275,10 @@ async fn control_a_dropped_relay_uploads_again() {
 async fn receipts_once_an_earlier_runs_descriptor_is_listed(is_running: bool) -> usize {
     let authorities =
         Authorities::new(|net, _, upload| ok(net.receipt(upload.digest(), NOW.next(), 6)));
-    let mut old = testing::entry(0);
-    (old.profile.revision, old.profile.onion_key) = (2, PublicKey([7; 32]));
+    let mut old = mock::entry();
+    (old.profile.revision, old.profile.onion_key) = (mock::revision(2), PublicKey([7; 32]));
     old.flags.set(lanternway_format::Flags::RUNNING, is_running);
-    receipts_during(&authorities, &[vec![testing::entry(0)], vec![old]]).await
+    receipts_during(&authorities, &[vec![mock::entry()], vec![old]]).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -300,7 +301,7 @@ async fn revisions_without_a_quorum(liars_status: u16) -> u32 {
     let highest = Arc::new(AtomicU32::new(0));
     let seen = highest.clone();
     let authorities = Authorities::new(move |_, seat, upload| {
-        seen.fetch_max(upload.profile().revision, Relaxed);
+        seen.fetch_max(mock::nth(upload), Relaxed);
         let reply = Response::builder().status(if seat == 0 { liars_status } else { 503 });
         (reply.header(wire::REVISION, 1).body(Full::default())).unwrap()
     });

@@ -14,8 +14,8 @@ async fn a_relay_that_drops_out_of_the_list_uploads_again() {
     let _ = publish(LISTED_FROM.previous(), Vec::new());
     let mut events = Vec::new();
     let report = |event: Event<'_>| match event {
-        Event::Acknowledged(signed, _) if signed.profile().revision == 1 => {
-            publish(LISTED_FROM, vec![testing::entry(0)])
+        Event::Acknowledged(signed, _) if mock::nth(signed) == 1 => {
+            publish(LISTED_FROM, vec![mock::entry()])
         }
         Event::Listed(period, ..) => {
             events.push(("listed", period));
@@ -25,7 +25,7 @@ async fn a_relay_that_drops_out_of_the_list_uploads_again() {
             events.push(("missing", period));
             ControlFlow::Continue(())
         }
-        Event::Acknowledged(signed, _) => ControlFlow::Break(signed.profile().revision),
+        Event::Acknowledged(signed, _) => ControlFlow::Break(mock::nth(signed)),
         other => panic!("{other:?}"),
     };
     assert_eq!(
@@ -44,7 +44,7 @@ async fn fights(flags: Flags) -> Vec<u64> {
     let authorities = Authorities::new(|_, _| GOOD);
     let mut copy = Entry {
         flags,
-        ..testing::entry(0)
+        ..mock::entry()
     };
     copy.profile.ipv4 = "127.0.0.9:9".parse().ok();
     let (network, period) = (&authorities.network, Mutex::new(LISTED_FROM));
@@ -80,7 +80,7 @@ async fn two_copies_of_one_key_do_not_fight_every_period() {
 /// Whether it takes back a running entry at its own address, which has another onion key.
 async fn takes_back_at_its_own_address(probe_port: Option<u16>, is_probed: bool) -> bool {
     let authorities = Authorities::new(|_, _| GOOD);
-    let (network, mut other) = (&authorities.network, testing::entry(0));
+    let (network, mut other) = (&authorities.network, mock::entry());
     (other.profile.onion_key, other.profile.probe_port) = (PublicKey([7; 32]), probe_port);
     let newest = || Some(network.sign(network.body(LISTED_FROM, None, vec![other.clone()])));
     let agent = authorities.agent();
@@ -103,7 +103,7 @@ async fn an_entry_is_taken_back_if_only_this_agents_answers_keep_it_running() {
 /// each of the first `probed` periods, and a document at each top.
 async fn period_of_taking_back(probed: u32) -> Option<Period> {
     let authorities = Authorities::new(|_, _| GOOD);
-    let (network, mut other) = (&authorities.network, testing::entry(0));
+    let (network, mut other) = (&authorities.network, mock::entry());
     other.profile.onion_key = PublicKey([7; 32]);
     let (agent, start) = (authorities.agent(), tokio::time::Instant::now());
     let probes = agent.probe_log();
@@ -141,7 +141,7 @@ async fn probes_early_in_each_period_count_unless_they_ended_before_the_other_ho
 async fn reject_lists_are_blamed_only_if_the_address_has_room() {
     for (limit, expected) in [(1, Unusable::Crowded), (2, Unusable::Rejected)] {
         let authorities = Authorities::new(|_, _| GOOD);
-        let (mut own, mut neighbour) = (testing::entry(0), testing::entry(1));
+        let (mut own, mut neighbour) = (mock::entry(), testing::entry(1));
         (own.flags, neighbour.profile.ipv4) = (Flags::RUNNING, own.profile.ipv4);
         let mut body = (authorities.network).body(LISTED_FROM, None, vec![own, neighbour]);
         body.params.insert("max-per-ipv4".parse().unwrap(), limit);
@@ -168,7 +168,7 @@ async fn the_firewall_is_blamed_only_once_probes_have_had_time_and_do_not_come()
     let probes = agent.probe_log();
     let idle = Entry {
         flags: Flags::VALID,
-        ..testing::entry(0)
+        ..mock::entry()
     };
     let newest = || {
         let passed = start.elapsed().as_secs() / 60;
@@ -209,7 +209,7 @@ async fn capabilities_are_announced_just_while_the_merge_lists_them() {
         let Some((period, version)) = later.next() else {
             return ControlFlow::Break(());
         };
-        publish(Period(period), version, vec![testing::entry(0)]);
+        publish(Period(period), version, vec![mock::entry()]);
         ControlFlow::Continue(())
     };
     let agent = authorities.agent_for(descriptor.into());

@@ -1,7 +1,6 @@
 //! The agent against scripted authorities, in virtual time.
 
 mod confirmed;
-mod dating;
 mod lapsed;
 mod leaving;
 mod lied_to;
@@ -9,6 +8,7 @@ mod listing;
 mod mock;
 mod new_keys;
 mod revoked;
+mod timing;
 mod uploading;
 mod voiding;
 
@@ -42,7 +42,7 @@ enum Answer {
 
 const GOOD: Answer = Answer::Receipt { stamps: 6 };
 
-/// Each authority answers as the script says for its seat and the revision.
+/// Each authority answers as the script says for its seat and the revision. Revisions are [counted](mock::nth) here.
 #[derive(Clone)]
 struct Authorities {
     network: TestNetwork,
@@ -53,7 +53,7 @@ struct Authorities {
 impl Authorities {
     fn new(script: fn(u16, u32) -> Answer) -> Self {
         Self {
-            network: mock::sealed_network(system_time()),
+            network: mock::network(system_time()),
             script,
             uploads: Arc::default(),
         }
@@ -76,7 +76,7 @@ impl Authorities {
         let report = |event: Event<'_>| {
             ControlFlow::Break(match event {
                 Event::Acknowledged(signed, receipt) => {
-                    Ok((receipt.authority.to_string(), signed.profile().revision))
+                    Ok((receipt.authority.to_string(), mock::nth(signed)))
                 }
                 Event::Failed {
                     error, is_refusal, ..
@@ -89,14 +89,18 @@ impl Authorities {
 
     fn reply(&self, seat: u16, body: Bytes) -> Option<mock::Reply> {
         let upload = SignedDescriptor::parse(body).unwrap();
-        self.uploads.lock().unwrap().push(upload.profile().clone());
+        let revision = mock::nth(&upload);
+        (self.uploads.lock().unwrap()).push(Profile {
+            revision,
+            ..upload.profile().clone()
+        });
         let reply = Response::builder();
-        let reply = match (self.script)(seat, upload.profile().revision) {
+        let reply = match (self.script)(seat, revision) {
             Answer::Receipt { stamps } => reply.body(self.receipt(upload.digest(), stamps)),
             Answer::ReceiptForAnother => reply.body(self.receipt(Digest::default(), 6)),
             Answer::Conflict(revision) => reply
                 .status(409)
-                .header(wire::REVISION, revision)
+                .header(wire::REVISION, mock::revision(revision))
                 .body(Full::default()),
             Answer::Status(status, cause) => reply.status(status).body(cause.into()),
             Answer::Wait { seconds } => reply

@@ -1,7 +1,7 @@
 //! Authorities that a test plays, behind a transport without sockets.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,11 +13,10 @@ use hyper_util::rt::TokioIo;
 use lanternway_announce::{Agent, Description};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Digest, Document, Epoch, Height, NetworkFile, Period, Receipt, Seat, Signer,
-    Stamp, Timestamp,
+    BatchHeader, Digest, Document, DocumentId, Entry, Epoch, Height, Period, PublicKey, Receipt,
+    Seat, SignedDescriptor, Signer, Stamp, Testimony, Timestamp, ToldTime, revision,
 };
-use lanternway_net::seal::{Answer, AnswerKind, SealingKey};
-use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
+use lanternway_net::{Connecting, Endpoint, Stream, Transport, system_time, wire};
 
 pub const PERIOD: Duration = Duration::from_secs(60);
 
@@ -27,29 +26,32 @@ pub type Reply = Response<Full<Bytes>>;
 #[derive(Clone)]
 pub struct Late(pub Duration);
 
+/// The revision that [`agent_of`] is told at any time. So its agent signs that, and then counts on.
+static TOLD: LazyLock<u32> = LazyLock::new(|| revision::at(system_time()) + 86_400);
+
+/// The `nth` revision that an [`agent_of`] signs, from 1.
+pub fn revision(nth: u32) -> u32 {
+    (*TOLD - 1).saturating_add(nth)
+}
+
+/// The inverse of [`revision`].
+pub fn nth(upload: &SignedDescriptor) -> u32 {
+    upload.profile().revision - (*TOLD - 1)
+}
+
+/// Relay 0's entry, as its agent first signs it.
+pub fn entry() -> Entry {
+    let mut entry = testing::entry(0);
+    entry.profile.revision = revision(1);
+    entry
+}
+
 /// A network whose authority `n` is at port `n + 1`.
 pub fn network(genesis: Timestamp) -> TestNetwork {
-    network_with(genesis, |_| {})
-}
-
-/// The same, with each authority's [`sealing_key`] in the file.
-pub fn sealed_network(genesis: Timestamp) -> TestNetwork {
-    network_with(genesis, |file| {
-        let urls = file.authorities.iter().map(|it| it.url.clone());
-        file.sealing_keys = urls.zip((0..).map(|it| sealing_key(it).public())).collect();
-    })
-}
-
-pub fn sealing_key(seat: u16) -> SealingKey {
-    SealingKey::from_secret([seat as u8 + 1; 32])
-}
-
-fn network_with(genesis: Timestamp, edit: impl FnOnce(&mut NetworkFile)) -> TestNetwork {
     TestNetwork::with(genesis, PERIOD, |file| {
         for (port, member) in (1..).zip(&mut file.authorities) {
             member.url = format!("http://127.0.0.1:{port}");
         }
-        edit(file);
     })
 }
 
@@ -96,32 +98,28 @@ pub fn newest_is(period: Period) -> Reply {
     reply.body(Full::default()).unwrap()
 }
 
-/// As [`bare_agent`], where every authority says that it has no list.
+/// As [`agent_of`], where every authority says that it has no list.
 pub fn agent(
     net: &TestNetwork,
     description: Description,
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
 ) -> Agent {
-    bare_agent(net, description, move |seat, path, body| {
-        let Ok(opened) = sealing_key(seat).open(&body) else {
-            return about_list(None, path).or_else(|| reply(seat, path, body));
-        };
-        let kind = AnswerKind::Unchanged { newest: 0 };
-        Some(Response::new(
-            opened.reply(&Answer { now_s: 0, kind }, &[]).into(),
-        ))
-    })
+    agent_beside(net, description, || None, reply)
 }
 
-/// As [`bare_agent`], where every authority names and serves the list that `published` gives at that moment.
+/// As [`agent_of`], where every authority names and serves the list that `published` gives at that moment.
 pub fn agent_beside(
     net: &TestNetwork,
     description: Description,
     published: impl Fn() -> Option<Document> + Send + Sync + 'static,
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
 ) -> Agent {
-    bare_agent(net, description, move |seat, path, body| {
-        about_list(published().as_ref(), path).or_else(|| reply(seat, path, body))
+    let signing = net.clone();
+    agent_of(net, description, move |seat, path, body| {
+        let list = published();
+        testimony(&signing, seat, path, list.as_ref().map(|it| it.id()))
+            .or_else(|| about_list(list.as_ref(), path))
+            .or_else(|| reply(seat, path, body))
     })
 }
 
@@ -134,18 +132,37 @@ pub fn about_list(list: Option<&Document>, path: &str) -> Option<Reply> {
     Some(Response::new(asked.text().to_vec().into()))
 }
 
-/// As [`agent_of`], among authorities of release 0.4, which know of no testimony.
-pub fn bare_agent(
+/// The reply of an authority whose list is this, if the request is for a testimony. It passes no question on.
+pub fn testimony(
     net: &TestNetwork,
-    description: Description,
-    reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
-) -> Agent {
-    agent_of(net, description, move |seat, path, body| {
-        match path.starts_with(wire::TESTIMONY_PREFIX) {
-            true => Some(refusal(404)),
-            false => reply(seat, path, body),
-        }
-    })
+    seat: u16,
+    path: &str,
+    list: Option<DocumentId>,
+) -> Option<Reply> {
+    let Ok(nonce) = path.strip_prefix(wire::TESTIMONY_PREFIX)?.parse() else {
+        return Some(refusal(502));
+    };
+    let testimony = Testimony {
+        now_s: system_time().as_secs(),
+        newest: list,
+        in_use: list,
+    };
+    let signer = net.signers.get(usize::from(seat))?;
+    Some(Response::new(
+        testimony.sign(&net.network, signer, &nonce).into(),
+    ))
+}
+
+/// The nonce of a question for the time, and the member that it is to be passed on to.
+pub fn time_question(path: &str) -> Option<(Digest, Option<PublicKey>)> {
+    let mut words = path.strip_prefix(wire::TESTIMONY_PREFIX)?.split('/');
+    let nonce = words.next()?.parse().ok().filter(ToldTime::is_asked_by)?;
+    Some((
+        nonce,
+        words
+            .next()
+            .map(|it| PublicKey(it.parse::<Digest>().unwrap().0)),
+    ))
 }
 
 pub fn refusal(status: u16) -> Reply {
@@ -153,9 +170,37 @@ pub fn refusal(status: u16) -> Reply {
     reply.body(Full::default()).unwrap()
 }
 
+/// As [`bare_agent`], where every authority tells the time.
+pub fn agent_of(
+    net: &TestNetwork,
+    description: Description,
+    reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,
+) -> Agent {
+    let signing = net.clone();
+    bare_agent(net, description, move |seat, path, body| {
+        let Some((nonce, _)) = time_question(path) else {
+            return reply(seat, path, body);
+        };
+        // Real time stands almost still in a test, and the lead makes up for what passes.
+        let time = system_time();
+        let (lead_s, in_use) = (*TOLD - revision::at(time), Period(0));
+        let (told, signer) = (
+            ToldTime {
+                time,
+                lead_s,
+                in_use,
+            },
+            signing.signers.get(usize::from(seat))?,
+        );
+        Some(Response::new(
+            told.sign(&signing.network, signer, &nonce).into(),
+        ))
+    })
+}
+
 /// Relay 0's agent, which tries seat 0 first. `reply` gets the seat, the path and the body of each
 /// request, and gives `None` for silence.
-pub fn agent_of(
+pub fn bare_agent(
     net: &TestNetwork,
     description: Description,
     reply: impl Fn(u16, &str, Bytes) -> Option<Reply> + Send + Sync + 'static,

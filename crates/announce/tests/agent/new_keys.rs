@@ -63,7 +63,7 @@ async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room()
 /// Revision 3, with a new onion key, and a version and a first family that must wait for room.
 fn new_key_and_version(network: &TestNetwork) -> Description {
     let mut wanted = rekeyed();
-    wanted.profile.revision = 3;
+    wanted.profile.revision = mock::revision(3);
     wanted.profile.version = "0.1.10".parse().unwrap();
     wanted.join_family(&network.network, &testing::key("family", 0));
     wanted.into()
@@ -160,7 +160,7 @@ async fn revisions_during(periods: [Period; 2]) -> Vec<u32> {
 async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
     assert_eq!(
         revisions_during([LISTED_FROM, LISTED_FROM.next()]).await,
-        [3, 4, 6]
+        [3, 4, 5]
     );
 }
 
@@ -168,7 +168,7 @@ async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
 async fn an_onion_key_that_was_refused_alone_in_a_void_period_is_tried_again_in_a_true_one() {
     assert_eq!(
         revisions_during([Period(1000), LISTED_FROM]).await,
-        [3, 4, 6]
+        [3, 4, 5]
     );
 }
 
@@ -258,7 +258,8 @@ async fn on_a_new_host_an_onion_key_waits_for_the_document_that_shows_the_last_r
     let (network, start) = (&authorities.network, tokio::time::Instant::now());
     let documents = [(1, "accept:80,443"), (2, "reject:1-65535")].map(|(revision, policy)| {
         let mut entry = testing::entry(0);
-        (entry.profile.revision, entry.profile.policy) = (revision, policy.parse().unwrap());
+        (entry.profile.revision, entry.profile.policy) =
+            (mock::revision(revision), policy.parse().unwrap());
         network.sign(network.body(Period(revision.into()), None, vec![entry]))
     });
     let mut wanted = rekeyed();
@@ -281,7 +282,7 @@ async fn on_a_new_host_an_onion_key_waits_for_the_document_that_shows_the_last_r
 async fn without_a_receipt_nothing_goes_ahead_on_a_list_from_before_the_start() {
     for (period, uploads) in [(Period(2), 1), (LISTED_FROM, 2)] {
         let mut authorities = Authorities::new(|_, _| NO_ROOM);
-        authorities.network = mock::sealed_network(system_time() - 2 * mock::PERIOD);
+        authorities.network = mock::network(system_time() - 2 * mock::PERIOD);
         let newest = old_listing(&authorities.network, period);
         let agent = authorities.agent_for(new_key_and_version(&authorities.network));
         run_for(mock::PERIOD, agent, || Some(newest.clone())).await;

@@ -1,6 +1,6 @@
 //! Receipts that come while the agent has no list, or one from before a revocation.
 
-use lanternway_format::{Height, Receipt};
+use lanternway_format::{DocumentId, Height, Receipt};
 use tokio::time::Instant;
 
 use super::*;
@@ -73,9 +73,11 @@ impl World {
         }
         self.questions.lock().unwrap().push(path.into());
         let published = self.published.as_ref();
-        if path.starts_with(wire::NEXT_PREFIX) {
-            let newest = published.map_or(Period(0), |it| it.period());
-            return (self.names)(seat, newest).map(mock::newest_is);
+        if path.starts_with(wire::TESTIMONY_PREFIX) {
+            let period = (self.names)(seat, published.map_or(Period(0), |it| it.period()))?;
+            let digest = published.map_or_else(Digest::default, |it| it.digest());
+            let named = (period > Period(0)).then_some(DocumentId { period, digest });
+            return mock::testimony(&self.net, seat, path, named);
         }
         let is_sent =
             |it: &&Document| (self.serves)(seat) && path == wire::document_path(it.period().0);
@@ -87,7 +89,7 @@ impl World {
     fn agent(&self) -> Agent {
         let (world, mut descriptor) = (self.clone(), testing::descriptor(0, system_time()));
         descriptor.profile.standing = self.standing;
-        mock::bare_agent(&self.net, descriptor.into(), move |seat, path, body| {
+        mock::agent_of(&self.net, descriptor.into(), move |seat, path, body| {
             world.reply(seat, path, body)
         })
     }
@@ -225,15 +227,6 @@ async fn two_that_name_a_list_and_stall_it_do_not_keep_it_from_the_relay() {
         assert_eq!(world.outcome(None).await, Ok(Origin::Honest));
         assert!(start.elapsed() < 4 * lanternway_announce::PATIENCE);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn plain_answers_take_no_list_away_from_the_relay() {
-    let world = World {
-        published: None,
-        ..World::new()
-    };
-    assert_unchecked(world.outcome(Some(world.list(NOW, 90))).await);
 }
 
 #[tokio::test(start_paused = true)]

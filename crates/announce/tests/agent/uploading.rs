@@ -97,22 +97,6 @@ async fn two_liars_cannot_use_up_the_revisions() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_conflict_that_leaves_no_quorum_is_followed_for_1024_revisions() {
-    let near = Authorities::new(|seat, revision| match (seat, revision) {
-        (0, ..=40) => Answer::Conflict(40),
-        (_, ..=40) => Answer::Status(503, "no quorum"),
-        _ => GOOD,
-    });
-    assert_eq!(near.first_outcome().await.unwrap().1, 41);
-    let far = Authorities::new(|seat, revision| match (seat, revision) {
-        (0, _) => Answer::Conflict(u32::MAX - 1),
-        (_, 1) => Answer::Status(503, "no quorum"),
-        _ => GOOD,
-    });
-    assert_eq!(far.first_outcome().await.unwrap().1, 1 + 1024 + 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn four_refusals_are_final_and_three_are_not() {
     const REFUSAL: Answer = Answer::Status(403, "rejected\n\x1b[2Jforged line");
     const BUSY: Answer = Answer::Status(503, "busy");
@@ -174,7 +158,7 @@ async fn a_changed_description_is_uploaded() {
     let agent = Authorities::new(|_, _| GOOD).agent_for(description.clone());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(signed, _) if signed.descriptor().bandwidth == 7 => {
-            ControlFlow::Break(signed.profile().revision)
+            ControlFlow::Break(mock::nth(signed))
         }
         _ => {
             description.edit(|descriptor| descriptor.bandwidth = 7);
@@ -196,7 +180,7 @@ async fn no_pause_lasts_until_a_genesis_that_is_decades_away_by_this_clock() {
         let (network, start) = (&authorities.network, tokio::time::Instant::now());
         let newest = || {
             let passed = start.elapsed().as_secs() / 60;
-            let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
+            let mut body = network.body(Period(1 + passed), None, vec![mock::entry()]);
             body.height = body.height.after(passed);
             Some(network.sign(body))
         };

@@ -21,7 +21,7 @@ async fn events(
     };
     let agent = mock::agent_beside(&net, description, newest.clone(), move |_, _, body| {
         let upload = SignedDescriptor::parse(body).ok()?;
-        let (epoch, from) = *receipts.get(upload.profile().revision as usize - 1)?;
+        let (epoch, from) = *receipts.get(mock::nth(&upload) as usize - 1)?;
         let receipt = mock::first_receipt(&signing, Epoch(epoch), upload.digest(), from, 6);
         Some(Response::new(receipt.to_bytes().into()))
     });
@@ -51,7 +51,7 @@ fn listing(net: &TestNetwork, period: Period, entry: Option<Entry>) -> Document 
 #[tokio::test(start_paused = true)]
 async fn a_true_document_counts_after_a_void_one_and_so_does_its_hand_over() {
     let documents = |net: &TestNetwork| {
-        let void = listing(net, VOID, Some(testing::entry(0)));
+        let void = listing(net, VOID, Some(mock::entry()));
         vec![void, net.after_moves(Period(6), 2)]
     };
     assert_eq!(
@@ -85,7 +85,7 @@ async fn hand_overs_that_only_void_documents_record_are_forgotten() {
 
 #[tokio::test(start_paused = true)]
 async fn a_truce_that_began_in_a_void_period_does_not_last_until_then() {
-    let mut copy = testing::entry(0);
+    let mut copy = mock::entry();
     (copy.flags, copy.profile.ipv4) = (Flags::VALID, "127.0.0.9:9".parse().ok());
     let documents = |net: &TestNetwork| {
         ([VOID, Period(6)].map(|period| listing(net, period, Some(copy.clone())))).into()

@@ -83,7 +83,7 @@ pub fn set_clocks(nodes: &[Node], ahead_s: i64) {
     }
 }
 
-fn faketime_library() -> String {
+pub fn faketime_library() -> String {
     let arch = std::env::consts::ARCH;
     let library = format!("/usr/lib/{arch}-linux-gnu/faketime/libfaketimeMT.so.1");
     assert!(Path::new(&library).exists(), "{library} is missing");
@@ -167,15 +167,13 @@ fn a_clock_that_is_set_right_is_believed_without_a_restart() {
 
 #[test]
 #[ignore = "needs libfaketime"]
-fn a_cache_that_starts_a_day_off_is_listed_and_current_once_its_clock_is_set_right() {
+fn a_cache_that_starts_a_day_off_is_listed_and_is_current_once_its_clock_is_set_right() {
     for ahead_s in [DAY_S, -DAY_S] {
         let (net, all) = found(PERIOD, None);
         let mut hosts = Hosts::default();
         hosts.start(&all[..9], 0);
         hosts.start(&all[9..], ahead_s);
-        for _ in 0..2 {
-            assert_eq!(net.await_everyone(&all[0]).body().caches().count(), 0);
-        }
+        net.await_document(&all[0], "its upload", |it| it.body().caches().count() == 1);
         set_clocks(&all[9..], 0);
         net.await_document(&all[9], "the cache", |document| {
             document.body().caches().any(|cache| cache.is_usable())
@@ -208,6 +206,14 @@ fn the_runbook_undoes_periods_that_were_signed_a_day_ahead() {
     });
     let misleading = get(&all[0], "/v1/document").1;
     fs::write(net.dir().join("future.txt"), misleading).unwrap();
+    let with_old_file = |dir: &str| {
+        let options = "--identity-key shared.key --listen 127.0.0.1:0 --once --timeout 60s";
+        let line = format!("relay --network old.toml --dir {dir} {options}");
+        succeed(net.dir(), &line)["revision"].as_u64().unwrap()
+    };
+    fs::copy(net.testnet.network_file(), net.dir().join("old.toml")).unwrap();
+    config::read_or_create_key(&net.dir().join("shared.key")).unwrap();
+    assert!(with_old_file("ahead") > (system_time() + HOUR * 23).as_secs());
 
     // Step 1: set the clocks right, and restart. Nothing is published.
     hosts.start(&all, 0);
@@ -230,6 +236,8 @@ fn the_runbook_undoes_periods_that_were_signed_a_day_ahead() {
     let after = net.await_everyone(&all[9]);
     assert!(after.body().entry(&relay).is_some());
     net.upload_once("later", "");
+    // Revisions don't fall, though a relay's file lacks the voiding.
+    assert!(with_old_file("other") > (system_time() + HOUR * 24 * 365).as_secs());
     sleep_until(after.body().valid_after);
     for state in ["misled", "spared", "new"] {
         let period = succeed(net.dir(), &fetch(state))["period"]

@@ -17,6 +17,7 @@ mod keys;
 mod merge_order;
 mod names;
 mod net;
+mod one_key;
 mod real_relay;
 mod relays;
 mod rival_chain;

@@ -107,6 +107,11 @@ impl Relay {
 
     /// Its signed descriptor.
     pub fn descriptor(&self, network: &Network, published: Timestamp) -> SignedDescriptor {
+        self.unsigned(network, published).sign(network, &self.key)
+    }
+
+    /// Its descriptor, whose revision counts its uploads.
+    pub fn unsigned(&self, network: &Network, published: Timestamp) -> Descriptor {
         let profile = self.profile.clone();
         let mut descriptor = Descriptor {
             profile,
@@ -117,7 +122,7 @@ impl Relay {
         if let Some(family) = &self.family {
             descriptor.join_family(network, family);
         }
-        descriptor.sign(network, &self.key)
+        descriptor
     }
 
     /// Its line in a list that shows it as it is.

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use crate::Ports;
+use lanternway_announce::NoReceipt;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Height, Network, Trust};
 use lanternway_net::system_time;
@@ -44,7 +45,7 @@ struct State {
     format: u32,
     relays: usize,
     height: Height,
-    /// Added to every revision, so that what is uploaded after a start is new.
+    /// How often it has been resumed.
     starts: u32,
 }
 
@@ -157,10 +158,12 @@ impl Swarm {
     /// Uploads every relay, then lives an hour of Tor's churn in each period.
     pub async fn run(mut self) -> Result<Infallible, SwarmError> {
         let schedule = *self.network.schedule();
+        // An earlier run may have signed this very second.
+        let wait = Duration::from_secs(self.state.starts.min(1).into());
         let mut uploads = JoinSet::new();
         for index in 0..self.population.relays().len() {
             if self.population.relays()[index].is_up() {
-                uploads.spawn(self.upload(index, Duration::ZERO, Some(self.progress())));
+                uploads.spawn(self.upload(index, wait, Some(self.progress())));
             }
         }
         loop {
@@ -210,16 +213,16 @@ impl Swarm {
         wait: Duration,
         progress: Option<Progress>,
     ) -> impl Future<Output = ()> + use<> {
-        let mut relay = self.population.relays()[index].clone();
-        relay.profile.revision = relay.profile.revision.saturating_add(self.state.starts);
+        let relay = self.population.relays()[index].clone();
         let (network, uploader) = (self.network.clone(), self.uploader.clone());
         async move {
             tokio::time::sleep(wait).await;
-            let descriptor = relay.descriptor(&network, system_time());
+            let descriptor = relay.unsigned(&network, system_time());
             let failed =
-                |failure: &_| tracing::debug!(relay = %relay.profile.nickname, "{failure}");
-            if let (Some(_), Some(progress)) =
-                (uploader.deliver(&descriptor, index, failed).await, progress)
+                |failure: &NoReceipt| tracing::debug!(relay = %relay.profile.nickname, "{failure}");
+            if let Some(signed) = uploader.sign(descriptor, &relay.key, failed).await
+                && uploader.deliver(&signed, index, failed).await.is_some()
+                && let Some(progress) = progress
             {
                 progress.acknowledged.fetch_add(1, Ordering::Relaxed);
             }

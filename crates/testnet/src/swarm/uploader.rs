@@ -1,19 +1,32 @@
 //! Uploads, as a relay makes them, with a bound on how many are open at once.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_announce::{Acknowledgement, NoReceipt, upload_to_any};
-use lanternway_format::{Member, SignedDescriptor, Trust};
+use lanternway_announce::{Acknowledgement, NoReceipt, ask_time, upload_to_any};
+use lanternway_format::{
+    AuthoritiesTime, Descriptor, Member, PublicKey, SecretKey, SignedDescriptor, Trust,
+};
 use lanternway_net::{Backoff, Tcp};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
+/// For how long one answer serves all relays, which share a machine. Each real agent asks for itself.
+const TIME_IS_SHARED: Duration = Duration::from_millis(250);
+
+type Told = Result<AuthoritiesTime, Arc<NoReceipt>>;
 
 /// Uploads descriptors through the authorities' public ports, and verifies the receipts.
 pub struct Uploader {
     trust: Trust,
     open: Semaphore,
     patience: Duration,
+    /// The authorities' last answer, and when it came.
+    told: Mutex<Option<(Told, Instant)>>,
+    /// Each relay's last revision, as it was given and as it was signed.
+    signed: std::sync::Mutex<HashMap<PublicKey, (u32, u32)>>,
 }
 
 impl Uploader {
@@ -24,7 +37,68 @@ impl Uploader {
             trust,
             open: Semaphore::new(max_open),
             patience,
+            told: Mutex::default(),
+            signed: Default::default(),
         }
+    }
+
+    /// Signs a descriptor with the authorities' time in place of its date and revision, once they tell one. `failed`
+    /// hears of each try in vain.
+    ///
+    /// `None` if one of its key with a higher revision has been given here, since this one would outrank that.
+    pub async fn sign(
+        &self,
+        mut descriptor: Descriptor,
+        key: &SecretKey,
+        mut failed: impl FnMut(&NoReceipt),
+    ) -> Option<SignedDescriptor> {
+        let network = self.trust.network();
+        let mut retry = Backoff::new(FIRST_RETRY, network.schedule().length / 4);
+        let now = loop {
+            match self.time().await {
+                Ok(now) => break now,
+                Err(failure) => failed(&failure),
+            }
+            sleep(retry.pause(rand::random())).await;
+        };
+        descriptor.profile.revision = self.take_revision(&descriptor, now.revision)?;
+        let wait = now.until(descriptor.profile.revision);
+        sleep(wait).await;
+        descriptor.published = now.time + wait;
+        Some(descriptor.sign(network, key))
+    }
+
+    /// The same with the descriptor's own date and revision, as an agent of release 0.5.1 signs. Like that, it counts
+    /// on from a time if its key has signed one.
+    pub fn sign_counted(
+        &self,
+        mut descriptor: Descriptor,
+        key: &SecretKey,
+    ) -> Option<SignedDescriptor> {
+        descriptor.profile.revision =
+            self.take_revision(&descriptor, descriptor.profile.revision)?;
+        Some(descriptor.sign(self.trust.network(), key))
+    }
+
+    fn take_revision(&self, descriptor: &Descriptor, least: u32) -> Option<u32> {
+        let mut signed = self.signed.lock().expect("no holder panics");
+        let (given, last) = signed.entry(descriptor.profile.identity).or_default();
+        (*given <= descriptor.profile.revision).then(|| {
+            (*given, *last) = (descriptor.profile.revision, least.max(*last + 1));
+            *last
+        })
+    }
+
+    async fn time(&self) -> Told {
+        let mut told = self.told.lock().await;
+        if told
+            .as_ref()
+            .is_none_or(|(_, at)| at.elapsed() >= TIME_IS_SHARED)
+        {
+            let answer = ask_time(&Tcp, &self.trust).await;
+            *told = Some((answer.map_err(Arc::new), Instant::now()));
+        }
+        told.as_ref().expect("it was just set").0.clone()
     }
 
     /// Asks the authorities in turn, from seat `first` on, and again after a pause until one gives
@@ -55,7 +129,7 @@ impl Uploader {
             if failure.conflicts().len() > trust.committee().liars() || failure.is_refusal(trust) {
                 return None;
             }
-            tokio::time::sleep(retry.pause(rand::random())).await;
+            sleep(retry.pause(rand::random())).await;
         }
     }
 }

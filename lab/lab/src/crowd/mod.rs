@@ -15,6 +15,7 @@ use lanternway_announce::{
 };
 use lanternway_format::{Body, PublicKey, SecretKey, SignedDescriptor, Trust, UnverifiedDocument};
 use lanternway_net::{Tcp, http, system_time, wire};
+use lanternway_testnet::swarm::Uploader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -44,6 +45,8 @@ struct Running {
     stage: Arc<Stage>,
     index: usize,
     trust: Trust,
+    /// Only signs, since a crowd has its own ways to upload.
+    signer: Uploader,
     recorder: Recorder,
     members: RwLock<HashMap<PublicKey, (SecretKey, SocketAddr)>>,
     open: Semaphore,
@@ -62,6 +65,7 @@ pub async fn run(stage: Arc<Stage>, recorder: Recorder) -> anyhow::Result<()> {
             stage: stage.clone(),
             index,
             trust: Trust::new(stage.network.clone()),
+            signer: Uploader::new(Trust::new(stage.network.clone()), 0, PATIENCE),
             recorder: recorder.clone(),
             members: RwLock::default(),
             open: Semaphore::new(MAX_OPEN_UPLOADS),
@@ -167,16 +171,15 @@ impl Running {
     async fn deliver(&self, key: &SecretKey, member: u32, revision: u32) {
         let (crowd, network) = (self.crowd(), &self.stage.network);
         let authorities = network.founders().members();
-        let mut signed = None;
+        let unsigned = crowd.descriptor(self.index, member, key.public(), revision);
+        let signed = self.signer.sign(unsigned, key, |_| {}).await;
+        let descriptor = &signed.expect("a member signs in order");
         for authority in authorities
             .iter()
             .cycle()
             .skip(member as usize % authorities.len())
         {
             let turn = self.open.acquire().await;
-            let descriptor = signed.get_or_insert_with(|| {
-                (crowd.descriptor(self.index, member, key.public(), revision)).sign(network, key)
-            });
             let sent_ms = system_time();
             let outcome = if crowd.agents {
                 self.upload_as_agent(descriptor).await
@@ -188,7 +191,7 @@ impl Running {
                 Ok(receipt) => {
                     return self.recorder.record(Event::Receipt {
                         relay: key.public(),
-                        revision,
+                        revision: descriptor.profile().revision,
                         origin: receipt.authority.to_string(),
                         sent_ms,
                         batch: receipt.receipt.batch.digest(),

@@ -1,12 +1,13 @@
 //! One host's share of the simulated relays.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanternway_announce::NoReceipt;
 use lanternway_format::{
-    MAX_DESCRIPTOR_BYTES, Network, PublicKey, Receipt, SignedDescriptor, Timestamp,
+    MAX_DESCRIPTOR_BYTES, Network, Profile, Receipt, SignedDescriptor, Timestamp,
 };
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::{Tcp, system_time, wire};
@@ -28,8 +29,6 @@ struct Relays {
     network: Arc<Network>,
     uploader: Uploader,
     recorder: Recorder,
-    /// Each relay's highest revision sent. A real relay wouldn't send a lower one afterwards.
-    newest: Mutex<HashMap<PublicKey, u32>>,
     acknowledged: Mutex<VecDeque<Bytes>>,
 }
 
@@ -39,6 +38,7 @@ struct ScheduledUpload {
     at: Timestamp,
     seat: usize,
     fan_out: usize,
+    counts: bool,
     bad: Vec<BadUpload>,
 }
 
@@ -62,7 +62,6 @@ pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Res
             lanternway_announce::PATIENCE,
         ),
         recorder,
-        newest: Mutex::default(),
         acknowledged: Mutex::default(),
     });
     let mut rng = StdRng::seed_from_u64(stage.layout.seed.wrapping_add(shard as u64));
@@ -109,7 +108,10 @@ pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Res
                 (BadUpload::Invalid, settings.invalid),
                 (BadUpload::Replayed, settings.replayed),
             ];
+            // By its key, so that the same relays count in each round.
+            let lot = f64::from(upload.relay.profile.identity.0[0]) / 256.0;
             let scheduled = ScheduledUpload {
+                counts: lot < settings.counters,
                 upload,
                 at: from + over.mul_f64(rng.random()),
                 seat: rng
@@ -134,23 +136,29 @@ impl Relays {
             at,
             seat,
             fan_out,
+            counts,
             bad,
         } = scheduled;
         sleep_until(at - SIGNED_AHEAD).await;
-        let descriptor = upload.relay.descriptor(&self.network, at);
-        sleep_until(at).await;
-        let profile = descriptor.profile();
-        let newest = *self
-            .newest
-            .lock()
-            .expect("no holder panics")
-            .entry(profile.identity)
-            .and_modify(|newest| *newest = profile.revision.max(*newest))
-            .or_insert(profile.revision);
-        if newest > profile.revision {
+        let (relay, mut has_failed) = (&upload.relay, false);
+        let unsigned = relay.unsigned(&self.network, at);
+        let failed = |failure: &_| self.refused(&relay.profile, at, failure, &mut has_failed);
+        let signing = async {
+            match counts {
+                true => self.uploader.sign_counted(unsigned, &relay.key),
+                false => self.uploader.sign(unsigned, &relay.key, failed).await,
+            }
+        };
+        // A wait for the time is part of the wait for the receipt.
+        let due = async {
+            sleep_until(at).await;
+            system_time()
+        };
+        let (Some(descriptor), sent_ms) = tokio::join!(signing, due) else {
             return;
-        }
-        let good = (seat..seat + fan_out).map(|seat| self.upload(&descriptor, seat, upload.is_new));
+        };
+        let good = (seat..seat + fan_out)
+            .map(|seat| self.upload(&descriptor, seat, upload.is_new, sent_ms, has_failed));
         let bad = bad
             .into_iter()
             .map(|kind| self.bad_upload(kind, &descriptor, seat));
@@ -160,24 +168,35 @@ impl Relays {
         );
     }
 
-    async fn upload(&self, descriptor: &SignedDescriptor, seat: usize, first: bool) {
-        let (relay, revision, sent_ms) = (
-            descriptor.profile().identity,
-            descriptor.profile().revision,
-            system_time(),
-        );
-        let mut is_reported = false;
-        // Through an outage a relay fails again and again, and the first time says it all.
-        let failed = |failure: &lanternway_announce::NoReceipt| {
-            if !std::mem::replace(&mut is_reported, true) {
-                self.recorder.record(Event::Refusal {
-                    relay,
-                    revision,
-                    sent_ms,
-                    cause: failure.to_string(),
-                });
-            }
-        };
+    /// Through an outage a relay fails again and again, and the first time says it all.
+    fn refused(
+        &self,
+        own: &Profile,
+        sent_ms: Timestamp,
+        failure: &NoReceipt,
+        has_failed: &mut bool,
+    ) {
+        if !std::mem::replace(has_failed, true) {
+            self.recorder.record(Event::Refusal {
+                relay: own.identity,
+                revision: own.revision,
+                sent_ms,
+                cause: failure.to_string(),
+            });
+        }
+    }
+
+    async fn upload(
+        &self,
+        descriptor: &SignedDescriptor,
+        seat: usize,
+        first: bool,
+        sent_ms: Timestamp,
+        mut has_failed: bool,
+    ) {
+        let own = descriptor.profile();
+        let (relay, revision) = (own.identity, own.revision);
+        let failed = |failure: &_| self.refused(own, sent_ms, failure, &mut has_failed);
         let Some(receipt) = self.uploader.deliver(descriptor, seat, failed).await else {
             return;
         };

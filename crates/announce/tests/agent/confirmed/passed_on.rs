@@ -23,13 +23,6 @@ fn forging(world: &World, seat: u16, nonce: Digest) -> Option<mock::Reply> {
 }
 
 impl World {
-    fn upgraded(stolen: Range<u8>) -> Self {
-        Self {
-            upgraded: 0..9,
-            ..Self::new(stolen)
-        }
-    }
-
     /// Whose receipt an agent takes that reaches only these seats.
     async fn through(
         &self,
@@ -59,7 +52,7 @@ impl World {
 
 #[tokio::test(start_paused = true)]
 async fn one_authority_is_enough_whatever_list_the_agent_holds() {
-    let world = World::upgraded(5..6);
+    let world = World::new(5..6);
     let (old, void) = (world.unaware(Period(50)), world.unaware(Period(1000)));
     for held in [world.chain.last().cloned(), None, Some(old), Some(void)] {
         assert_eq!(
@@ -71,7 +64,7 @@ async fn one_authority_is_enough_whatever_list_the_agent_holds() {
 
 #[tokio::test(start_paused = true)]
 async fn an_origin_must_reach_five_others_and_four_are_too_few() {
-    let world = World::upgraded(5..6);
+    let world = World::new(5..6);
     let held = world.chain.last().cloned();
     let five: Passing = |world, seat, nonce| faithfully(world, seat, nonce).filter(|_| seat < 6);
     assert_eq!(
@@ -86,7 +79,7 @@ async fn an_origin_must_reach_five_others_and_four_are_too_few() {
 
 #[tokio::test(start_paused = true)]
 async fn an_origin_can_neither_replay_answers_nor_give_its_own_for_others() {
-    let world = World::upgraded(0..0);
+    let world = World::new(0..0);
     let held = world.chain.last().cloned();
     assert_eq!(
         world.through(&[0], faithfully, held.clone()).await,
@@ -117,7 +110,7 @@ async fn keys_that_have_expired_confirm_nothing_with_a_clock_that_is_set_back() 
             KeyCertificate::issue(identity, signer.key.public(), 1, 0, Timestamp(0)..end);
         Some(past.testify(&signer, &world.chain, &nonce))
     }
-    let world = World::upgraded(0..0);
+    let world = World::new(0..0);
     let held = world.chain.last().cloned();
     let outcome = world.through(&[0], with_keys_until::<{ NOW.0 }>, held.clone());
     assert_eq!(outcome.await, Ok(Origin::Liar));
@@ -130,7 +123,7 @@ async fn keys_that_have_expired_confirm_nothing_with_a_clock_that_is_set_back() 
 
 #[tokio::test(start_paused = true)]
 async fn a_lying_origin_with_three_stolen_keys_hides_no_revocation() {
-    let mut world = World::upgraded(2..5);
+    let mut world = World::new(2..5);
     world.liars_list = Some(world.unaware(NOW));
     for passing in [forging, faithfully] {
         let outcome = world.through(&[0], passing, world.liars_list.clone()).await;
@@ -140,7 +133,7 @@ async fn a_lying_origin_with_three_stolen_keys_hides_no_revocation() {
 
 #[tokio::test(start_paused = true)]
 async fn keys_that_its_list_revokes_take_no_agent_back_to_an_older_one() {
-    let mut world = World::upgraded(2..6);
+    let mut world = World::new(2..6);
     world.liars_list = Some(world.unaware(NOW.previous()));
     let held = world.chain.last().cloned();
     // Seat 1 gives a true receipt, so that the agent asks.
@@ -149,7 +142,7 @@ async fn keys_that_its_list_revokes_take_no_agent_back_to_an_older_one() {
 
 #[tokio::test(start_paused = true)]
 async fn four_stolen_keys_are_outweighed_by_one_of_their_owners_or_by_three_others() {
-    let mut world = World::upgraded(2..6);
+    let mut world = World::new(2..6);
     world.liars_list = Some(world.unaware(NOW));
     let held = world.liars_list.clone();
     // The limit in docs/promises.md.
@@ -161,15 +154,12 @@ async fn four_stolen_keys_are_outweighed_by_one_of_their_owners_or_by_three_othe
     for reached in [&[0, 2][..], &[0, 6, 7, 8]] {
         assert_unchecked(world.through(reached, forging, held.clone()).await);
     }
-    // Even an owner of release 0.4 that can't open the question, as when the list has the forgers' sealing keys.
-    (world.upgraded, world.key_offset) = (0..2, 20);
-    assert_unchecked(world.through(&[0, 2], forging, held).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn three_others_also_outweigh_a_list_that_is_dated_ahead_of_theirs() {
     for period in [NOW.next(), Period(1000)] {
-        let mut world = World::upgraded(2..6);
+        let mut world = World::new(2..6);
         (world.liars_list, world.sheds_downloads) = (Some(world.unaware(period)), true);
         let held = world.liars_list.clone();
         assert_unchecked(world.through(&[0, 6, 7, 8], forging, held).await);
@@ -179,7 +169,7 @@ async fn three_others_also_outweigh_a_list_that_is_dated_ahead_of_theirs() {
 #[tokio::test(start_paused = true)]
 async fn one_list_from_any_honest_authority_refutes_four_stolen_keys() {
     for period in [Period(REVOKED - 1), NOW, NOW.next()] {
-        let mut world = World::upgraded(2..6);
+        let mut world = World::new(2..6);
         (world.liars_list, world.dated) = (Some(world.unaware(period)), NOW);
         let held = world.liars_list.clone();
         let alone = world.through(&[0], forging, held.clone()).await;
@@ -192,7 +182,7 @@ async fn one_list_from_any_honest_authority_refutes_four_stolen_keys() {
 #[tokio::test(start_paused = true)]
 async fn two_liars_that_name_other_lists_keep_no_receipt_from_an_agent_that_reaches_one_more() {
     for (period, sheds_downloads) in [(50, false), (50, true), (1000, true)] {
-        let mut world = World::upgraded(5..6);
+        let mut world = World::new(5..6);
         world.liars_list = Some(world.unaware(Period(period)));
         world.sheds_downloads = sheds_downloads;
         let held = world.chain.last().cloned();
@@ -203,7 +193,7 @@ async fn two_liars_that_name_other_lists_keep_no_receipt_from_an_agent_that_reac
 
 #[tokio::test(start_paused = true)]
 async fn an_agent_that_reaches_four_gives_up_a_void_list() {
-    let world = World::upgraded(5..6);
+    let world = World::new(5..6);
     let void = Some(world.unaware(Period(1000)));
     let outcome = world.through(&[2, 6, 7, 8], faithfully, void).await;
     assert_eq!(outcome, Ok(Origin::Honest));
@@ -213,7 +203,7 @@ async fn an_agent_that_reaches_four_gives_up_a_void_list() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it takes a false receipt")]
 async fn two_liars_with_four_revoked_keys_deceive_no_agent_that_reaches_only_them() {
-    let mut world = World::upgraded(2..6);
+    let mut world = World::new(2..6);
     world.liars_list = Some(world.unaware(NOW));
     let outcome = world.through(&[0, 1], forging, world.liars_list.clone());
     assert_ne!(outcome.await, Ok(Origin::Liar), "it takes a false receipt");

@@ -1,0 +1,434 @@
+//! The revision and date that it signs, which are the authorities' time.
+
+use lanternway_announce::{Margin, PATIENCE};
+use lanternway_format::admission::Left;
+use lanternway_format::{
+    AuthoritiesTime, Descriptor, Handover, KeyCertificate, Seat, Signer, Testimony, Timestamp,
+    ToldTime, revision,
+};
+use tokio::time::{Instant, timeout};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(86_400);
+/// The skew and a second.
+const MARGIN: Duration = Duration::from_secs(3);
+const BUSY: Answer = Answer::Status(503, "no quorum");
+
+/// Authorities whose clocks run in virtual time.
+#[derive(Clone)]
+struct World {
+    net: TestNetwork,
+    /// The true time, which this machine's clock doesn't show, at the start.
+    start: (Timestamp, Instant),
+    /// How many seconds each seat's answer is ahead, if it tells the time.
+    ahead_s: [Option<i64>; 9],
+    /// Those that the agent reaches.
+    reached: &'static [u16],
+    /// Those that run release 0.5.1, and answer with a testimony.
+    earlier: &'static [u16],
+    /// What an origin gives for this seat's answer to the question with this nonce.
+    passing: fn(&World, u16, u16, Digest) -> Option<mock::Reply>,
+    /// The answer to an upload, by seat and by how far its revision is from the start.
+    script: fn(u16, i64) -> Answer,
+    published: Option<Document>,
+    /// Each upload, with the true time at which it came.
+    uploads: Arc<Mutex<Vec<(Descriptor, Timestamp)>>>,
+}
+
+impl World {
+    fn new() -> Self {
+        Self::at(system_time() + DAY)
+    }
+
+    fn at(time: Timestamp) -> Self {
+        let time = Timestamp::from_secs(time.as_secs());
+        Self {
+            net: mock::network(time - 4 * mock::PERIOD),
+            start: (time, Instant::now()),
+            ahead_s: [Some(0); 9],
+            reached: &[0, 1, 2, 3, 4, 5, 6, 7, 8],
+            earlier: &[],
+            passing: |world, _, seat, nonce| Some(world.tell(seat, nonce)),
+            script: |_, _| GOOD,
+            published: None,
+            uploads: Arc::default(),
+        }
+    }
+
+    fn now(&self) -> Timestamp {
+        self.start.0 + self.start.1.elapsed()
+    }
+
+    /// The revision of this many seconds after the start.
+    fn revision(&self, seconds: i64) -> u32 {
+        (i64::from(revision::at(self.start.0)) + seconds) as u32
+    }
+
+    fn seconds(&self, descriptor: &Descriptor) -> i64 {
+        i64::from(descriptor.profile.revision) - i64::from(self.revision(0))
+    }
+
+    fn tell(&self, seat: u16, nonce: Digest) -> mock::Reply {
+        self.tell_as(&self.net.signers[usize::from(seat)], seat, nonce)
+    }
+
+    fn tell_as(&self, signer: &Signer, seat: u16, nonce: Digest) -> mock::Reply {
+        let Some(ahead_s) = self.ahead_s[usize::from(seat)] else {
+            return mock::refusal(503);
+        };
+        let time = Timestamp(self.now().0.strict_add_signed(1000 * ahead_s));
+        let (list, network) = (self.published.as_ref().map(|it| it.id()), &self.net.network);
+        let testimony = Testimony {
+            now_s: time.as_secs(),
+            newest: list,
+            in_use: list,
+        };
+        let told = ToldTime {
+            time,
+            lead_s: 0,
+            in_use: list.map_or(Period(0), |it| it.period),
+        };
+        Response::new(Full::from(match self.earlier.contains(&seat) {
+            true => testimony.sign(network, signer, &nonce),
+            false => told.sign(network, signer, &nonce),
+        }))
+    }
+
+    fn reply(&self, seat: u16, path: &str, body: Bytes) -> Option<mock::Reply> {
+        self.reached.contains(&seat).then_some(())?;
+        if let Some((nonce, member)) = mock::time_question(path) {
+            let Some(member) = member else {
+                return Some(self.tell(seat, nonce));
+            };
+            let asked = self.net.network.founders().seat_of(&member)?;
+            return (self.passing)(self, seat, asked.0.into(), nonce);
+        }
+        let Ok(upload) = SignedDescriptor::parse(body) else {
+            return self.about_list(seat, path);
+        };
+        let descriptor = upload.descriptor().clone();
+        let answer = (self.script)(seat, self.seconds(&descriptor));
+        self.uploads.lock().unwrap().push((descriptor, self.now()));
+        let epoch = (self.published.as_ref()).map_or(Epoch(0), |it| it.body().epoch());
+        let from = self.net.network.schedule().period_at(self.now()).next();
+        let receipt = mock::first_receipt(&self.net, epoch, upload.digest(), from, 6);
+        Some(match answer {
+            Answer::Receipt { .. } => Response::new(receipt.to_bytes().into()),
+            Answer::Conflict(seconds) => (Response::builder().status(409))
+                .header(wire::REVISION, self.revision(0).saturating_add(seconds))
+                .body(Full::default())
+                .unwrap(),
+            Answer::Status(status, _) => mock::refusal(status),
+            _ => return None,
+        })
+    }
+
+    /// Questions about the list are passed on faithfully.
+    fn about_list(&self, seat: u16, path: &str) -> Option<mock::Reply> {
+        let list = self.published.as_ref();
+        let (own, seat) = match path.rsplit_once('/') {
+            Some((own, member)) if own.len() > wire::TESTIMONY_PREFIX.len() + 32 => {
+                let member = PublicKey(member.parse::<Digest>().unwrap().0);
+                (own, self.net.network.founders().seat_of(&member)?.0.into())
+            }
+            _ => (path, seat),
+        };
+        mock::testimony(&self.net, seat, own, list.map(|it| it.id()))
+            .or_else(|| mock::about_list(list, path))
+    }
+
+    /// An agent whose folder has this revision.
+    fn agent(&self, last: u32) -> Agent {
+        let (world, mut descriptor) = (self.clone(), testing::descriptor(0, system_time()));
+        descriptor.profile.revision = last + 1;
+        mock::bare_agent(&self.net, descriptor.into(), move |seat, path, body| {
+            world.reply(seat, path, body)
+        })
+    }
+
+    /// The seconds of the revision that gets a receipt at the first try, or why none does.
+    async fn first_try(&self, agent: Agent) -> Result<i64, String> {
+        let report = |event: Event<'_>| match event {
+            Event::Acknowledged(it, _) => ControlFlow::Break(Ok(self.seconds(it.descriptor()))),
+            Event::Failed { error, .. } => ControlFlow::Break(Err(error.to_string())),
+            other => panic!("{other:?}"),
+        };
+        agent.run(|| None, report).await
+    }
+
+    async fn outcome(&self) -> Result<i64, String> {
+        self.first_try(self.agent(0)).await
+    }
+
+    /// The same at any try within a period, if its owner has this list.
+    async fn in_the_end(&self, held: Option<Document>) -> Option<i64> {
+        let report = |event: Event<'_>| match event {
+            Event::Acknowledged(it, _) => ControlFlow::Break(self.seconds(it.descriptor())),
+            _ => ControlFlow::Continue(()),
+        };
+        let run = self.agent(0).run(|| held.clone(), report);
+        timeout(mock::PERIOD, run).await.ok()
+    }
+
+    fn assert_nothing_was_ahead(&self) {
+        for (descriptor, came) in self.uploads.lock().unwrap().iter() {
+            assert!(descriptor.profile.revision <= revision::at(*came));
+            assert!(descriptor.published <= *came);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn revision_and_date_are_the_authorities_time_whatever_its_own_clock_and_counter_say() {
+    for time in [system_time() + DAY, system_time() - DAY] {
+        for earlier in [&[][..], &[0, 2, 4, 6], &[0, 1, 2, 3, 4, 5, 6, 7, 8]] {
+            let world = World {
+                earlier,
+                ..World::at(time)
+            };
+            assert_eq!(world.first_try(world.agent(41)).await, Ok(0));
+            assert_eq!(world.uploads.lock().unwrap()[0].0.published, world.start.0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_signs_once_five_have_told_the_time_and_nothing_on_the_word_of_four() {
+    let mut world = World::new();
+    world.ahead_s[..4].fill(None);
+    assert_eq!(world.outcome().await, Ok(0));
+    world.uploads.lock().unwrap().clear();
+    world.ahead_s[4] = None;
+    let cause = world.outcome().await.unwrap_err();
+    assert!(
+        cause.contains("authority8: it told the time, but too few"),
+        "{cause}"
+    );
+    assert!(world.uploads.lock().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_and_a_wrong_clock_do_not_move_the_time_though_they_answer_first() {
+    for wrong in [-600, 600] {
+        let mut world = World::new();
+        world.ahead_s[..3].fill(Some(wrong));
+        assert_eq!(world.outcome().await, Ok(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_are_far_apart_beside_silent_ones_give_their_median() {
+    let mut world = World::new();
+    world.ahead_s = [-40, -20, 0, 20, 40, 0, 0, 0, 0].map(Some);
+    world.reached = &[0, 1, 2, 3, 4];
+    world.passing = |_, _, _, _| None;
+    assert_eq!(world.outcome().await, Ok(0));
+    assert_eq!(
+        world.uploads.lock().unwrap()[0].1,
+        world.start.0 + 2 * PATIENCE
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_authority_is_enough_and_gets_the_upload_first() {
+    let mut world = World::new();
+    world.reached = &[5];
+    assert_eq!(world.outcome().await, Ok(2));
+    assert_eq!(world.uploads.lock().unwrap()[0].1, world.start.0 + PATIENCE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_passes_on_nothing_keeps_no_time_from_an_agent_that_reaches_one_more() {
+    let mut world = World::new();
+    world.reached = &[0, 5];
+    world.passing = |world, origin, seat, nonce| (origin != 0).then(|| world.tell(seat, nonce));
+    assert!(world.outcome().await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_origin_can_neither_replay_the_time_nor_tell_it_for_others() {
+    let mut world = World::new();
+    world.reached = &[0];
+    let lies: [fn(&World, u16, u16, Digest) -> _; 2] = [
+        |world, _, seat, _| Some(world.tell(seat, ToldTime::nonce([0; 32]))),
+        |world, origin, _, nonce| Some(world.tell(origin, nonce)),
+    ];
+    for passing in lies {
+        world.passing = passing;
+        world.outcome().await.unwrap_err();
+        assert!(world.uploads.lock().unwrap().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_expired_over_two_hours_ago_by_its_own_clock_tell_no_time() {
+    fn until<const MINUTES_AGO: u32>(
+        world: &World,
+        _: u16,
+        seat: u16,
+        nonce: Digest,
+    ) -> Option<mock::Reply> {
+        let mut signer = world.net.signers[usize::from(seat)].clone();
+        let identity = &world.net.identities[usize::from(seat)];
+        let span = Timestamp(0)..system_time() - MINUTES_AGO * mock::PERIOD;
+        signer.certificate = KeyCertificate::issue(identity, signer.key.public(), 1, 0, span);
+        Some(world.tell_as(&signer, seat, nonce))
+    }
+    let mut world = World::at(system_time() - DAY);
+    (world.reached, world.passing) = (&[0], until::<118>);
+    assert!(world.outcome().await.is_ok());
+    world.passing = until::<122>;
+    assert!(world.outcome().await.is_err());
+}
+
+/// The first `count` seats go to newcomers at their leavers' addresses, and a list records that.
+fn replace_seats(world: &mut World, count: u8) {
+    let (founding, network) = (world.net.clone(), world.net.network.clone());
+    let mut body = founding.body(Period(5), None, Vec::new());
+    for seat in 0..count {
+        let (index, identity) = (usize::from(seat), testing::key("newcomer", seat.into()));
+        let mut member = network.founders().members()[index].clone();
+        (member.name, member.identity) = (format!("new{seat}").parse().unwrap(), identity.public());
+        let mut handover = Handover {
+            epoch: Epoch(u32::from(seat) + 1),
+            from: Period(u64::from(seat) + 1),
+            seat: Seat(seat),
+            member,
+            approvals: Vec::new(),
+        };
+        for (seat, identity) in (0..).zip(&world.net.identities) {
+            handover.approve(network.id(), Seat(seat), identity);
+        }
+        body.handovers.push(handover);
+        world.net.signers[index] = testing::signer(&identity, 1, 0);
+        world.net.identities[index] = identity;
+    }
+    let keys = world.net.body(Period(5), None, Vec::new()).keys;
+    let list = world.net.sign(lanternway_format::Body { keys, ..body });
+    world.published = Some(list);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_file_from_before_five_hand_overs_leads_to_the_time() {
+    for earlier in [&[][..], &[0, 1, 2, 3, 4, 5, 6, 7, 8]] {
+        let mut world = World {
+            earlier,
+            ..World::new()
+        };
+        replace_seats(&mut world, 5);
+        assert_eq!(world.outcome().await, Ok(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_waits_for_a_revision_that_is_just_ahead_and_counts_on_from_one_that_is_far_ahead() {
+    for (ahead_s, waited_s) in [(-1, 0), (0, 1), (3, 4), (4, 0), (9_000_000, 0)] {
+        let world = World::new();
+        let agent = world.agent(world.revision(ahead_s));
+        assert_eq!(world.first_try(agent).await, Ok(ahead_s + 1));
+        let (descriptor, came) = world.uploads.lock().unwrap()[0].clone();
+        let due = world.start.0 + waited_s * SECOND;
+        assert_eq!((descriptor.published, came), (due, due));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_conflicts_make_it_sign_a_later_second_and_nothing_ahead() {
+    let mut world = World::new();
+    world.script = |seat, seconds| match (seat, seconds) {
+        (0 | 1, _) => Answer::Conflict(1000),
+        (_, ..=2) => BUSY,
+        _ => GOOD,
+    };
+    assert!(world.in_the_end(None).await.is_some());
+    world.assert_nothing_was_ahead();
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_conflicts_are_believed_for_two_hours_and_beyond_that_with_a_list() {
+    fn known<const SECONDS: u32>(_: u16, seconds: i64) -> Answer {
+        match seconds <= SECONDS.into() {
+            true => Answer::Conflict(SECONDS),
+            false => GOOD,
+        }
+    }
+    let mut world = World::new();
+    world.script = known::<7200>;
+    assert_eq!(world.outcome().await, Ok(7201));
+
+    let mut world = World::new();
+    world.script = known::<9_000_000>;
+    assert_eq!(world.in_the_end(None).await, None);
+    world.assert_nothing_was_ahead();
+    let mut entry = testing::entry(0);
+    entry.profile.revision = world.revision(8_999_999);
+    let mut dropped = world.net.body(Period(5), None, Vec::new());
+    let (period, entries) = (Period(4), vec![(entry.id(), entry.profile.revision)]);
+    dropped.add_left(Period(1), &[Left { period, entries }]);
+    for body in [world.net.body(Period(5), None, vec![entry]), dropped] {
+        world.published = Some(world.net.sign(body));
+        assert_eq!(
+            world.in_the_end(world.published.clone()).await,
+            Some(9_000_001)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_repeated_for_a_quarter_of_an_hour_and_then_signed_anew() {
+    let mut world = World::new();
+    world.script = |_, _| BUSY;
+    let run = world
+        .agent(0)
+        .run(|| None, |_| ControlFlow::<()>::Continue(()));
+    timeout(20 * mock::PERIOD, run).await.unwrap_err();
+    let uploads = world.uploads.lock().unwrap();
+    let mut signed = Vec::from_iter(uploads.iter().map(|(it, _)| world.seconds(it)));
+    signed.dedup();
+    assert!(matches!(signed[..], [0, 900..930]), "{signed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_ends_a_margin_after_a_signature_without_a_receipt_and_at_once_otherwise() {
+    assert_eq!(
+        AuthoritiesTime::margin(World::new().net.network.schedule()),
+        MARGIN
+    );
+    let scripts: [fn(u16, i64) -> Answer; 3] = [
+        |_, _| GOOD,
+        |_, _| Answer::Status(403, "rejected"),
+        |_, _| Answer::Silence,
+    ];
+    for (script, wait) in scripts.into_iter().zip([Duration::ZERO, MARGIN, MARGIN]) {
+        let world = World {
+            script,
+            ..World::new()
+        };
+        (world.agent(0))
+            .run_within(SECOND, || None, |_| ControlFlow::Break(()))
+            .await;
+        assert_eq!(world.start.1.elapsed(), wait);
+    }
+    let world = World {
+        script: scripts[1],
+        ..World::new()
+    };
+    world.outcome().await.unwrap_err();
+    assert_eq!(world.start.1.elapsed(), MARGIN);
+}
+
+/// The first is told the time by the fastest clocks, and the next by the slowest.
+#[tokio::test(start_paused = true)]
+async fn a_command_outranks_one_that_was_stopped_before_it_on_another_machine() {
+    let mut world = World::new();
+    (world.ahead_s, world.script) = ([Some(2); 9], |_, _| Answer::Silence);
+    let margin = Margin::default();
+    let run = (world.agent(0).keeping(margin.clone())).run(|| None, |_| ControlFlow::Break(()));
+    timeout(SECOND / 10, run).await.unwrap_err();
+    margin.wait().await;
+    let kept = world.seconds(&world.uploads.lock().unwrap()[0].0);
+    (world.ahead_s, world.script) = ([Some(0); 9], |_, _| GOOD);
+    assert!(world.outcome().await.unwrap() > kept);
+}
