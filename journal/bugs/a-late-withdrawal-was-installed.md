@@ -25,7 +25,7 @@ A tester, a model, then had one authority send its snapshot slowly, which used u
 ## What remains
 
 If no authority gives the naming, `install` goes on, with a warning if none gave any document. Refusing would also refuse every withdrawal during an outage. Nor can it know of a round that is still open.
-`a_withdrawal_that_comes_too_late_is_refused_though_no_authority_answers` is expected to fail.
+It has since learnt to wait for an open round, and to say [not checked](../design/not-checked-is-a-third-answer.md) otherwise.
 
 ## Tests
 

@@ -25,4 +25,4 @@ On real processes, with 8,000 simulated relays, periods of 10 s and a shaped loo
 
 Very large votes still come later than with 0.5, since they share the link with up to eight other items. A reply that has begun outlasts the item's expiry, but if its connection then breaks, the votes are lost.
 
-**Cost.** Two liars who are asked first and trickle delay votes by under five periods, in simulation. On a nearly full link, liars who send as fast as honest sources can make that 22 of the 48. Votes that have less time left than a few downloads take can still be lost to a liar, since the honest sources are busy with the next ones. `a_liar_makes_no_votes_expire_while_a_slow_link_catches_up` is expected to fail.
+**Cost.** Two liars who are asked first and trickle delay votes by under five periods, in simulation. On a nearly full link, liars who send as fast as honest sources can make that 22 of the 48. Votes that have less time left than a few downloads take can still be lost to a liar, since the honest sources are busy with the next ones. That ended once [votes were kept for longer](../design/votes-are-kept-as-long-as-their-lists.md).

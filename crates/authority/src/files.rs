@@ -21,7 +21,7 @@ use lanternway_files::{config::FileError, go_on, merge_order};
 use lanternway_format::{Body, MergeOrder, Period};
 use lanternway_judge::Policy;
 use lanternway_merge::plan_after;
-use lanternway_monitor::record::{CHANGED_CONFIGURATION, CONFIGURATION, ROOM};
+use lanternway_monitor::record::{CONFIGURATION, ROOM};
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -114,7 +114,7 @@ impl Files {
         let running = &self.started_with;
         let (file, addresses) = (&self.config_file, self.addresses.borrow().clone());
         let start = next_start::check(file, running, &config, &addresses, &self.state);
-        self.state.record().note(CHANGED_CONFIGURATION, start);
+        self.state.record().note_next_start(start);
         let entries = self.list.borrow().as_ref().map_or(0, |it| it.entries.len());
         let identity = self.state.signer.borrow().identity;
         let runtime_dir = crate::store::runtime_dir(running, &identity);

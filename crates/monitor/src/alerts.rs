@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Observed,
-    record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE},
+    record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE, UNTRIED_CONFIGURATION},
     recovery::Recovery,
 };
 
@@ -148,6 +148,10 @@ impl Alerts {
                 CHANGED_NETWORK => (
                     Level::Warning,
                     "it runs by an older network file than the one on its disk, until it is restarted".into(),
+                ),
+                UNTRIED_CONFIGURATION => (
+                    Level::Warning,
+                    "it can't check that it could start by its changed configuration".into(),
                 ),
                 "bandwidth file" if !has_measurements => (
                     Level::Warning,

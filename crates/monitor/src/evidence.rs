@@ -12,14 +12,24 @@ use bytes::Bytes;
 use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Network, Period, Trust, binary};
 use lanternway_protocol::{Evidence, StartError, Stored, reserve_void_evidence};
-use lanternway_server::Archive;
+use lanternway_server::{Archive, HISTORY_DOCUMENTS};
 use tokio::time::timeout;
 
 use super::Merged;
 use crate::Observed;
 
-/// The most evidence that is kept, in all, and so the most for one period.
+/// The most evidence for one period.
 pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
+
+/// The most that is kept in all. It holds a week's at 50,000 relays, with two liars' votes as large as they may be.
+const MAX_FOLDER_BYTES: u64 = 1 << 30;
+
+/// Slow readers can hold so much in memory, of the periods that archives are due to fetch and of the older ones.
+/// Each has its own room, so that readers of the older ones keep no archive from the latest.
+const MAX_BYTES_BEING_SENT: [usize; 2] = [256 << 20, 128 << 20];
+
+/// Readers hold all the memory that they may.
+pub(crate) struct Busy;
 
 /// Evidence is saved when its document comes, so that the write delays no signature, or else after so long.
 const LONGEST_UNSAVED: Duration = Duration::from_secs(1);
@@ -27,7 +37,7 @@ const LONGEST_UNSAVED: Duration = Duration::from_secs(1);
 /// The stored evidence of each round.
 pub struct EvidenceFolder {
     folder: PathBuf,
-    /// Readers of one period share its bytes, so slow ones hold no more memory than the folder does.
+    /// Readers of one period share its bytes.
     being_sent: Mutex<BTreeMap<Period, Weak<[u8]>>>,
     /// The merge that was last searched, so that searches repeat it once a period.
     searched: Mutex<Option<Arc<Merged>>>,
@@ -67,20 +77,27 @@ impl EvidenceFolder {
     }
 
     /// A period's evidence, as it is served.
-    pub fn get(&self, state: &Observed, period: Period) -> Option<Bytes> {
+    pub(crate) fn get(&self, state: &Observed, period: Period) -> Result<Option<Bytes>, Busy> {
         let mut being_sent = self.being_sent.lock().expect("no holder panics");
         being_sent.retain(|_, bytes| bytes.strong_count() > 0);
         if let Some(bytes) = being_sent.get(&period).and_then(Weak::upgrade) {
-            return Some(Bytes::from_owner(bytes));
+            return Ok(Some(Bytes::from_owner(bytes)));
+        }
+        let newest = state.newest_period();
+        let room =
+            |it: Period| usize::from(newest.0.saturating_sub(it.0) >= Evidence::DUE_LISTS as u64);
+        let beside = being_sent
+            .iter()
+            .filter(|(it, _)| room(**it) == room(period));
+        let held_bytes: usize = beside.filter_map(|(_, it)| Some(it.upgrade()?.len())).sum();
+        if held_bytes >= MAX_BYTES_BEING_SENT[room(period)] {
+            return Err(Busy);
         }
         let unsaved = state.record().unsaved_evidence.get(&period).cloned();
-        let bytes: Arc<[u8]> = match unsaved {
-            Some(evidence) => binary::seal(&evidence),
-            None => self.read(period)?,
-        }
-        .into();
-        being_sent.insert(period, Arc::downgrade(&bytes));
-        Some(Bytes::from_owner(bytes))
+        let bytes = (unsaved.map(|it| binary::seal(&it))).or_else(|| self.read(period));
+        let bytes = bytes.map(Arc::<[u8]>::from);
+        being_sent.extend(bytes.as_ref().map(|it| (period, Arc::downgrade(it))));
+        Ok(bytes.map(Bytes::from_owner))
     }
 
     /// The period's document with its votes, if they and the parent are all here.
@@ -93,7 +110,7 @@ impl EvidenceFolder {
         let mut searched = self.searched.lock().expect("no holder panics");
         searched.take_if(|merged| merged.document.period() != period);
         if searched.is_none() {
-            let evidence: Evidence = binary::open(&self.get(state, period)?).ok()?;
+            let evidence: Evidence = binary::open(&self.get(state, period).ok()??).ok()?;
             let document = archive.load(period).ok()??;
             let parent = match document.body().parent {
                 Some(parent) => Some(archive.load(parent.period).ok()??),
@@ -140,9 +157,9 @@ impl EvidenceFolder {
         }
         sizes.retain(|period, _| *period <= newest);
         let kept = chain.iter().filter(|it| **it <= newest);
-        let kept = Vec::from_iter(kept.take(Evidence::KEPT_LISTS));
+        let kept = Vec::from_iter(kept.take(HISTORY_DOCUMENTS));
         let is_old = |it: Period| {
-            kept.get(Evidence::KEPT_LISTS - 1)
+            kept.get(HISTORY_DOCUMENTS - 1)
                 .is_some_and(|oldest| it < **oldest)
         };
         let mut sizes = Vec::from_iter(sizes.into_iter().rev());
@@ -150,7 +167,7 @@ impl EvidenceFolder {
         let mut total_bytes = 0;
         for (period, bytes) in sizes {
             total_bytes += bytes;
-            if is_old(period) || total_bytes > MAX_EVIDENCE_BYTES as u64 {
+            if is_old(period) || total_bytes > MAX_FOLDER_BYTES {
                 fs::remove_file(self.path(period))?;
             }
         }
@@ -170,21 +187,21 @@ mod tests {
     fn the_folder_keeps_the_newest_periods_that_fit() {
         let data_dir = tempfile::tempdir().unwrap();
         let evidence_folder = EvidenceFolder::new(data_dir.path());
-        let kept = || (1..=60).filter(|period| evidence_folder.path(Period(*period)).exists());
-        let chain = Vec::from_iter((1..=52).rev().map(Period));
-        for period in 1..=50 {
+        let kept = || (1..=180).filter(|period| evidence_folder.path(Period(*period)).exists());
+        let chain = Vec::from_iter((1..=172).rev().map(Period));
+        for period in 1..=170 {
             evidence_folder
                 .save(Period(period), b"votes", &chain)
                 .unwrap();
         }
-        assert!(kept().eq(3..=50));
+        assert!(kept().eq(3..=170));
 
-        let large = fs::File::create(evidence_folder.path(Period(51))).unwrap();
+        let large = fs::File::create(evidence_folder.path(Period(171))).unwrap();
         large
-            .set_len(MAX_EVIDENCE_BYTES as u64 - 2 * (5 + checked::OVERHEAD_BYTES as u64))
+            .set_len(MAX_FOLDER_BYTES - 2 * (5 + checked::OVERHEAD_BYTES as u64))
             .unwrap();
-        evidence_folder.save(Period(52), b"votes", &chain).unwrap();
-        assert!(kept().eq(50..=52));
+        evidence_folder.save(Period(172), b"votes", &chain).unwrap();
+        assert!(kept().eq(170..=172));
     }
 
     #[test]
@@ -199,9 +216,32 @@ mod tests {
         assert_eq!(kept(), Vec::from_iter(1..=60));
 
         let large = fs::File::create(folder.path(Period(61))).unwrap();
-        large.set_len(MAX_EVIDENCE_BYTES as u64).unwrap();
+        large.set_len(MAX_FOLDER_BYTES).unwrap();
         folder.save(Period(62), b"votes", &chain).unwrap();
         assert_eq!(kept(), [1, 2, 3, 62]);
+    }
+
+    #[test]
+    fn slow_readers_of_old_periods_hold_bounded_memory_and_keep_nobody_from_the_latest() {
+        let (data_dir, net) = (tempfile::tempdir().unwrap(), crate::tests::hourly());
+        let folder = EvidenceFolder::new(data_dir.path());
+        let state = crate::tests::observed(&net, net.signers[0].clone());
+        state
+            .list
+            .send_replace(Some(net.body(Period(100), None, Vec::new()).into()));
+        for period in [52, 53] {
+            folder.save(Period(period), b"votes", &[]).unwrap();
+        }
+        let held: Arc<[u8]> = vec![0; MAX_BYTES_BEING_SENT[1]].into();
+        (folder.being_sent.lock().unwrap()).insert(Period(1), Arc::downgrade(&held));
+        let is_given = |period| {
+            folder
+                .get(&state, Period(period))
+                .is_ok_and(|it| it.is_some())
+        };
+        assert_eq!([1, 52, 53].map(is_given), [true, false, true]);
+        drop(held);
+        assert!(is_given(52));
     }
 
     #[test]

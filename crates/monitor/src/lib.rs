@@ -184,8 +184,9 @@ impl Monitor {
                     + &self.downloads.render(),
             ),
             Route::Evidence(period) => match self.evidence_folder.get(&self.state, *period) {
-                Some(evidence) => reply(BINARY, evidence),
-                None => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
+                Ok(Some(evidence)) => reply(BINARY, evidence),
+                Ok(None) => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
+                Err(evidence::Busy) => text_reply(StatusCode::SERVICE_UNAVAILABLE, "busy"),
             },
             Route::Proof(id) => {
                 let proofs = self.state.record().equivocations.clone();
@@ -253,7 +254,15 @@ impl Monitor {
         let unfit_file = participation::unfit_file(&self.state.record());
         let outlook = glance.as_ref().map(|it| &it.outlook);
         let clock_jumped = self.state.record().clock_jump_ms.is_some();
-        let (Ok(reboot) | Err(reboot)) = reboot.advice(outlook, unfit_file, clock_jumped);
+        let reboot = match reboot.advice(outlook, unfit_file, clock_jumped) {
+            // On a line of its own, so that the advice ends with its time.
+            Ok(advice) => [Some(advice), outlook.and_then(|it| it.blind_spot(now))]
+                .into_iter()
+                .flatten()
+                .collect::<Vec<_>>()
+                .join("\n"),
+            Err(no_pass) => no_pass.to_string(),
+        };
         let mut findings = self.state.port_findings();
         findings.extend(
             glance

@@ -28,7 +28,7 @@ pub struct Link {
 pub struct LinkFaults {
     /// The sender says that it doesn't get through.
     pub broken: Vec<Link>,
-    /// The sender gets through, and has had no answer lately. The other end gives no cause.
+    /// The sender gets through, and has had no answer lately, or a late one under the last votes. The other end gives no cause.
     pub unanswered: Vec<Link>,
     /// Nothing is known of the links among these, since none of them has reported lately.
     pub unreported: Vec<Word>,
@@ -159,7 +159,7 @@ impl LinkFaults {
     /// For people.
     pub fn lines(&self) -> Vec<String> {
         let mut lines = grouped(&self.broken, "can't reach");
-        lines.extend(grouped(&self.unanswered, "had no recent answer from"));
+        lines.extend(grouped(&self.unanswered, "had no timely answer from"));
         if !self.unreported.is_empty() {
             let names = Vec::from_iter(self.unreported.iter().map(Word::as_str)).join(", ");
             lines.push(format!(

@@ -5,7 +5,7 @@ use std::fmt;
 use lanternway_format::{Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Level, Span};
+use super::{Check, Level, NoPass, Span};
 
 /// The headline of a status.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Outlook {
     pub is_cut_off: bool,
     /// Whether more peers than can lie say that they have a newer document.
     pub is_behind: bool,
+    /// A link that broke within so many milliseconds before `now` may still count. Release 0.5.1 doesn't say.
+    #[serde(default)]
+    pub blind_ms: Option<i64>,
 }
 
 /// A list that clients are to switch to.
@@ -66,18 +69,27 @@ impl Outlook {
         self.spare() < self.beyond_quorum(self.working)
     }
 
-    /// Why no authority should stop now, if none should.
-    pub(super) fn lack_of_a_spare(&self) -> Option<&'static str> {
-        match self.spare() {
-            1.. => None,
+    /// Whether an authority may stop now.
+    pub(super) fn has_a_spare(&self) -> Check {
+        Err(match self.spare() {
+            1.. => return Ok(()),
             _ if self.is_unsure() => {
-                Some("it doesn't know that enough of the others reach each other")
+                NoPass::not_checked("it doesn't know that enough of the others reach each other")
             }
             _ if self.left_out > 0 => {
-                Some("a link is broken, and it knows of no authority to spare")
+                NoPass::failed("a link is broken, and it knows of no authority to spare")
             }
-            _ => Some("it knows of no authority to spare"),
-        }
+            _ => NoPass::failed("it knows of no authority to spare"),
+        })
+    }
+
+    /// What an answer that rests on this, and is given at `now`, can't have seen.
+    pub(super) fn blind_spot(&self, now: Timestamp) -> Option<String> {
+        let blind = Span(
+            self.blind_ms?
+                .saturating_add(Span::between(self.now, now).0),
+        );
+        Some(format!("a fault of the last {blind} may not show yet"))
     }
 
     /// Whether there may be documents that the reporter lacks.

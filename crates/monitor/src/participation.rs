@@ -5,8 +5,10 @@ use std::fmt;
 use lanternway_format::{Network, Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Outlook;
-use crate::record::{CHANGED_CONFIGURATION, CONFIGURATION, KEYS, NETWORK_FILE, ROOM, Record};
+use super::{Check, NoPass, Outlook};
+use crate::record::{
+    CHANGED_CONFIGURATION, CONFIGURATION, KEYS, NETWORK_FILE, ROOM, Record, UNTRIED_CONFIGURATION,
+};
 
 /// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
 const SKEWS_BEFORE_CUT: u32 = 3;
@@ -42,30 +44,38 @@ impl SittingOut {
 
 impl Reboot {
     /// A reboot that overruns costs a round, which the network must be able to bear.
-    /// The advice is an error unless a reboot is safe. `outlook` is `None` if there is no recent one.
+    /// `outlook` is `None` if there is no recent one.
     pub(crate) fn advice(
         self,
         outlook: Option<&Outlook>,
         unfit_file: Option<&str>,
         clock_jumped: bool,
-    ) -> Result<String, String> {
-        if clock_jumped {
-            return Err("not safe to reboot until its system clock is set right".into());
-        }
-        if let Some(file) = unfit_file {
-            return Err(format!(
-                "not safe to reboot, since trouble with its {file} may keep it from starting"
-            ));
-        }
-        let lack = outlook.map_or(
-            Some("it has no recent view of the network"),
-            Outlook::lack_of_a_spare,
+    ) -> Check<String> {
+        let spare = outlook.map_or_else(
+            || Err(NoPass::not_checked("it has no recent view of the network")),
+            Outlook::has_a_spare,
         );
-        match (self, lack) {
-            (Self::Costs(_), _) => Err(self.to_string()),
-            (Self::SafeIfBackBy(_), Some(lack)) => Err(format!("not safe to reboot while {lack}")),
-            (Self::SafeIfBackBy(_), None) => Ok(self.to_string()),
-        }
+        // Both answers that aren't a pass begin alike, since a script may look only for that.
+        let unchecked = |lack: &str| {
+            NoPass::NotChecked(format!("not safe to reboot while {lack} (not checked)"))
+        };
+        Err(match (unfit_file, self, spare) {
+            _ if clock_jumped => {
+                NoPass::failed("not safe to reboot until its system clock is set right")
+            }
+            (Some(file), ..) if file != UNTRIED_CONFIGURATION => NoPass::Failed(format!(
+                "not safe to reboot, since trouble with its {file} may keep it from starting"
+            )),
+            (_, Self::Costs(_), _) => NoPass::failed(self),
+            (.., Err(NoPass::Failed(lack))) => {
+                NoPass::Failed(format!("not safe to reboot while {lack}"))
+            }
+            (.., Err(NoPass::NotChecked(lack))) => unchecked(&lack),
+            (Some(_), ..) => {
+                unchecked("its configuration has an address that only a restart can try")
+            }
+            (None, Self::SafeIfBackBy(_), Ok(())) => return Ok(self.to_string()),
+        })
     }
 
     pub(crate) fn of(record: &Record, newest: Period, now: Timestamp) -> Self {
@@ -92,6 +102,7 @@ pub(super) fn unfit_file(record: &Record) -> Option<&'static str> {
         NETWORK_FILE,
         KEYS,
         ROOM,
+        UNTRIED_CONFIGURATION,
     ]
     .into_iter();
     needed.find(|file| record.problems.contains_key(file))

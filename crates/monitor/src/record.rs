@@ -16,6 +16,7 @@ use lanternway_protocol::{Equivocation, Event, Evidence, Waiting, Work, message:
 use tokio::time::Instant;
 use tracing::{debug, error, info, warn};
 
+use crate::{Check, NoPass, reports};
 use crate::{cache_reading::CacheReading, recovery::Recovery};
 
 pub(crate) const MAX_PERIODS: usize = 72;
@@ -37,6 +38,8 @@ pub const CHANGED_NETWORK: &str = "changed network file";
 pub const ROOM: &str = "disk space";
 /// The configuration, as the next start would read it.
 pub const CHANGED_CONFIGURATION: &str = "changed configuration";
+/// The same, where it has what can't be tried while the authority runs.
+pub const UNTRIED_CONFIGURATION: &str = "untried configuration";
 /// The network file, as it can be read.
 pub const NETWORK_FILE: &str = "network file";
 /// The configuration file, as it can be read.
@@ -113,6 +116,8 @@ pub struct PeriodRecord {
     pub events: Vec<(Timestamp, Event)>,
     /// The peers that told their time while it was the latest, and when each was last asked.
     pub heard: BTreeMap<PublicKey, Timestamp>,
+    /// The peers whose answers came too late while its votes were on the links.
+    pub slow: BTreeSet<PublicKey>,
     /// The time that each part of its work has taken here.
     pub work: BTreeMap<Work, Duration>,
     /// Its document, once served.
@@ -245,9 +250,14 @@ impl Record {
                 offset_ms,
                 round_trip,
             } => {
+                let schedule = *self.trust.network().schedule();
+                let (open, limit) = (schedule.round_at(at), reports::answer_lifetime(&schedule));
+                if round_trip > limit && at - round_trip < schedule.cut(open) + limit {
+                    self.period(open).slow.insert(peer);
+                }
                 // An answer may have waited through a pause, and is only as recent as its question.
                 let at = at - round_trip;
-                let round = self.trust.network().schedule().round_at(at);
+                let round = schedule.round_at(at);
                 self.period(round).heard.insert(peer, at);
                 self.clocks.insert(
                     peer,
@@ -380,6 +390,16 @@ impl Record {
     fn note_absences(&mut self, newest: &Document) {
         let seats = self.trust.committee().members().len();
         self.absences.add_newest(newest, seats);
+    }
+
+    /// Notes whether a start could use the configuration as it is now.
+    pub fn note_next_start(&mut self, check: Check) {
+        let (failed, untried) = match check {
+            Err(NoPass::NotChecked(cause)) => (Ok(()), Err(cause)),
+            other => (other, Ok(())),
+        };
+        self.note(CHANGED_CONFIGURATION, failed);
+        self.note(UNTRIED_CONFIGURATION, untried);
     }
 
     /// Notes that a part works or doesn't, and logs each change.

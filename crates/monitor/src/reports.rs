@@ -11,6 +11,7 @@ use tokio::{
 
 use super::{Monitor, health};
 use crate::Observed;
+use crate::record::Record;
 
 /// A link whose answer to a ping is later than this is broken, or may be too slow for votes.
 const SLOWEST_ANSWER: Duration = Duration::from_secs(3);
@@ -20,20 +21,42 @@ pub(super) fn lifetime(schedule: &Schedule) -> Duration {
     Timing::new(schedule).ping * 4
 }
 
+/// How long a peer's answer shows that the link to it works.
+pub(super) fn answer_lifetime(schedule: &Schedule) -> Duration {
+    lifetime(schedule).min(Timing::new(schedule).ping + SLOWEST_ANSWER)
+}
+
+/// How long a link can be broken before every report shows it.
+pub(super) fn blind_time(schedule: &Schedule) -> Duration {
+    answer_lifetime(schedule) + Timing::new(schedule).resend
+}
+
 /// `linked` names the peers to which this authority has a link.
 pub(super) fn own(state: &Observed, linked: &[PublicKey], now: Timestamp) -> Report {
-    let schedule = state.network.schedule();
-    let lifetime = lifetime(schedule).min(Timing::new(schedule).ping + SLOWEST_ANSWER);
-    let clocks = state.record().clocks.clone();
-    let answers = (clocks.iter()).filter(|(_, it)| now.since(it.at) < lifetime);
+    let answered_by = answering(&state.record(), state.network.schedule(), now);
     let mut reaches = linked.to_vec();
     reaches.sort();
     Report {
         reaches,
-        answered_by: answers.map(|(peer, _)| *peer).collect(),
+        answered_by,
         can_vote: health::can_vote(state, now).is_ok(),
         newest: state.newest_period(),
     }
+}
+
+/// A link that is too thin for votes answers in time while it is idle. So one that was slow under them counts again
+/// only once it has had the next round's.
+fn answering(record: &Record, schedule: &Schedule, now: Timestamp) -> Vec<PublicKey> {
+    let round = schedule.round_at(now);
+    let judged = match now < schedule.deadline(round) {
+        true => round.previous(),
+        false => round,
+    };
+    let was_slow =
+        |peer| (record.periods.range(judged..=round)).any(|(_, it)| it.slow.contains(peer));
+    let answers = (record.clocks.iter())
+        .filter(|(peer, it)| now.since(it.at) < answer_lifetime(schedule) && !was_slow(*peer));
+    answers.map(|(peer, _)| *peer).collect()
 }
 
 /// Keeps telling the peers, until it is dropped.

@@ -12,7 +12,7 @@ use lanternway_format::{
 use lanternway_protocol::{Equivocation, Step, Waiting};
 use serde::{Deserialize, Serialize};
 
-use super::{LinkFaults, Outlook, Reboot, SittingOut, Span};
+use super::{Check, LinkFaults, Outlook, Reboot, SittingOut, Span};
 pub use crate::cache_reading::{CacheReading, Freshness};
 
 /// What `/v1/status` gives.
@@ -88,12 +88,14 @@ impl Status {
 
     /// Whether to reboot the authority now, given what the network has to spare.
     pub fn reboot_advice(&self) -> String {
-        let (Ok(advice) | Err(advice)) = self.may_reboot();
-        advice
+        match (self.may_reboot(), self.outlook.blind_spot(self.outlook.now)) {
+            (Ok(advice), Some(blind_spot)) => format!("{advice} ({blind_spot})"),
+            (advice, _) => advice.unwrap_or_else(|it| it.to_string()),
+        }
     }
 
-    /// The same advice, as an error unless a reboot is safe.
-    pub fn may_reboot(&self) -> Result<String, String> {
+    /// The same advice, which passes only if a reboot is known to be safe.
+    pub fn may_reboot(&self) -> Check<String> {
         (self.reboot).advice(
             Some(&self.outlook),
             self.unfit_file.as_deref(),

@@ -33,7 +33,7 @@ struct Scene {
     now: Timestamp,
 }
 
-fn observed(net: &TestNetwork, signer: Signer) -> Arc<Observed> {
+pub fn observed(net: &TestNetwork, signer: Signer) -> Arc<Observed> {
     let knowledge = Knowledge::new(net.network.clone(), &signer.identity, Policy::default());
     Observed::new(
         knowledge,
@@ -42,7 +42,7 @@ fn observed(net: &TestNetwork, signer: Signer) -> Arc<Observed> {
     )
 }
 
-fn hourly() -> TestNetwork {
+pub fn hourly() -> TestNetwork {
     TestNetwork::new(
         Timestamp::from_secs(1_800_000_000),
         Duration::from_secs(3600),

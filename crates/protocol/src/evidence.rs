@@ -40,8 +40,9 @@ pub struct Recomputed {
 }
 
 impl Evidence {
-    /// For how many lists an authority keeps it: two days, at hourly periods.
-    pub const KEPT_LISTS: usize = 48;
+    /// Within so many lists an archive means to have fetched it: two days, at hourly periods. Release 0.5.1 keeps
+    /// it no longer. An authority now keeps it for as long as its list, and the rest of that time is slack.
+    pub const DUE_LISTS: usize = 48;
 
     /// Reads what [`binary::seal`] made of it, in memory of a few times its length.
     ///

@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::{Period, Trust};
+use lanternway_format::{DocumentId, Period, Trust};
 use lanternway_net::{Backoff, Endpoint, system_time};
+use lanternway_protocol::Evidence;
 use lanternway_server::HISTORY_DOCUMENTS;
 use tokio::time::Instant;
 
@@ -22,6 +23,8 @@ pub struct Progress {
     catalog: Arc<Catalog>,
     /// Those of `catalog`.
     gaps: Vec<Gap>,
+    /// The oldest period whose votes were due when this run had its first list.
+    first_due: Option<Period>,
     searches: HashMap<Want, Search>,
     turns: Turns,
     /// The period of each source's newest list, whose signatures are good.
@@ -48,6 +51,7 @@ impl Progress {
             tick,
             catalog: Arc::default(),
             gaps: Vec::new(),
+            first_due: None,
             searches: HashMap::new(),
             turns: Turns::default(),
             offered: HashMap::new(),
@@ -57,7 +61,21 @@ impl Progress {
     /// Takes note of what the store has now.
     pub fn follow(&mut self, catalog: Arc<Catalog>) {
         if !Arc::ptr_eq(&self.catalog, &catalog) {
-            self.gaps = gaps(&catalog, self.trust.network());
+            let oldest_due = |newest: DocumentId| {
+                Period(
+                    newest
+                        .period
+                        .next()
+                        .0
+                        .saturating_sub(Evidence::DUE_LISTS as u64),
+                )
+            };
+            self.first_due = self.first_due.or(catalog.newest().map(oldest_due));
+            self.gaps = gaps(
+                &catalog,
+                self.trust.network(),
+                self.first_due.unwrap_or_default(),
+            );
             self.searches.retain(|want, _| !want.is_met(&catalog));
             self.catalog = catalog;
         }

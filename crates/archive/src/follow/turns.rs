@@ -103,7 +103,7 @@ impl Turns {
             .count() as u32;
         let times = 2_u32.saturating_pow(senders.max(1)) - 1;
         // However slow the link has been, new votes keep half of their time.
-        let longest = waits.trial * Evidence::KEPT_LISTS as u32 / 2;
+        let longest = waits.trial * Evidence::DUE_LISTS as u32 / 2;
         let usual = self.usual_time(source).saturating_mul(times).min(longest);
         let wait = match senders {
             // The first to answer goes on.

@@ -32,7 +32,7 @@ use record::{Link, Record};
 const LISTS_AT_HAND: usize = 4;
 /// A file waits for others to share its parity only while its list is among so many of the newest, so that the
 /// authorities can still replace it. The rest of their time is slack.
-pub const WAITING_LISTS: usize = Evidence::KEPT_LISTS * 3 / 4;
+pub const WAITING_LISTS: usize = Evidence::DUE_LISTS * 3 / 4;
 const VOTES_ZSTD_LEVEL: i32 = 9;
 
 /// The lists, annexes and votes in a folder.

@@ -1,15 +1,22 @@
 //! Whether the authority could start by a configuration that differs from the one it runs by.
 
-use std::{collections::BTreeMap, net::SocketAddr, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{SocketAddr, UdpSocket},
+    path::Path,
+    sync::Arc,
+};
 
 use lanternway_files::{config::FileError, keyring::Keyring};
+use lanternway_monitor::{Check, NoPass};
 use lanternway_net::{Endpoint, accept};
 use tokio::{sync::watch, time::timeout};
 
 use super::network;
 use crate::{Config, state::State, store};
 
-/// Where a start would listen, for the host names in a changed configuration.
+/// Where a start would listen, for the host names in a changed configuration and in the one in use.
 pub type Addresses = BTreeMap<Endpoint, SocketAddr>;
 
 pub fn check(
@@ -17,6 +24,19 @@ pub fn check(
     running: &Config,
     next: &Config,
     addresses: &Addresses,
+    state: &State,
+) -> Check {
+    check_files(file, running, next, state).map_err(NoPass::failed)?;
+    if ports(next) == ports(running) {
+        return Ok(());
+    }
+    check_ports(running, next, addresses)
+}
+
+fn check_files(
+    file: &Path,
+    running: &Config,
+    next: &Config,
     state: &State,
 ) -> Result<(), FileError> {
     let refuse = |cause: String| Err(FileError::new(file, cause));
@@ -39,32 +59,59 @@ pub fn check(
     {
         store::check_runtime_dir(folder)?;
     }
-    if ports(next) == ports(running) {
-        return Ok(());
-    }
-    check_ports(running, next, addresses).or_else(refuse)
+    Ok(())
 }
 
 fn ports(config: &Config) -> [&Endpoint; 2] {
     [&config.listen, &config.peer_listen]
 }
 
-fn check_ports(running: &Config, next: &Config, addresses: &Addresses) -> Result<(), String> {
-    let (in_use, mut resolved) = (ports(running), next.clone());
-    for endpoint in [&mut resolved.listen, &mut resolved.peer_listen] {
-        let address = (endpoint.socket_addr().or(addresses.get(endpoint).copied()))
-            .ok_or_else(|| format!("it has found no address for {endpoint} so far"))?;
-        if !in_use.contains(&&*endpoint) {
-            let mut free = address;
-            if in_use.iter().any(|it| it.port == address.port()) {
-                free.set_port(0);
-            }
-            accept::bind(free)
-                .map_err(|cause| format!("it can't listen on {endpoint}: {cause}"))?;
-        }
-        *endpoint = address.into();
+fn check_ports(running: &Config, next: &Config, addresses: &Addresses) -> Check {
+    let resolve = |endpoint: &Endpoint| {
+        let address = endpoint.socket_addr().or(addresses.get(endpoint).copied());
+        address.ok_or_else(|| {
+            NoPass::NotChecked(format!("it has found no address for {endpoint} so far"))
+        })
+    };
+    let [public, peers] = [resolve(&next.listen)?, resolve(&next.peer_listen)?];
+    let own = [resolve(&running.listen)?, resolve(&running.peer_listen)?];
+    let mut resolved = next.clone();
+    (resolved.listen, resolved.peer_listen) = (public.into(), peers.into());
+    resolved.check_apart().map_err(NoPass::failed)?;
+    let stream = |address| accept::bind(address).map(drop);
+    let datagrams = |address| UdpSocket::bind(address).map(drop);
+    let tried = [
+        try_address(public, &own, stream),
+        try_address(public, &own[..1], datagrams),
+        try_address(peers, &own, stream),
+    ];
+    // A failure says more than what couldn't be tried.
+    let causes = tried.into_iter().filter_map(Result::err);
+    (causes.min_by_key(|it| matches!(it, NoPass::NotChecked(_)))).map_or(Ok(()), Err)
+}
+
+/// Whether `bind` would take this address once the authority's `own` sockets are closed.
+fn try_address(
+    address: SocketAddr,
+    own: &[SocketAddr],
+    bind: fn(SocketAddr) -> io::Result<()>,
+) -> Check {
+    let mut tried = address;
+    if own.iter().any(|own| covers(*own, address)) {
+        // Nobody else can have the port there, so only the host is in question.
+        tried.set_port(0);
+    } else if own.iter().any(|own| covers(address, *own)) {
+        return Err(NoPass::NotChecked(format!(
+            "its own socket keeps it from trying {address}; see that no other program has that port"
+        )));
     }
-    Ok(resolved.check_apart()?)
+    bind(tried).map_err(|cause| NoPass::Failed(format!("it can't listen on {address}: {cause}")))
+}
+
+/// Whether a socket at the `wide` address also takes the other. One at `[::]` takes both families.
+fn covers(wide: SocketAddr, other: SocketAddr) -> bool {
+    let takes_all = wide.ip().is_unspecified() && (wide.is_ipv6() || other.is_ipv4());
+    wide.port() == other.port() && (takes_all || wide.ip() == other.ip())
 }
 
 /// Runs beside the polls, since a lookup must not hold up the reading of revocations.
@@ -80,7 +127,7 @@ pub async fn keep_addresses(running: Config, state: Arc<State>, found: watch::Se
 async fn look_up(running: &Config, next: &Config) -> Addresses {
     let mut found = Addresses::new();
     if ports(next) != ports(running) {
-        for endpoint in ports(next) {
+        for endpoint in [ports(running), ports(next)].concat() {
             let address = accept::listen_address(&endpoint.to_string()).await;
             found.extend(address.map(|it| (endpoint.clone(), it)));
         }
@@ -112,7 +159,10 @@ mod tests {
         let runtime = tokio::runtime::Builder::new_current_thread().build();
         let addresses = runtime.unwrap().block_on(look_up(&running, &next));
         let checked = check("file".as_ref(), &running, &next, &addresses, &state);
-        checked.err().map(|it| it.to_string()).unwrap_or_default()
+        checked
+            .err()
+            .map(|it| format!("{it:?}"))
+            .unwrap_or_default()
     }
 
     fn network() -> TestNetwork {
@@ -134,16 +184,32 @@ mod tests {
         assert!(cause(&|it| it.data_dir = other.path().into()).contains("lost disk"));
     }
 
-    /// A known issue: the authority's own socket keeps it from trying the wider address.
     #[test]
-    #[should_panic(expected = "it passes")]
-    fn a_wider_address_at_which_another_program_has_the_port_is_named() {
+    fn a_wider_address_is_not_checked_and_a_narrower_one_passes() {
         let own = TcpListener::bind("127.0.0.1:0").unwrap();
         let port = own.local_addr().unwrap();
         let _ours_or_anothers = TcpListener::bind(("127.0.0.2", port.port()));
         let wider = SocketAddr::from(([0; 4], port.port()));
         let cause = cause_after(&network(), port, &|it| it.listen = wider.into());
-        assert!(cause.contains("can't listen"), "it passes");
+        assert!(cause.starts_with("NotChecked"), "{cause}");
+        assert_eq!(
+            cause_after(&network(), wider, &|it| it.listen = port.into()),
+            ""
+        );
+    }
+
+    #[test]
+    fn another_host_at_the_same_port_is_tried_and_so_are_datagrams() {
+        let own = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = own.local_addr().unwrap();
+        let beside = SocketAddr::from(([127, 0, 0, 2], port.port()));
+        let cause = || cause_after(&network(), port, &|it| it.listen = beside.into());
+        assert_eq!(cause(), "");
+        let anothers = TcpListener::bind(beside).unwrap();
+        assert!(cause().starts_with("Failed"));
+        drop(anothers);
+        let _anothers = UdpSocket::bind(beside).unwrap();
+        assert!(cause().starts_with("Failed"));
     }
 
     #[test]
@@ -156,7 +222,6 @@ mod tests {
         std::fs::write(&moved, net.network.file().to_toml()).unwrap();
         assert_eq!(cause(&|it| it.network = moved.path().into()), "");
         let wider = SocketAddr::from(([0; 4], port.port()));
-        assert_eq!(cause(&|it| it.listen = wider.into()), "");
         assert!(cause(&|it| it.network = "gone".into()).contains("gone"));
         assert!(cause(&|it| it.keys = "gone".into()).contains("gone"));
         assert!(cause(&|it| it.data_dir = "gone".into()).contains("lost disk"));

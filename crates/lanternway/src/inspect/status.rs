@@ -10,7 +10,7 @@ use std::{
 
 use clap::Args;
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
-use lanternway_monitor::{Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status};
+use lanternway_monitor::{Alert, Level, NoPass, Peer, Proof, Reboot, Round, SittingOut, Status};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
@@ -56,6 +56,7 @@ struct Answer<'a> {
     sitting_out: Option<SittingOut>,
     reboot: Option<Reboot>,
     reboot_advice: Option<String>,
+    reboot_check: Option<&'static str>,
     used_through: Option<Period>,
     /// Whether it runs by other void periods than this command's network file has.
     has_other_void_periods: bool,
@@ -80,6 +81,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             sitting_out: status.and_then(|status| status.sitting_out),
             reboot: status.map(|status| status.reboot),
             reboot_advice: status.map(Status::reboot_advice),
+            reboot_check: status.map(|it| NoPass::word(it.may_reboot().as_ref().err())),
             used_through: status.map(|status| status.used_through),
             has_other_void_periods: status.is_some_and(|status| void(&status.void) != own_void),
             alerts: alerts.filter(|it| it.own && !it.is_accusation()).collect(),

@@ -95,6 +95,14 @@ fn approvals(dir: &Path, names: &[&str], draft: &str) -> String {
     names.iter().map(approve).collect::<Vec<_>>().join(" ")
 }
 
+fn combine_as_done(dir: &Path) {
+    let files = approvals(dir, &NAMES[..6], "draft");
+    succeed(
+        dir,
+        &format!("handover combine {CURRENT} --out done {files}"),
+    );
+}
+
 #[test]
 fn six_approvals_make_a_handover() {
     let folder = drafted_in_an_outage();
@@ -370,11 +378,7 @@ fn an_identity_key_approves_though_nothing_can_be_written_beside_it() {
 fn a_hand_over_that_a_document_names_can_no_longer_be_replaced() {
     let folder = drafted();
     let dir = folder.path();
-    let files = approvals(dir, &NAMES[..6], "draft");
-    succeed(
-        dir,
-        &format!("handover combine {CURRENT} --out done {files}"),
-    );
+    combine_as_done(dir);
     let handover = read_handover(
         &dir.join("done"),
         &lanternway_files::read_network(&dir.join("network.toml")).unwrap(),
@@ -462,11 +466,7 @@ fn two_slow_authorities_hide_no_naming_from_install() {
 fn an_install_does_not_pass_on_authorities_that_lag() {
     let folder = drafted();
     let dir = folder.path();
-    let files = approvals(dir, &NAMES[..6], "draft");
-    succeed(
-        dir,
-        &format!("handover combine {CURRENT} --out done {files}"),
-    );
+    combine_as_done(dir);
     let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let (mut file, server) = (network.file().clone(), StandIn::start(1, 404));
     (file.authorities.iter_mut()).for_each(|it| it.url.clone_from(&server.url));

@@ -45,6 +45,7 @@ fn a_link_between_two_others_that_is_broken_one_way_is_named_and_costs_a_spare()
         status
             .may_reboot()
             .unwrap_err()
+            .to_string()
             .contains("a link is broken")
     );
     let families = metrics::Families::default();
@@ -102,7 +103,7 @@ fn two_liars_take_no_more_than_their_own_seats_and_hide_no_break() {
     assert_eq!(only(&[3], &[(3, 8)]), (2, vec!["3 can't reach 8".into()]));
     assert_eq!(
         only(&[3], &[(8, 3)]),
-        (2, vec!["3 had no recent answer from 8".into()])
+        (2, vec!["3 had no timely answer from 8".into()])
     );
 }
 

@@ -4,7 +4,10 @@ use lanternway_sim::{
     Disk, Fault, Hosts, LinkFault, Plan, Restart, Told, Trigger, schedule, time_of,
 };
 
+use lanternway_protocol::Timing;
+
 use super::*;
+use crate::NoPass;
 
 /// Seven are linked, so there is one to spare.
 fn with_one_spare() -> Scene {
@@ -51,7 +54,14 @@ fn no_reboot_is_safe_on_a_system_clock_that_has_jumped() {
         by_ms: 86_400_000,
         time: scene.now,
     });
-    assert!(scene.status().may_reboot().unwrap_err().contains("clock"));
+    assert!(
+        scene
+            .status()
+            .may_reboot()
+            .unwrap_err()
+            .to_string()
+            .contains("clock")
+    );
 }
 
 #[test]
@@ -104,8 +114,8 @@ fn plan(seed: u64) -> Plan {
     }
 }
 
-/// Host 0's advice, by what each authority's protocol has told it. Every link between running hosts seems up.
-fn is_called_safe(plan: &Plan) -> bool {
+/// Host 0's status, by what each authority's protocol has told it. Every link between running hosts seems up.
+fn status_when_asked(plan: &Plan) -> Status {
     let net = TestNetwork::new(schedule().genesis, schedule().length);
     let states = Vec::from_iter(
         net.signers[..7]
@@ -136,9 +146,7 @@ fn is_called_safe(plan: &Plan) -> bool {
             .add_event(Event::Report { peer, report }, now);
     }
     let own = reports::own(&states[0], &linked, now);
-    let advice = gather::status(&states[0], &own, now).may_reboot();
-    println!("seed {}: {advice:?}", plan.seed);
-    advice.is_ok()
+    gather::status(&states[0], &own, now)
 }
 
 fn reboot(host: usize, at: Duration, downtime_s: u64) -> (std::ops::Range<Duration>, Fault) {
@@ -156,7 +164,9 @@ fn reboot(host: usize, at: Duration, downtime_s: u64) -> (std::ops::Range<Durati
 
 /// If a reboot is called safe, it is done and overruns, and the next list must be on time. Returns whether it was.
 fn follow_advice(mut plan: Plan) -> bool {
-    if !is_called_safe(&plan) {
+    let advice = status_when_asked(&plan).may_reboot();
+    println!("seed {}: {advice:?}", plan.seed);
+    if advice.is_err() {
         return false;
     }
     plan.faults.push(reboot(0, after(ASKED_S), 60));
@@ -223,11 +233,80 @@ fn a_link_that_broke_seconds_ago_ends_the_leave_to_reboot() {
     follow_advice(with_a_break(1, 1, 2, ASKED_S - 8));
 }
 
-/// `docs/promises.md` shows that no advice can know of it.
+/// `docs/promises.md` shows that no advice can know of the latest breaks.
 #[test]
-#[should_panic(expected = "a reboot that was called safe stopped the list")]
-fn a_link_that_breaks_as_the_advice_is_given_ends_the_leave_to_reboot() {
-    follow_advice(with_a_break(1, 1, 2, ASKED_S));
+fn a_break_that_the_advice_misses_is_within_the_time_that_it_states() {
+    let status = status_when_asked(&plan(1));
+    assert!(
+        status
+            .reboot_advice()
+            .ends_with("(a fault of the last 9 s may not show yet)")
+    );
+    let blind_s = status.outlook.blind_ms.unwrap() as u64 / 1000;
+    for age_s in blind_s..=blind_s + Timing::new(&schedule()).ping.as_secs() {
+        assert!(!follow_advice(with_a_break(1, 1, 2, ASKED_S - age_s)));
+    }
+}
+
+#[test]
+fn a_line_that_is_too_thin_for_the_votes_ends_the_leave_to_reboot() {
+    let thin = |thin_factor| Plan {
+        thin_lines: Hosts::from_iter([1]),
+        thin_factor,
+        ..plan(1)
+    };
+    assert!(follow_advice(thin(100)));
+    assert!(!follow_advice(thin(400)));
+}
+
+#[test]
+fn a_link_that_was_slow_under_the_votes_counts_again_only_after_the_next_round() {
+    let scene = Scene::new();
+    let (schedule, peer) = (scene.net.network.schedule(), scene.net.signers[3].identity);
+    let answer = |asked: Timestamp, seconds| {
+        let round_trip = Duration::from_secs(seconds);
+        let event = Event::Clock {
+            peer,
+            offset_ms: 0,
+            round_trip,
+        };
+        scene.state.record().add_event(event, asked + round_trip);
+    };
+    let counts = |now| {
+        answer(now, 0);
+        reports::own(&scene.state, &scene.linked, now).answered_by == [peer]
+    };
+    let (cut, next) = (schedule.cut(PERIOD), PERIOD.next());
+    answer(cut, 13);
+    answer(cut + Duration::from_secs(13), 60);
+    assert!(counts(scene.now));
+    answer(cut + Duration::from_secs(12), 14);
+    let times = [scene.now, schedule.cut(next), schedule.deadline(next)];
+    assert_eq!(times.map(counts), [false, false, true]);
+}
+
+#[test]
+fn what_it_could_not_see_or_try_is_not_checked_and_what_it_saw_fails() {
+    let word = |status: Status| NoPass::word(status.may_reboot().as_ref().err());
+    let mut scene = with_one_spare();
+    let silent = scene.status_with(|seat, report| {
+        Some(Report {
+            answered_by: Vec::new(),
+            ..report.clone()
+        })
+        .filter(|_| seat == 3)
+        .or(Some(report))
+    });
+    assert_eq!(word(silent), "not-checked");
+    (scene.state.record()).note_next_start(Err(NoPass::not_checked("wider")));
+    assert_eq!(word(scene.status()), "not-checked");
+    assert!(!scene.page().contains(WELL) && scene.page().contains("(not checked)"));
+    (scene.state.record()).note_next_start(Err(NoPass::failed("taken")));
+    assert_eq!(word(scene.status()), "failed");
+    scene.state.record().note_next_start(Ok(()));
+    assert_eq!(word(scene.status()), "passed");
+    scene.linked.truncate(6);
+    assert_eq!(word(scene.status()), "failed");
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,14 +18,22 @@ fn network() -> TestNetwork {
 
 /// An archive with the lists of periods 1 to 60 and no votes, and its sources.
 fn without_votes() -> (Progress, Vec<Endpoint>) {
+    with_votes_of(60, None)
+}
+
+/// The same for so many lists, and perhaps the votes of one.
+fn with_votes_of(lists: u64, held: Option<u64>) -> (Progress, Vec<Endpoint>) {
     let net = network();
     let folder = tempfile::tempdir().unwrap();
     let (store, mut parent) = (
         Store::open(folder.path(), net.network.clone()).unwrap(),
         None,
     );
-    for period in 1..=60 {
+    for period in 1..=lists {
         let list = net.sign(net.body(Period(period), parent.as_ref(), Vec::new()));
+        if held == Some(period) {
+            store.add_votes(list.id(), b"votes").unwrap();
+        }
         store.add(parent.insert(list)).unwrap();
     }
     let mut progress = Progress::new(net.trust(), Vec::new(), TICK);
@@ -57,6 +65,14 @@ fn votes_that_expire_first_are_asked_for_first_however_often_that_has_failed() {
     assert!(due(&sources[0], now).eq((13..=60).chain((1..=12).rev())));
     assert_eq!(due(&sources[1], now).count(), 0);
     assert!(due(&sources[1], now + PERIOD).eq(13..=60));
+}
+
+#[test]
+fn after_a_long_stop_all_votes_that_are_still_kept_come_first_and_the_oldest_before_the_rest() {
+    let (progress, _) = with_votes_of(180, Some(5));
+    let periods = progress.gaps.iter().map(|gap| gap.want.period().0);
+    assert!(periods.eq((13..=180).chain((6..=12).rev()).chain((1..=4).rev())));
+    assert_eq!(progress.overdue().count(), 167);
 }
 
 #[test]

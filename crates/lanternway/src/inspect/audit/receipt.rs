@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 use lanternway_format::{
     BatchHeader, Document, Height, MAX_BATCH_LEAD, Period, Receipt, Revoked, SignedDescriptor,
-    Standing, revision,
+    Standing, admission::Departures, revision,
 };
 use lanternway_monitor::{Check, NoPass};
 use serde_json::json;
@@ -123,6 +123,9 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         _ if due.body().retired.contains_key(&id.id()) => "its key as retired".into(),
         Some(_) if upload.has_twin(&due) => "another descriptor of that revision".into(),
         Some(entry) => format!("revision {}", entry.profile.revision),
+        None if let Some(last) = upload.left_at(&due) => {
+            format!("it as dropped at revision {last}")
+        }
         None => "no such relay".into(),
     };
     let voided = match is_voided {
@@ -174,7 +177,7 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         "the receipt can't be judged: it was given on a chain of documents from before period {period}, in which the present chain began"
     );
     // The promise allows any descriptor of the key that ranks as high.
-    if upload.is_outranked_in(&due) || is_uncheckable {
+    if upload.is_outranked_in(&due) || upload.left_at(&due) >= Some(revision) || is_uncheckable {
         let (verdict, check) = match shown_in {
             Some(late) => (
                 "late",
@@ -253,6 +256,13 @@ impl Upload<'_> {
         let profile = self.descriptor.profile();
         let entry = document.body().entry(&profile.identity);
         entry.is_some_and(|it| it.profile.rank() >= profile.rank())
+    }
+
+    /// The key's last revision, if the document remembers that its entry was dropped.
+    fn left_at(self, document: &Document) -> Option<u32> {
+        let profile = self.descriptor.profile();
+        let last = Departures::of(document.body()).revision(profile.identity.id());
+        last.filter(|_| profile.standing != Standing::Retired)
     }
 
     /// Whether the document lists another descriptor of the same revision.

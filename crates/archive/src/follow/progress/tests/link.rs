@@ -15,19 +15,26 @@ struct Download {
     bytes: usize,
 }
 
-/// An archive starts with `backlog` lists and no votes, and runs until period 100. `size` gives for how many periods
+/// An archive starts with `backlog` lists and no votes, and runs until period `end`. `size` gives for how many periods
 /// a list's votes fill the link. The `liars` are always asked first, answer at once, and trickle for ever.
 ///
-/// Returns how many periods after their list, or after the start, the votes came, for the first 90 lists.
-fn delays(backlog: u32, liars: usize, size: impl Fn(u64) -> f64) -> Vec<Option<u32>> {
+/// Authorities keep votes for `kept` lists. Returns how many periods after their list, or after the start, the votes
+/// came, for all but the last ten lists.
+fn delays_if_kept(
+    kept: u32,
+    end: u32,
+    backlog: u32,
+    liars: usize,
+    size: impl Fn(u64) -> f64,
+) -> Vec<Option<u32>> {
     let net = network();
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), net.network.clone()).unwrap();
     let mut progress = Progress::new(net.trust(), Vec::new(), TICK);
     let sources = Vec::from_iter(progress.sources());
     let mut downloads = Vec::from_iter(sources.iter().map(|_| None::<Download>));
-    let (start, mut parent, mut delays) = (Instant::now(), None, vec![None; 100]);
-    for period in 1..=100 {
+    let (start, mut parent, mut delays) = (Instant::now(), None, vec![None; end as usize]);
+    for period in 1..=end {
         let list = net.sign(net.body(Period(period.into()), parent.as_ref(), Vec::new()));
         store.add(parent.insert(list)).unwrap();
         for step in (0..STEPS_PER_PERIOD).filter(|_| period >= backlog) {
@@ -39,8 +46,15 @@ fn delays(backlog: u32, liars: usize, size: impl Fn(u64) -> f64) -> Vec<Option<u
                 progress.follow(store.catalog());
                 let Some(download) = slot else {
                     let mut due = progress.due(source, now).into_iter();
-                    let gap =
-                        due.find(|it| it.lists_left.is_some() && progress.begin(*it, source, now));
+                    let gap = due.find(|it| {
+                        let has_begun = progress.begin(*it, source, now);
+                        let is_gone = it.want.period().0 + u64::from(kept) <= period.into();
+                        if has_begun && is_gone && place >= liars {
+                            progress.note_miss(it.want, source, true, now);
+                            return false;
+                        }
+                        has_begun
+                    });
                     *slot = gap.map(|Gap { want, .. }| Download {
                         want,
                         since: now,
@@ -75,7 +89,11 @@ fn delays(backlog: u32, liars: usize, size: impl Fn(u64) -> f64) -> Vec<Option<u
             }
         }
     }
-    delays[..90].to_vec()
+    delays[..end as usize - 10].to_vec()
+}
+
+fn delays(backlog: u32, liars: usize, size: impl Fn(u64) -> f64) -> Vec<Option<u32>> {
+    delays_if_kept(HISTORY_DOCUMENTS as u32, 100, backlog, liars, size)
 }
 
 #[track_caller]
@@ -124,10 +142,16 @@ fn two_liars_make_no_votes_expire_on_a_link_with_a_tenth_to_spare() {
 }
 
 #[test]
-#[should_panic(expected = "votes have expired")]
 fn a_liar_makes_no_votes_expire_while_a_slow_link_catches_up() {
     assert!(
         !delays(46, 1, |_| 0.4).contains(&None),
         "votes have expired"
     );
+    assert!(delays_if_kept(48, 100, 46, 1, |_| 0.4).contains(&None));
+}
+
+#[test]
+fn two_liars_cost_no_votes_that_were_due_at_the_start_on_a_link_with_a_tenth_to_spare() {
+    let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 400, 168, 2, |_| 0.9);
+    assert_within(60, &delays[120..330]);
 }
