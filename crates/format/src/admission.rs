@@ -11,7 +11,7 @@ use std::{
 };
 
 use crate::{Body, Descriptor, Network, Profile, Standing, Timestamp};
-pub use departures::{Bar, Departures, Left};
+pub use departures::{Bar, Departures, Edition, Left};
 use params::{PER_IPV4, PER_IPV6_64, Rules, UNLIMITED};
 pub use prefix::{Prefix, Width};
 

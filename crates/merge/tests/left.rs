@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use lanternway_format::{
     Body, Entry, Fingerprint, Flags, Height, Period, PublicKey, Timestamp, UnverifiedDocument,
-    admission::{Bar, Departures, Left},
+    admission::{Bar, Departures, Edition, Left},
     limits::MAX_OTHER_LINES,
     revision, testing,
 };
@@ -67,7 +67,8 @@ impl World {
         let mut descriptor = testing::descriptor(relay, published);
         descriptor.profile.revision = revision;
         let body = self.parent.unverified_body();
-        Departures::of(body).bar(&self.test.network, body, &descriptor)
+        let network = &self.test.network;
+        Departures::of(body).bar(network, body, Edition::of(network, &descriptor))
     }
 
     fn bar_of_timed(&self, relay: u32, period: u64) -> Option<Bar> {
@@ -137,6 +138,15 @@ fn two_times_compare_below_the_floor_and_a_counter_does_not() {
         assert_eq!(world.bar(1, 50, world.start_of(11)), Some(Bar::Floor));
         world.next_by(Version::V7);
     }
+}
+
+#[test]
+fn a_listed_key_has_a_floor_from_when_it_was_listed() {
+    let mut entry = testing::entry(0);
+    entry.listed_since = Height(40);
+    let world = world(vec![entry], |_| {});
+    let counters = [4926, 4927].map(|it| world.bar(0, 2, world.start_of(it)));
+    assert_eq!(counters, [Some(Bar::Floor), None]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Upload certificates: checking one, how long it counts, and the form in which it is kept.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lanternway_format::{
@@ -387,11 +387,20 @@ impl Certificate {
         self
     }
 
-    /// The same certificate, with each descriptor that it carries in its signed form, if that is among these.
-    pub(crate) fn with_signatures(mut self, signed: &BTreeMap<Digest, &Bytes>) -> Self {
+    /// The descriptors that it carries in their signed form. Nothing vouches for those signatures.
+    pub(crate) fn signed(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
+        let slots = (self.batch.header.descriptors.iter().copied()).zip(&self.batch.descriptors);
+        slots.filter(|(digest, slot)| Digest::of(&without_signature(slot)) == *digest)
+    }
+
+    /// The same certificate, with each descriptor that it carries in its `signed` form, if there is one.
+    pub(crate) fn with_signatures<'a>(
+        mut self,
+        signed: impl Fn(&Digest) -> Option<&'a Bytes>,
+    ) -> Self {
         let slots = self.batch.descriptors.iter_mut();
         for (slot, digest) in slots.zip(&self.batch.header.descriptors) {
-            if let Some(signed) = signed.get(digest).filter(|_| !slot.is_empty()) {
+            if let Some(signed) = signed(digest).filter(|_| !slot.is_empty()) {
                 slot.clone_from(signed);
             }
         }
@@ -426,8 +435,7 @@ pub(crate) fn without_signature(descriptor: &Bytes) -> Bytes {
     descriptor.slice(..descriptor.len().saturating_sub(size_of::<Signature>()))
 }
 
-/// The part of a slot that has this digest. The reserve, renewals and earlier releases' stores may also have the
-/// relay's signature there.
+/// The part of a slot that has this digest. It may also have the relay's signature, for one that may lack that.
 fn covered_part(slot: &Bytes, digest: Digest) -> Result<Bytes, CertificateError> {
     let mut parts = [slot.clone(), without_signature(slot)].into_iter();
     (parts.find(|part| Digest::of(part) == digest)).ok_or(CertificateError::Shape)

@@ -8,7 +8,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use lanternway_format::{
     Body, Committee, Digest, Document, Epoch, Height, Network, Period, PublicKey, Revoked, Seat,
-    Signer, Trust,
+    SignedDescriptor, Signer, Trust,
+    admission::{Bar, Departures, Edition},
 };
 use lanternway_merge::{Contribution, Draw};
 
@@ -41,6 +42,8 @@ pub(crate) struct Context {
     signers: Vec<Signer>,
     /// Newest first.
     documents: VecDeque<Document>,
+    /// Those of the newest.
+    pub departures: Departures,
 }
 
 impl Context {
@@ -59,6 +62,7 @@ impl Context {
             now,
             signers: vec![signer],
             documents: VecDeque::new(),
+            departures: Departures::default(),
         }
     }
 
@@ -177,6 +181,15 @@ impl Context {
         self.newest_body().map_or(Height::ZERO, |body| body.height)
     }
 
+    pub fn edition(&self, descriptor: &SignedDescriptor) -> Edition {
+        Edition::of(self.network(), descriptor.descriptor())
+    }
+
+    /// What keeps an upload, other than a retirement, out of the next document.
+    pub fn bar(&self, edition: Edition) -> Option<Bar> {
+        (self.departures).bar(self.network(), self.newest_body()?, edition)
+    }
+
     /// Whether a round is working towards its deadline.
     pub fn is_round_running(&self) -> bool {
         let schedule = self.network().schedule();
@@ -194,6 +207,7 @@ impl Context {
     }
 
     pub fn push_document(&mut self, document: Document) {
+        self.departures = Departures::of(document.body());
         self.documents.push_front(document);
         self.documents.truncate(RECENT_DOCUMENTS);
     }

@@ -80,6 +80,28 @@ pub struct Departures {
     revisions: BTreeMap<Fingerprint, u32>,
 }
 
+/// What places a descriptor among its key's others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edition {
+    /// Its key's id.
+    pub relay: Fingerprint,
+    /// Its revision.
+    pub revision: u32,
+    /// When it was signed. A counter has only its date to tell.
+    pub signed: Timestamp,
+}
+
+impl Edition {
+    /// That of this descriptor.
+    pub fn of(network: &Network, descriptor: &Descriptor) -> Self {
+        Self {
+            relay: descriptor.profile.identity.id(),
+            revision: descriptor.profile.revision,
+            signed: revision::signed_at(network, descriptor).unwrap_or(descriptor.published),
+        }
+    }
+}
+
 /// Why a document leaves no place for a descriptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bar {
@@ -94,17 +116,12 @@ pub enum Bar {
 impl Departures {
     /// Those of this document. One that records none has forgotten all up to itself.
     pub fn of(body: &Body) -> Self {
-        let entries = body.left().flat_map(|line| line.entries);
-        Self::new(body.left_since().unwrap_or(body.period), entries)
-    }
-
-    /// From the ids and last revisions of all entries that were dropped after a period.
-    pub fn new(since: Period, entries: impl IntoIterator<Item = (Fingerprint, u32)>) -> Self {
         let mut revisions = BTreeMap::new();
-        for (id, revision) in entries {
+        for (id, revision) in body.left().flat_map(|line| line.entries) {
             let known = revisions.entry(id).or_default();
             *known = revision.max(*known);
         }
+        let since = body.left_since().unwrap_or(body.period);
         Self { since, revisions }
     }
 
@@ -113,32 +130,29 @@ impl Departures {
         self.revisions.get(&id).copied()
     }
 
-    /// All that was signed after this time is either unlisted so far, or still known.
+    /// The time from which each descriptor is either unlisted so far or still known, if all drops after this period are.
     ///
     /// It follows from when entries were dropped and not from their revisions, which any key could set to the highest.
-    pub fn floor(&self, network: &Network) -> Timestamp {
-        let period = Period(self.since.0.saturating_sub(LEAST_STAY_PERIODS));
-        match period {
-            Period(0) => Timestamp(0),
-            _ => network.schedule().valid_after(period),
+    pub fn floor_of(network: &Network, since: Period) -> Timestamp {
+        match since.0.saturating_sub(LEAST_STAY_PERIODS) {
+            0 => Timestamp(0),
+            period => network.schedule().valid_after(Period(period)),
         }
     }
 
     /// What keeps a descriptor out of the list after `body`, whose departures these are: its key's entry, or else its
     /// `left` line, and the floor. A retirement is never kept out by these, so the caller asks only about others.
-    pub fn bar(&self, network: &Network, body: &Body, descriptor: &Descriptor) -> Option<Bar> {
-        let (id, own) = (
-            descriptor.profile.identity.id(),
-            descriptor.profile.revision,
-        );
-        let listed = body.find(id).map(|entry| entry.profile.revision);
-        let known = listed.or_else(|| self.revision(id));
-        if let Some(known) = known.filter(|known| *known >= own) {
-            return Some(listed.map_or(Bar::Left(known), Bar::Listed));
+    pub fn bar(&self, network: &Network, body: &Body, edition: Edition) -> Option<Bar> {
+        let entry = body.find(edition.relay);
+        let known = (entry.map(|it| it.profile.revision)).or_else(|| self.revision(edition.relay));
+        if let Some(known) = known.filter(|known| *known >= edition.revision) {
+            return Some(entry.map_or(Bar::Left(known), |_| Bar::Listed(known)));
         }
         // Two times compare whatever is forgotten. But a counter begins again once its key is.
         let is_later = known.and_then(revision::time_of).is_some();
-        let signed = revision::signed_at(network, descriptor).unwrap_or(descriptor.published);
-        (!is_later && signed < self.floor(network)).then_some(Bar::Floor)
+        // Nothing of a key is forgotten while it is listed.
+        let age = entry.map_or(0, |it| body.height.since(it.listed_since));
+        let since = self.since.min(Period(body.period.0.saturating_sub(age)));
+        (!is_later && edition.signed < Self::floor_of(network, since)).then_some(Bar::Floor)
     }
 }

@@ -109,9 +109,9 @@ impl Authority {
         self.witness.store(cx, effects);
         effects.timed(cx.newest_period(), Work::Adopt, |effects| {
             self.held
-                .prune(cx, effects, &mut self.reserve, &self.ledger.signed());
-            self.reserve.prune_hearsay(cx, effects, &self.held);
-            self.reposter.start_again(cx, &self.held, &self.reserve);
+                .prune(cx, effects, &mut self.reserve, &self.ledger.signatures);
+            self.reposter
+                .start_again(cx, &self.held, &self.reserve, &self.ledger.signatures);
             self.stamper.handle_document(cx, &self.held);
             self.spreader.start_again(cx, effects, &self.held);
             self.ledger.handle_document(cx, effects, &self.held);

@@ -78,9 +78,8 @@ impl Authority {
         if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
             self.spreader.start_again(cx, effects, &self.held);
-            self.reserve
-                .handle_caught_up(cx, effects, &self.held.undone);
-            self.reposter.start_again(cx, &self.held, &self.reserve);
+            self.reposter
+                .start_again(cx, &self.held, &self.reserve, &self.ledger.signatures);
         }
         // One with an empty folder is a founder only if no fallback has a document either.
         let is_founder = self.memory.recall() == Recall::Blank;

@@ -24,8 +24,8 @@ use crate::{
     revocations::{Distrusted, Revocations},
     round::Round,
     uploads::{
-        Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Spreader, Stamper, Undone,
-        previous_release,
+        Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Signatures, Spreader, Stamper,
+        Undone, previous_release,
     },
     witness::Witness,
 };
@@ -82,11 +82,12 @@ impl Authority {
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
         let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
         let mut held = Holdings::restore(&cx, &mut effects, &stored, undone)?;
-        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
-        let mut reposter = Reposter::default();
-        reposter.start_again(&cx, &held, &reserve);
         previous_release::order::migrate(&mut effects, &mut stored)?;
-        let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
+        let mut signatures = Signatures::restore(&stored)?;
+        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held, &mut signatures)?;
+        let mut reposter = Reposter::default();
+        reposter.start_again(&cx, &held, &reserve, &signatures);
+        let ledger = Ledger::restore(&cx, &mut effects, &stored, &held, signatures)?;
         let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, &held.undone);
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,

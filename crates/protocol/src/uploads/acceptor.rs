@@ -7,23 +7,24 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
 };
 
 use super::{
-    Dropped, Holdings, Ledger, Target,
+    Holdings, Ledger, Reserve, Signatures, Target,
+    late::{self, Proven},
     ledger::{Admitted, Source},
     quota::PeerQuotas,
-    renewals::{Proven, Renewals},
     tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
-    CertificateError, Message,
+    CertificateError, Certified, Message,
     certified::check_shape,
     context::Context,
     effects::{Effects, Mark},
-    message::{Acceptance, Batch, Renewal},
+    message::{Acceptance, Batch, Certificate, Renewal},
     offence::{Offence, require},
     phase::Permit,
 };
@@ -44,8 +45,9 @@ pub(crate) struct Acceptor {
     quotas: PeerQuotas,
     /// The descriptors whose signatures we have checked since the newest document. A relay that uploads
     /// to all nine, or an origin that asks again because we are slow, must not make us slower.
-    signed: BTreeSet<Digest>,
-    renewals: Renewals,
+    signed: BTreeMap<Digest, Bytes>,
+    /// The late ones that have been proven otherwise since then.
+    excused: BTreeSet<Digest>,
 }
 
 struct Open {
@@ -63,21 +65,20 @@ struct Open {
 }
 
 /// What an origin asks us to accept.
-#[derive(Clone, Copy)]
 pub(crate) enum Offer<'a> {
     /// Descriptors with their relays' signatures.
     Signed(&'a Batch),
     /// Those of a certificate that is to be [renewed](super::reposter).
     Renewal {
         renewal: &'a Renewal,
-        dropped: &'a Dropped,
+        reserve: &'a mut Reserve,
         held: &'a Holdings,
     },
 }
 
 impl<'a> Offer<'a> {
-    fn checked_header(self) -> Result<&'a BatchHeader, CertificateError> {
-        match self {
+    fn checked_header(&self) -> Result<&'a BatchHeader, CertificateError> {
+        match *self {
             Self::Signed(batch) => check_shape(batch).map(|()| &batch.header),
             Self::Renewal { renewal, .. }
                 if renewal.header.descriptors.len() <= MAX_BATCH_DESCRIPTORS =>
@@ -145,9 +146,11 @@ impl Acceptor {
             probes: 0,
             tell: Some(cx.now.monotonic),
         };
-        if from == cx.identity && matches!(offer, Offer::Signed(_)) {
+        if from == cx.identity
+            && let Offer::Signed(batch) = offer
+        {
             // Each was admitted on its way into the batch.
-            self.signed.extend(digests);
+            (self.signed).extend(digests.iter().copied().zip(batch.descriptors.clone()));
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
@@ -155,10 +158,13 @@ impl Acceptor {
                 Offer::Signed(batch) => well_signed(cx, &mut self.signed, batch),
                 Offer::Renewal {
                     renewal,
-                    dropped,
+                    reserve,
                     held,
                 } => {
-                    let mut proven = self.renewals.handle(cx, effects, dropped, renewal)?;
+                    let signed = well_signed(cx, &mut self.signed, &late::batch_of(renewal));
+                    let earlier = (&reserve.drops, &mut reserve.words);
+                    let mut proven = late::admissible(cx, earlier, renewal, &signed)?;
+                    (self.excused).extend(proven.iter().map(|it| it.descriptor.digest()));
                     proven.retain(|it| !ledger.is_replaced(held, &it.descriptor));
                     proven
                 }
@@ -237,13 +243,37 @@ impl Acceptor {
 
     /// Whether a batch has brought us this descriptor, well signed, since the newest document.
     pub fn has_seen(&self, descriptor: &Digest) -> bool {
-        self.signed.contains(descriptor)
+        self.signed.contains_key(descriptor)
+    }
+
+    /// Keeps the signatures for a certificate that is to be stamped, from its batch or from itself. Returns whether it
+    /// lacks none that its origin could send.
+    pub fn keep_signatures(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        signatures: &mut Signatures,
+        (certificate, certified): (&Certificate, &Certified),
+    ) -> bool {
+        let digests = || certified.descriptors.iter().map(SignedDescriptor::digest);
+        for digest in digests() {
+            if let Some(signed) = self.signed.get(&digest)
+                && signatures.get(&digest).is_none()
+            {
+                signatures.keep_checked(effects, digest, signed, cx.height());
+            }
+        }
+        signatures.keep_carried(cx, effects, certificate, |it, _| {
+            digests().any(|own| own == *it)
+        });
+        !cx.all_send_signatures()
+            || digests().all(|it| signatures.get(&it).is_some() || self.excused.contains(&it))
     }
 
     pub fn handle_document(&mut self) {
         self.quotas = PeerQuotas::default();
         self.signed.clear();
-        self.renewals = Renewals::default();
+        self.excused.clear();
     }
 
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
@@ -280,19 +310,23 @@ impl Open {
 }
 
 /// The descriptors that are what the header names and whose signatures are good.
-fn well_signed(cx: &Context, signed: &mut BTreeSet<Digest>, batch: &Batch) -> Vec<Proven> {
-    let named = |(bit, bytes): (usize, &bytes::Bytes)| {
+fn well_signed(cx: &Context, signed: &mut BTreeMap<Digest, Bytes>, batch: &Batch) -> Vec<Proven> {
+    let named = |(bit, bytes): (usize, &Bytes)| {
         let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
         (descriptor.digest() == batch.header.descriptors[bit]).then_some((bit, descriptor))
     };
     let parsed = batch.descriptors.iter().enumerate().filter_map(named);
+    // A digest doesn't cover the signature, so a liar can repeat it with a bad one.
     let (mut good, new): (Vec<_>, Vec<_>) =
-        parsed.partition(|(_, each)| signed.contains(&each.digest()));
+        parsed.partition(|(_, each)| signed.get(&each.digest()) == Some(each.bytes()));
     let descriptors: Vec<_> = new.iter().map(|(_, descriptor)| descriptor).collect();
     let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
     let checked = new.into_iter().zip(verdicts);
     good.extend(checked.filter_map(|(each, verdict)| verdict.is_ok().then_some(each)));
-    signed.extend(good.iter().map(|(_, each)| each.digest()));
+    signed.extend(
+        good.iter()
+            .map(|(_, each)| (each.digest(), each.bytes().clone())),
+    );
     let proven = |(bit, descriptor)| Proven {
         bit,
         descriptor,

@@ -14,11 +14,13 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Period, Seat, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Period, PublicKey, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
 
-use super::{Bundle, Proof, Reserve, Undone, may_recover, proof::oldest, reposter::Missing};
+use super::{
+    Bundle, Proof, Reserve, Signatures, Undone, may_recover, proof::oldest, reposter::Missing,
+};
 use crate::{
     Certified, Stored,
     certified::{Basis, Date, Dated},
@@ -50,6 +52,8 @@ pub(crate) struct Holdings {
     /// That of our newest document.
     basis: Basis,
     pub undone: Undone,
+    /// Those that we have recovered without their signatures, and from whom.
+    unsigned: BTreeMap<Digest, BTreeSet<PublicKey>>,
 }
 
 /// One certified descriptor. Only what is needed to choose among them is kept in decoded form.
@@ -228,13 +232,13 @@ impl Holdings {
     }
 
     /// Drops what a new document has made needless, and what it has voided or made expire. What was stamped
-    /// goes to the reserve, which keeps it for as long as it is owed, and as its relay `signed` it if we have that.
+    /// goes to the reserve, which keeps it for as long as it is owed, and with its relay's signature.
     pub fn prune(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         reserve: &mut Reserve,
-        signed: &BTreeMap<Digest, &Bytes>,
+        signatures: &Signatures,
     ) {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
         self.basis = Basis::of(newest);
@@ -271,8 +275,9 @@ impl Holdings {
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
         let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
         let stamped = unused.values().filter(|it| it.stamped_from.is_some());
-        let stamped = stamped.map(|it| it.stored().with_signatures(signed));
-        reserve.add(cx, effects, &self.undone, stamped);
+        let stamped = stamped.map(|it| it.stored().with_signatures(|it| signatures.get(it)));
+        (self.unsigned).retain(|digest, _| self.uploads.contains_key(digest));
+        reserve.add(cx, effects, self, stamped);
         for record in unused.into_keys() {
             effects.forget(record);
         }
@@ -311,11 +316,6 @@ impl Holdings {
                 });
             }
         }
-    }
-
-    /// The date of each stored certificate.
-    pub(super) fn dates(&self) -> impl Iterator<Item = Date> {
-        self.proofs.values().map(|it| it.date)
     }
 
     pub(super) fn has_record(&self, record: &Record) -> bool {
@@ -368,8 +368,22 @@ impl Holdings {
         (self.lasting(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
     }
 
+    /// Notes whether what a peer has given us in a catch-up has left us without a signature.
+    pub fn note_recovered(&mut self, from: PublicKey, descriptor: Digest, is_signed: bool) {
+        match is_signed {
+            true => drop(self.unsigned.remove(&descriptor)),
+            false => drop(self.unsigned.entry(descriptor).or_default().insert(from)),
+        }
+    }
+
+    /// Whether a catch-up still needs an upload from this peer. A liar that gives it first may leave out the signature.
+    pub fn needs_from(&self, peer: &PublicKey, upload: Dated) -> bool {
+        !self.has_recovered(upload)
+            || (self.unsigned.get(&upload.descriptor)).is_some_and(|givers| !givers.contains(peer))
+    }
+
     /// As [`Self::has_stamped`]. But a certificate that old keys may have forged stands in for no other.
-    pub fn has_recovered(&self, upload: Dated) -> bool {
+    fn has_recovered(&self, upload: Dated) -> bool {
         self.lasting(upload).any(|it| {
             it.stamped_from.is_some() && !it.is_suspect && (it.is_proven || it.date == upload.date)
         })

@@ -7,7 +7,6 @@ mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use lanternway_format::{
     DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, Seat, SignedDescriptor,
     Standing,
@@ -48,7 +47,7 @@ const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
 pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
-    signatures: Signatures,
+    pub signatures: Signatures,
     /// How many of each relay's we have accepted since the newest document.
     new_revisions: BTreeMap<Fingerprint, usize>,
     retirements: Retirements,
@@ -124,10 +123,10 @@ impl Ledger {
         effects: &mut Effects,
         stored: &Stored,
         held: &Holdings,
+        signatures: Signatures,
     ) -> Result<Self, StartError> {
         let mut budgets = Budgets::after(cx.network(), cx.newest_body());
         let waiting = WaitingList::restore(stored, &mut budgets)?;
-        let signatures = Signatures::restore(stored)?;
         let mut revisions = Revisions::default();
         let charged = waiting.all().map(|it| (it.revision(), it.height));
         for (key, height) in charged.chain(signatures.revisions()) {
@@ -393,11 +392,6 @@ impl Ledger {
             || (self.waiting.get(digest, profile)).is_some_and(|it| it.charge.allowance_bytes > 0)
     }
 
-    /// What we have accepted lately, as its relay signed it.
-    pub fn signed(&self) -> BTreeMap<Digest, &Bytes> {
-        self.signatures.all().collect()
-    }
-
     pub fn rules(&self) -> &Rules {
         self.budgets.rules()
     }
@@ -409,7 +403,7 @@ impl Ledger {
         self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, held);
         self.revisions.expire(cx.height());
-        self.signatures.expire(effects, cx.height());
+        self.signatures.expire(effects, held, cx.height());
         if let Some(body) = cx.newest_body() {
             self.waiting.handle_document(effects, body);
             self.overtaken.extend(self.revisions.overtaken_in(body));

@@ -5,18 +5,16 @@
 //! authority then stores the certificate ([`holdings`]) and stamps it ([`stamper`]); a quorum's stamps
 //! are the receipt ([`receipts`]). Before the cut, whoever lacks a stamped upload fetches it
 //! ([`spreader`]), and [`share`] keeps that from taking long. If a document lacks one all the same, its holders
-//! post it again ([`reposter`]), unless it has been listed and [`dropped`] since.
+//! post it again ([`reposter`]), if the list remembers no later one ([`late`]).
 //!
 //! Every limit on the way is divided: by seat among peers, and by address among [`senders`].
 
 mod acceptor;
 mod backing;
 mod copies;
-mod dropped;
-mod hearsay;
-mod history;
 mod holdings;
 mod lacking;
+mod late;
 mod ledger;
 mod origin;
 mod pace;
@@ -26,7 +24,6 @@ mod proof;
 mod queue;
 mod quota;
 mod receipts;
-mod renewals;
 mod repeats;
 mod reposter;
 mod reserve;
@@ -47,7 +44,6 @@ use std::net::SocketAddr;
 use lanternway_format::PublicKey;
 
 pub(crate) use acceptor::{Acceptor, Offer};
-pub(crate) use dropped::Dropped;
 pub(crate) use holdings::{Ground, Holdings, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;
@@ -58,6 +54,7 @@ pub(crate) use reposter::Reposter;
 pub use reserve::reserve_void_evidence;
 pub(crate) use reserve::{Reserve, may_recover};
 pub(crate) use share::{Backlog, Rate};
+pub(crate) use signatures::Signatures;
 pub(crate) use spreader::Spreader;
 pub(crate) use stamper::Stamper;
 pub use thin_links::Slowest;

@@ -5,8 +5,8 @@
 //! So after each such document a holder acts as its origin, and all who stamp it then name it too.
 //!
 //! - While the certificate may be stamped, it is sent as it is. Peers of every release take that.
-//! - After that it is *renewed*: peers admit its descriptors to a new batch, at the usual price. The old
-//!   certificate and the holders' words [stand in](super::renewals) for the relays' signatures.
+//! - After that it is *renewed*: peers admit its descriptors to a new batch, at the usual price, and
+//!   [whatever their dates](super::late).
 //!
 //! Nothing here is stored. What is owed follows from the [`Holdings`], the [`Reserve`] and the newest document,
 //! so no refusal, outage or restart can end it. Nor can a lost disk or seat, since a peer that catches up is given it too.
@@ -17,20 +17,20 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{
-    BatchHeader, Digest, Fingerprint, Period, PublicKey, Seat, SignedDescriptor,
-};
+use bytes::Bytes;
+use lanternway_format::{BatchHeader, Digest, Fingerprint, Period, SignedDescriptor};
 
 use super::{
-    Dropped, Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Stamper, Undone, may_recover,
-    origin::heading, receipts::Receipts, renewals::first_probe_serves, stamper::may_stamp,
+    Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Signatures, Stamper, Undone,
+    late::first_probe_serves, may_recover, origin::heading, previous_release::words::Words,
+    receipts::Receipts, stamper::may_stamp,
 };
 use crate::{
     Certified, Message,
-    certified::{Basis, Date, Dated},
+    certified::{Basis, Dated},
     context::Context,
     effects::Effects,
-    message::{Batch, Certificate, Renewal},
+    message::{Batch, Certificate},
 };
 
 /// Posts take at most this part of our share, so that liars who leave our votes out can't crowd out our relays.
@@ -41,8 +41,8 @@ pub(crate) struct Reposter {
     /// What is yet to be posted since the newest document, last first.
     queue: Vec<Post>,
     next_turn: Duration,
-    /// The descriptors that we have asked to renew since the newest document.
-    asked: BTreeMap<Digest, Asked>,
+    /// What is owed, as its relays signed it.
+    signed: BTreeMap<Digest, Bytes>,
     /// What is owed, where a peer that catches up would take its certificate.
     to_hand_on: BTreeMap<Dated, Arc<Proof>>,
 }
@@ -54,71 +54,69 @@ pub(super) struct Missing {
 }
 
 struct Post {
-    /// With any signatures of its relays.
-    stored: Certificate,
     certified: Certified,
     owed: Vec<SignedDescriptor>,
-    held_since: Period,
-}
-
-struct Asked {
-    relay: Fingerprint,
-    rank: u64,
-    /// That of the earliest certificate, since an answer doesn't say which it is to.
-    date: Date,
-    /// Those who say that it was listed, and has been dropped.
-    witnesses: BTreeSet<Seat>,
+    /// Whether we know that its relays signed them, whatever the certificate's keys are worth.
+    is_sure: bool,
 }
 
 impl Reposter {
     /// Finds all that is owed, at the start, after catching up and after each document.
-    pub fn start_again(&mut self, cx: &Context, held: &Holdings, reserve: &Reserve) {
-        let reserved = Vec::from_iter(reserve.missing());
-        (self.queue, self.asked, self.to_hand_on) = Default::default();
-        let open = |it: Missing| it.open(cx, &held.undone);
-        let mut missing = Vec::from_iter(reserved.into_iter().filter_map(open));
+    pub fn start_again(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        reserve: &Reserve,
+        signatures: &Signatures,
+    ) {
+        (self.queue, self.signed, self.to_hand_on) = Default::default();
+        let mut open = |it: Missing| {
+            let stored = it.certificate.with_signatures(|it| signatures.get(it));
+            (self.signed).extend(stored.signed().map(|(digest, it)| (digest, it.clone())));
+            open(cx, &held.undone, &stored, &it.uploads)
+        };
+        let mut missing = Vec::from_iter(reserve.missing().filter_map(&mut open));
         let reserved = missing.len();
         missing.extend(held.missing(cx).filter_map(open));
         let named = highest_ranks(held.stamped_ranks(cx));
-        // An earlier upload could be listed before the one that replaces it. But we may be the only holder of the
-        // later one, so that stands in only while our votes name it or its certificate proves it.
-        let proven = missing.iter().flat_map(|(_, certified, owed)| {
+        // An earlier upload could be listed before the one that replaces it. But a liar may have given us a later one that
+        // no probe would pass, so that stands in only while our votes name it or its certificate proves it.
+        let proven = missing.iter().flat_map(|(certified, owed)| {
             let proven = owed.iter().filter(|it| certified.proves(cx, it.digest()));
             proven.map(relay_and_rank)
         });
         let best = highest_ranks(proven.chain(named.clone()));
-        for (place, (stored, certified, mut owed)) in missing.into_iter().enumerate() {
+        for (place, (certified, mut owed)) in missing.into_iter().enumerate() {
             self.note_to_hand_on(cx, held, &certified, &owed);
+            let is_sure = |it: &SignedDescriptor| {
+                self.signed.contains_key(&it.digest()) || reserve.words.has(&it.digest())
+            };
             owed.retain(|it| {
                 let (relay, rank) = relay_and_rank(it);
                 let is_renewed = place < reserved && named.get(&relay) == Some(&rank);
-                // Hearsay that is proven ends as we catch up, and we post nothing before that.
                 !is_renewed
                     && best.get(&relay) <= Some(&rank)
-                    && !reserve.hearsay.has(certified.dated(it))
+                    && (is_sure(it) || certified.proves(cx, it.digest()))
             });
-            let since = (owed.iter()).map(|it| reserve.hearsay.held_since(certified.dated(it)));
-            if let Some(held_since) = since.max() {
+            if !owed.is_empty() {
                 self.queue.push(Post {
-                    stored,
+                    is_sure: owed.iter().all(is_sure),
                     certified,
                     owed,
-                    held_since,
                 });
             }
         }
         // A period may be too short for all, so each has an order of its own. A batch's later certificates
         // leave out what its earlier ones carried, and are stamped only after those.
-        self.queue.sort_by_cached_key(
-            |Post {
-                 certified, owed, ..
-             }| {
-                // Peers would ignore it while they probe for another certificate of the same uploads.
-                let goes_first = first_probe_serves(cx, &owed[0], certified.date);
-                let lot = Digest::of_value(&(cx.newest_period(), certified.batch));
-                (goes_first, lot, !certified.mask)
-            },
-        );
+        self.queue.sort_by_cached_key(|post| {
+            let (certified, first) = (&post.certified, &post.owed[0]);
+            // Liars can forge the rest.
+            let is_true = certified.proves(cx, first.digest());
+            // Peers would ignore it while they probe for another certificate of the same uploads.
+            let goes_first = first_probe_serves(cx, first, certified.date);
+            let lot = Digest::of_value(&(cx.newest_period(), certified.batch));
+            (is_true, goes_first, lot, !certified.mask)
+        });
     }
 
     fn note_to_hand_on(
@@ -151,6 +149,11 @@ impl Reposter {
         self.to_hand_on.get(&wanted)
     }
 
+    /// An upload that is owed, as its relay signed it.
+    pub fn signed(&self, descriptor: &Digest) -> Option<&Bytes> {
+        self.signed.get(descriptor)
+    }
+
     /// `next` is the next period that we vote in.
     pub fn tick(
         &mut self,
@@ -177,27 +180,16 @@ impl Reposter {
         effects.wake_at(self.next_turn);
 
         let Post {
-            stored,
             certified,
             owed,
-            held_since,
+            is_sure,
         } = post;
-        let certificate = certified.certificate().clone();
+        let certificate = (certified.certificate().clone()).with_signatures(|it| self.signed(it));
         if may_stamp(cx, certified.date, next)
             && !certificate.has_revoked_key(&cx.trust, &Basis::of(cx.newest_body()))
         {
             stamper.use_own_share(cx, sending_time);
             return effects.send_to(&cx.peers(), Message::Hold(certificate));
-        }
-        for descriptor in &owed {
-            let ((relay, rank), date) = (relay_and_rank(descriptor), certified.date);
-            let asked = self.asked.entry(descriptor.digest()).or_insert(Asked {
-                relay,
-                rank,
-                date,
-                witnesses: BTreeSet::new(),
-            });
-            asked.date = asked.date.min(date);
         }
         let header = BatchHeader {
             epoch: cx.committee.epoch(),
@@ -206,41 +198,15 @@ impl Reposter {
             height,
             descriptors: owed.iter().map(SignedDescriptor::digest).collect(),
         };
-        let old = stored.carrying(header.descriptors.iter().copied().collect());
-        let old = old.seated_by(&certified.handovers);
-        let (signer, _) = cx.signer(period).expect("it has a heading");
-        let statement = Renewal::statement(cx.network(), &header, &old, held_since);
-        let word = signer.endorse(origin, &statement);
+        let old = certificate.carrying(header.descriptors.iter().copied().collect());
+        let signed =
+            |it: &SignedDescriptor| self.signed(&it.digest()).unwrap_or(it.bytes()).clone();
         let batch = Batch {
             header: header.clone(),
-            descriptors: owed.iter().map(|it| it.bytes().clone()).collect(),
+            descriptors: owed.iter().map(signed).collect(),
         };
-        let renewal = Renewal {
-            header,
-            old,
-            held_since,
-            word,
-        };
+        let renewal = Words::renewal(cx, header, old.seated_by(&certified.handovers), is_sure);
         receipts.renew(cx, effects, batch, renewal);
-    }
-
-    /// We may have been away for all the time that an upload was listed. One honest peer's word settles that.
-    pub fn handle_dropped(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        dropped: &mut Dropped,
-        from: PublicKey,
-        descriptors: &[Digest],
-    ) {
-        for digest in descriptors {
-            if let Some(asked) = self.asked.get_mut(digest) {
-                asked.witnesses.extend(cx.committee.seat_of(&from));
-                if asked.witnesses.len() > cx.committee.liars() {
-                    dropped.note(cx, effects, asked.relay, asked.rank, asked.date);
-                }
-            }
-        }
     }
 }
 
@@ -259,18 +225,17 @@ impl Post {
     }
 }
 
-impl Missing {
-    /// Returns nothing if there is nothing that peers could take.
-    fn open(
-        self,
-        cx: &Context,
-        undone: &Undone,
-    ) -> Option<(Certificate, Certified, Vec<SignedDescriptor>)> {
-        let certified = undone.read(cx, &self.certificate)?;
-        let mut owed = certified.descriptors.clone();
-        owed.retain(|it| self.uploads.contains(&relay_and_rank(it)));
-        (!owed.is_empty()).then_some((self.certificate, certified, owed))
-    }
+/// A stored certificate, and its descriptors of these relays and ranks, unless there is nothing that peers could take.
+fn open(
+    cx: &Context,
+    undone: &Undone,
+    stored: &Certificate,
+    uploads: &[(Fingerprint, u64)],
+) -> Option<(Certified, Vec<SignedDescriptor>)> {
+    let certified = undone.read(cx, stored)?;
+    let mut owed = certified.descriptors.clone();
+    owed.retain(|it| uploads.contains(&relay_and_rank(it)));
+    (!owed.is_empty()).then_some((certified, owed))
 }
 
 fn relay_and_rank(descriptor: &SignedDescriptor) -> (Fingerprint, u64) {

@@ -7,7 +7,8 @@
 //! listed one. Whatever the newest document lacks in such a way is *owed*, and is [posted again](super::reposter).
 //!
 //! Every stamped certificate ends here, and only [`Reserve::thin_out`] deletes one. It never deletes the last copy of
-//! what is owed. Whether an upload is owed is worked out anew for each document.
+//! what is owed, nor the newest upload of a key that the annex knows, so no number of void documents loses one. Whether an
+//! upload is owed is worked out anew for each document.
 
 use std::{
     cmp::Reverse,
@@ -17,24 +18,27 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{
     Body, Digest, Fingerprint, Height, Network, Period, Seat, SignedDescriptor, Standing,
+    admission::Edition,
     binary::{self, BinaryError},
     limits::MAX_RETIRED,
 };
 
 use super::{
-    Dropped, Ground, Holdings, RECOVERED, Undone, hearsay::Hearsay, reposter::Missing,
+    Ground, Holdings, RECOVERED, Signatures, Undone, late,
+    previous_release::{drops::Drops, words::Words},
+    reposter::Missing,
     stamper::is_too_far_ahead,
 };
 use crate::{
     Certified, Evidence, Stored, Topic,
-    certified::{Date, Dated},
+    certified::Date,
     context::Context,
     effects::Effects,
     message::Certificate,
-    records::{self, RESERVE, Record, STAMPED, StartError, WATCH},
+    records::{self, RESERVE, Record, STAMPED, StartError},
 };
 
-/// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
+/// For how many documents an upload is kept although the annex doesn't know its key, since those may yet be voided.
 pub(super) const DOCUMENTS_KEPT: u64 = 168;
 
 /// While so much of one origin's batches is owed, we stamp nothing new of its. That is 37,000 ordinary uploads.
@@ -44,15 +48,15 @@ const MAX_OWED_BYTES: usize = 8 << 20;
 const MAX_SPARE_BYTES: usize = 32 << 20;
 
 /// The period of the document that made us drop it, the height from which its time counts, and a certificate.
-type Reserved = (Period, Height, Certificate);
+pub(super) type Reserved = (Period, Height, Certificate);
 
 pub(crate) struct Reserve {
     lots: Vec<Lot>,
     /// The origins of which too much is owed.
     full: BTreeSet<Seat>,
     owed: BTreeSet<Digest>,
-    pub dropped: Dropped,
-    pub(super) hearsay: Hearsay,
+    pub drops: Drops,
+    pub(super) words: Words,
 }
 
 /// One stored certificate.
@@ -64,18 +68,24 @@ struct Lot {
     origin: Seat,
     /// The record's value.
     sealed: Bytes,
+    /// How many uploads that carries.
+    carried: usize,
     /// Those for which it is still needed.
     uploads: Vec<Upload>,
 }
 
 struct Upload {
     descriptor: Digest,
-    relay: Fingerprint,
+    edition: Edition,
     rank: u64,
     standing: Standing,
+    /// Whether the record has its relay's signature.
+    is_signed: bool,
+    /// Whether enough of the certificate's keys counted when it came here, or at the start, so that it is no forgery.
+    is_proven: bool,
     /// Whether our newest document should show it, and doesn't.
     is_owed: bool,
-    /// Since when all our documents have shown it, or a note that it was dropped. A restart counts afresh.
+    /// Since when all our documents have shown it, or that it may have come and gone. A restart counts afresh.
     shown_since: Option<Height>,
 }
 
@@ -87,43 +97,38 @@ impl Reserve {
         effects: &mut Effects,
         stored: &Stored,
         held: &mut Holdings,
+        signatures: &mut Signatures,
     ) -> Result<Self, StartError> {
         let reserved = records::read_all::<Reserved>(stored, RESERVE)?;
         let stamped = records::read_all::<Certificate>(stored, STAMPED)?;
-        let mut hearsay = Hearsay::restore(cx, stored)?;
-        // Only an earlier release's data lacks this record, which is written after these.
-        if !stored.contains_key(&WATCH.into_name()) {
-            let reserved = reserved.iter().map(|(_, (.., certificate))| certificate);
-            for certificate in reserved.chain(stamped.iter().map(|(_, it)| it)) {
-                hearsay.note(cx, effects, certificate);
-            }
-        }
         let mut reserve = Self {
             lots: Vec::new(),
             full: BTreeSet::new(),
             owed: BTreeSet::new(),
-            hearsay,
-            dropped: Dropped::restore(cx, effects, stored)?,
+            words: Words::restore(cx, effects, stored)?,
+            drops: Drops::restore(cx, effects, stored)?,
         };
-        for (record, (period, height, certificate)) in reserved {
+        for (record, (period, _, certificate)) in reserved {
             let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
                 return Err(record.unreadable(BinaryError::Content));
             };
             if !cx.network().is_void(period) {
                 let sealed = stored[&record.clone().into_name()].clone();
-                (reserve.lots).push(Lot::new(record, sealed, height, &certified));
+                (reserve.lots).push(Lot::new(cx, record, sealed, &held.undone));
                 continue;
             }
             if held.undone.needed_by(cx, &certified).is_some() {
+                signatures.keep_carried(cx, effects, &certificate, |_, _| true);
                 let ground = Ground::Stamped(RECOVERED);
                 held.hold(cx, effects, &certified, &certified.descriptors, ground);
             } else {
-                reserve.keep(cx, effects, certificate);
+                reserve.keep(cx, effects, &held.undone, certificate);
             }
             effects.forget(record);
         }
         for (record, certificate) in stamped.into_iter().filter(|it| !held.has_record(&it.0)) {
-            reserve.keep(cx, effects, certificate);
+            let certificate = certificate.with_signatures(|it| signatures.get(it));
+            reserve.keep(cx, effects, &held.undone, certificate);
             effects.forget(record);
         }
         reserve.judge(cx, effects, &held.undone);
@@ -135,54 +140,28 @@ impl Reserve {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        undone: &Undone,
+        held: &Holdings,
         dropped: impl Iterator<Item = Certificate>,
     ) {
-        dropped.for_each(|certificate| self.keep(cx, effects, certificate));
-        self.dropped.handle_document(cx, effects);
-        self.judge(cx, effects, undone);
+        dropped.for_each(|certificate| self.keep(cx, effects, &held.undone, certificate));
+        self.drops.handle_document(cx, effects);
+        self.judge(cx, effects, &held.undone);
+        (self.words).handle_document(effects, |it| self.owed.contains(it) || held.is_unlisted(it));
         self.thin_out(cx, effects);
     }
 
-    fn keep(&mut self, cx: &Context, effects: &mut Effects, certificate: Certificate) {
-        let (period, height) = (cx.newest_period(), cx.height());
-        let certified =
-            Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
-        let record = record_of(period, &certificate);
-        let sealed = Bytes::from(binary::seal(&(period, height, certificate)).into_boxed_slice());
-        effects.store_sealed(record.clone(), sealed.clone());
-        self.lots.push(Lot::new(record, sealed, height, &certified));
-    }
-
-    /// Must precede the holding of what a catch-up has recovered. A liar could otherwise take our word away by
-    /// naming an upload, so what we have already stays as it is.
-    pub fn note_hearsay(
+    fn keep(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        held: &Holdings,
-        certified: &Certified,
-        recovered: &[&SignedDescriptor],
+        undone: &Undone,
+        certificate: Certificate,
     ) {
-        let new = (recovered.iter()).filter(|it| !held.has_recovered(certified.dated(it)));
-        let mut new = BTreeSet::from_iter(new.map(|it| it.digest()));
-        let of_date = self.lots.iter().filter(|lot| lot.date == certified.date);
-        for upload in of_date.flat_map(|lot| &lot.uploads) {
-            new.remove(&upload.descriptor);
-        }
-        let certificate = certified.certificate().clone().carrying(new);
-        (self.hearsay).note(cx, effects, &certificate.seated_by(&certified.handovers));
-    }
-
-    pub fn handle_caught_up(&mut self, cx: &Context, effects: &mut Effects, undone: &Undone) {
-        self.hearsay.settle(cx, effects);
-        self.judge(cx, effects, undone);
-    }
-
-    /// Forgets the hearsay that no record has any more. A record may carry more than it is still needed for.
-    pub fn prune_hearsay(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
-        let dates = BTreeSet::from_iter(self.lots.iter().map(|lot| lot.date).chain(held.dates()));
-        (self.hearsay).prune(cx, effects, |it| dates.contains(&it.date));
+        let (period, height) = (cx.newest_period(), cx.height());
+        let record = record_of(period, &certificate);
+        let sealed = Bytes::from(binary::seal(&(period, height, certificate)).into_boxed_slice());
+        effects.store_sealed(record.clone(), sealed.clone());
+        self.lots.push(Lot::new(cx, record, sealed, undone));
     }
 
     /// Whether we may stamp a certificate. Each origin has a bound of its own, so a liar shuts out only itself.
@@ -198,7 +177,7 @@ impl Reserve {
             let owed = lot.uploads.iter().filter(|it| it.is_owed);
             Missing {
                 certificate: lot.open().2,
-                uploads: owed.map(|it| (it.relay, it.rank)).collect(),
+                uploads: owed.map(|it| (it.edition.relay, it.rank)).collect(),
             }
         })
     }
@@ -209,41 +188,34 @@ impl Reserve {
         let mut left = BTreeSet::new();
         let were_owed = Vec::from_iter(self.lots.iter().map(Lot::is_owed));
         for lot in &mut self.lots {
-            let date = lot.date;
             for upload in &mut lot.uploads {
-                let Upload { relay, rank, .. } = *upload;
-                let is_shown =
-                    body.shows_rank(relay, rank) || self.dropped.has(cx, relay, rank, date);
+                let is_shown = !late::is_unlisted(cx, &self.drops, upload.edition, upload.standing);
                 upload.shown_since = is_shown.then(|| upload.shown_since.unwrap_or(body.height));
             }
-            if lot.uploads.iter().any(|it| it.shown_since.is_none())
-                && let Some(certified) = undone.read(cx, &lot.open().2)
-            {
-                (self.hearsay).review(cx, effects, &self.dropped.history, &certified);
-            }
+            let is_sure = |it: &Upload| it.is_signed || self.words.has(&it.descriptor);
+            let is_in_doubt =
+                (lot.uploads.iter()).any(|it| it.shown_since.is_none() && !is_sure(it));
+            // One of a committee that we don't know yet may prove its uploads once we do.
+            let certified = is_in_doubt
+                .then(|| undone.read(cx, &lot.open().2))
+                .flatten();
             for upload in &mut lot.uploads {
-                let Upload {
-                    descriptor,
-                    relay,
-                    rank,
-                    ..
-                } = *upload;
+                let relay = upload.edition.relay;
                 upload.is_owed = upload.shown_since.is_none()
-                    && !self.hearsay.is_unproven(cx, Dated { descriptor, date });
+                    && (is_sure(upload)
+                        || (certified.as_ref()).is_none_or(|it| it.proves(cx, upload.descriptor)));
                 if upload.is_owed && body.find(relay).is_none() {
                     match upload.standing {
                         // The list is as this farewell would have left it, and the relay's earlier uploads too.
-                        Standing::Leaving if !cx.would_still_list(date) => {
-                            left.insert((relay, rank));
+                        Standing::Leaving if !cx.would_still_list(lot.date) => {
+                            left.insert((relay, upload.rank));
                         }
-                        // Nearly all such are of relays that were dropped, and no peer could tell us which.
-                        Standing::Active | Standing::Leaving => {
-                            upload.is_owed = !self.dropped.began_after(cx, date);
-                        }
+                        Standing::Active | Standing::Leaving => {}
                         // A full annex forgets first the keys that never served. Posting one would push out the next.
                         Standing::Retired => {
-                            upload.is_owed = self.dropped.has_served(cx, effects, relay, date)
-                                || body.retired.len() < MAX_RETIRED;
+                            upload.is_owed = body.retired.len() < MAX_RETIRED
+                                || cx.departures.revision(relay).is_some()
+                                || self.drops.has(relay);
                         }
                     }
                 }
@@ -253,60 +225,70 @@ impl Reserve {
         self.owed.clear();
         for (lot, was_owed) in self.lots.iter_mut().zip(were_owed) {
             for upload in &mut lot.uploads {
-                let from_rank = (upload.relay, upload.rank)..=(upload.relay, u64::MAX);
+                let relay = upload.edition.relay;
+                let from_rank = (relay, upload.rank)..=(relay, u64::MAX);
                 upload.is_owed &= left.range(from_rank).next().is_none();
                 self.owed
                     .extend(upload.is_owed.then_some(upload.descriptor));
             }
-            if lot.is_owed() {
+            // A forged certificate can name any origin.
+            if lot.uploads.iter().any(|it| it.is_owed && it.is_proven) {
                 *owed_bytes.entry(lot.origin).or_default() += lot.sealed.len();
-            } else if was_owed {
-                lot.count_from(effects, body.height.before(1));
+            }
+            if was_owed && !lot.is_owed() {
+                lot.since = lot.since.max(body.height.before(1));
+                lot.store(effects);
             }
         }
         owed_bytes.retain(|_, bytes| *bytes >= MAX_OWED_BYTES);
         self.full = owed_bytes.into_keys().collect();
     }
 
-    /// Deletes what no document has owed for [`DOCUMENTS_KEPT`], and what another certificate stands in for:
+    /// Deletes what no document has owed for [`DOCUMENTS_KEPT`] if the annex doesn't know its key, and what another certificate stands in for:
     ///
     /// - A later upload of its relay, once both are shown and that is [firm](firm_height). A voiding that takes back the
     ///   earlier takes back the later too. So the reserve grows with the relays, and not with their uploads.
     /// - The first and the last of the very same descriptor. One spares it a probe, and the other has the newest keys.
     ///
-    /// Hearsay may be false, so it stands in for nothing.
+    /// What may be forged stands in for nothing, and what lacks a signature for nothing that has one.
     fn thin_out(&mut self, cx: &Context, effects: &mut Effects) {
         (self.lots).sort_by_key(|lot| Reverse((lot.since, lot.date)));
         let (last_final, firm) = (cx.newest_body().map(Body::final_height), firm_height(cx));
-        let is_sure = |descriptor, date| !self.hearsay.has(Dated { descriptor, date });
-        let mut spans = BTreeMap::<Digest, [Date; 2]>::new();
+        let mut spans = BTreeMap::<(Digest, bool), [Date; 2]>::new();
         for Lot { date, uploads, .. } in &self.lots {
-            for upload in uploads.iter().filter(|it| is_sure(it.descriptor, *date)) {
-                let [first, last] = spans.entry(upload.descriptor).or_insert([*date; 2]);
+            for upload in uploads.iter().filter(|it| it.is_proven) {
+                let span = spans.entry((upload.descriptor, upload.is_signed));
+                let [first, last] = span.or_insert([*date; 2]);
                 (*first, *last) = (*date.min(first), *date.max(last));
             }
         }
-        let mut later = BTreeMap::<Fingerprint, Vec<(u64, Date)>>::new();
+        let is_known = |relay| {
+            cx.departures.revision(relay).is_some()
+                || cx.newest_body().is_some_and(|it| it.shows_rank(relay, 0))
+        };
+        let mut later = BTreeMap::<Fingerprint, Vec<(u64, Date, bool)>>::new();
         let mut spare_bytes = 0;
         let is_needless = |lot: &mut Lot| {
             let (date, mut is_spare) = (lot.date, true);
-            let is_old = lot.since.after(DOCUMENTS_KEPT) < cx.height() && !lot.is_owed();
+            let is_old = lot.is_old(cx) && !lot.is_owed();
             let firm = if spare_bytes < MAX_SPARE_BYTES {
                 firm
             } else {
                 last_final
             };
             lot.uploads.retain(|upload| {
-                let kept = later.entry(upload.relay).or_default();
+                let (relay, is_signed) = (upload.edition.relay, upload.is_signed);
+                let kept = later.entry(relay).or_default();
                 let is_replaced = upload.shown_since.is_some()
-                    && (kept.iter()).any(|it| it.0 >= upload.rank && it.1.outlasts(date));
-                if !is_replaced && upload.shown_since.is_some() && is_sure(upload.descriptor, date)
-                {
-                    kept.push((upload.rank, date));
+                    && (kept.iter())
+                        .any(|it| it.0 >= upload.rank && it.1.outlasts(date) && it.2 >= is_signed);
+                if !is_replaced && upload.shown_since.is_some() && (upload.is_proven || is_signed) {
+                    kept.push((upload.rank, date, is_signed));
                 }
                 is_spare &= is_replaced;
-                let span = spans.get(&upload.descriptor);
-                !(is_old && upload.shown_since <= last_final
+                let span = spans.get(&(upload.descriptor, is_signed));
+                let is_useless = upload.shown_since.is_none() || !is_known(relay);
+                !(is_old && is_useless && upload.shown_since <= last_final
                     || is_replaced && upload.shown_since <= firm
                     || span.is_some_and(|[first, last]| *first < date && date < *last))
             });
@@ -315,6 +297,12 @@ impl Reserve {
         };
         for lot in self.lots.extract_if(.., is_needless) {
             effects.forget(lot.record);
+        }
+        // One key that stays listed would otherwise keep its whole batch for years.
+        for lot in &mut self.lots {
+            if lot.is_old(cx) && 2 * lot.uploads.len() <= lot.carried {
+                lot.store(effects);
+            }
         }
     }
 }
@@ -327,22 +315,30 @@ fn firm_height(cx: &Context) -> Option<Height> {
 }
 
 impl Lot {
-    fn new(record: Record, sealed: Bytes, since: Height, certified: &Certified) -> Self {
-        let profiles = (certified.descriptors.iter()).map(|each| (each.digest(), each.profile()));
+    fn new(cx: &Context, record: Record, sealed: Bytes, undone: &Undone) -> Self {
+        let (_, since, stored): Reserved = binary::open(&sealed).expect("read before");
+        let mut certified =
+            Certified::unchecked(&stored, cx.committee.quorum()).expect("read before");
+        certified.handovers = undone.needed_by(cx, &certified).unwrap_or_default();
+        let signed = BTreeSet::from_iter(stored.signed().map(|(digest, _)| digest));
+        let upload = |descriptor: &SignedDescriptor| Upload {
+            descriptor: descriptor.digest(),
+            edition: cx.edition(descriptor),
+            rank: descriptor.profile().rank(),
+            standing: descriptor.profile().standing,
+            is_signed: signed.contains(&descriptor.digest()),
+            is_proven: certified.proves(cx, descriptor.digest()),
+            is_owed: false,
+            shown_since: None,
+        };
         Self {
             record,
             since,
             date: certified.date,
-            origin: certified.certificate().batch.header.origin,
+            origin: stored.batch.header.origin,
             sealed,
-            uploads: Vec::from_iter(profiles.map(|(descriptor, it)| Upload {
-                descriptor,
-                relay: it.identity.id(),
-                rank: it.rank(),
-                standing: it.standing,
-                is_owed: false,
-                shown_since: None,
-            })),
+            carried: certified.descriptors.len(),
+            uploads: certified.descriptors.iter().map(upload).collect(),
         }
     }
 
@@ -350,13 +346,20 @@ impl Lot {
         binary::open(&self.sealed).expect("read before")
     }
 
+    fn is_old(&self, cx: &Context) -> bool {
+        self.since.after(DOCUMENTS_KEPT) < cx.height()
+    }
+
     fn is_owed(&self) -> bool {
         self.uploads.iter().any(|it| it.is_owed)
     }
 
-    fn count_from(&mut self, effects: &mut Effects, height: Height) {
+    /// Stores it anew, without the uploads that it is no longer needed for.
+    fn store(&mut self, effects: &mut Effects) {
         let (period, _, certificate) = self.open();
-        self.since = self.since.max(height);
+        let certificate =
+            certificate.carrying(self.uploads.iter().map(|it| it.descriptor).collect());
+        self.carried = self.uploads.len();
         self.sealed = binary::seal(&(period, self.since, certificate)).into();
         effects.store_sealed(self.record.clone(), self.sealed.clone());
     }

@@ -10,8 +10,10 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use lanternway_format::{Body, Digest, Fingerprint, Height, SignedDescriptor, revision};
-use lanternway_merge::{CERTIFICATE_DOCUMENTS, is_expired, outlasts_a_certificate};
+use lanternway_format::{
+    Body, Digest, Fingerprint, Height, SignedDescriptor, admission::Bar, revision,
+};
+use lanternway_merge::{is_expired, outlasts_a_certificate};
 
 use super::ledger::listed;
 use crate::{UploadError, context::Context};
@@ -43,17 +45,23 @@ pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     (profile.identity.id(), profile.revision, descriptor.digest())
 }
 
-/// Refuses an unlisted key's revision that is so old that it may have been listed, replaced and dropped since.
-fn check_age(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
-    let life = cx.network().schedule().length * CERTIFICATE_DOCUMENTS as u32;
-    let signed = revision::signed_at(cx.network(), descriptor.descriptor());
-    match signed.is_some_and(|it| cx.now.wall.since(it) > life) {
-        // An agent that counts signs just above this, which must not be too old in turn.
-        true => Err(UploadError::Revision {
-            known: revision::at(cx.now.wall + revision::lead(cx.network())) - 1,
-        }),
-        false => Ok(()),
-    }
+/// Refuses what may bring back an entry that has been dropped.
+fn check_departures(
+    cx: &Context,
+    descriptor: &SignedDescriptor,
+    is_late: bool,
+) -> Result<(), UploadError> {
+    let edition = cx.edition(descriptor);
+    let known = match cx.bar(edition) {
+        Some(Bar::Left(known)) => known,
+        // A counter's date may be two hours out, and is all that bars it. A late upload [has been judged](super::late).
+        Some(Bar::Floor) if !is_late && revision::time_of(edition.revision).is_some() => {
+            // An agent that counts signs just above this, which must not be too old in turn.
+            revision::at(cx.now.wall + revision::lead(cx.network())) - 1
+        }
+        Some(Bar::Floor | Bar::Listed(_)) | None => return Ok(()),
+    };
+    Err(UploadError::Revision { known })
 }
 
 /// The keys of a relay's descriptors from one revision to another.
@@ -74,9 +82,7 @@ impl Revisions {
     ) -> Result<Place, UploadError> {
         let (id, revision, digest) = key(descriptor);
         let entry = listed(cx, descriptor.profile());
-        if entry.is_none() && !is_late {
-            check_age(cx, descriptor)?;
-        }
+        check_departures(cx, descriptor, is_late)?;
         let waiting = self.of(id, 0, u32::MAX).next_back().filter(|_| !is_late);
         let known = (waiting.map(|(key, _)| key.1)).max(entry.map(|it| it.profile.revision));
         let Some(known) = known.filter(|known| *known >= revision) else {

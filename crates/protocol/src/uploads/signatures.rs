@@ -1,53 +1,121 @@
-//! The descriptors that an authority has accepted, as their relays signed them, for as long as their certificates live.
+//! The descriptors that an authority has accepted, stamped or recovered, as their relays signed them, for as long as
+//! their certificates live.
 //!
-//! A signature proves a [late](super::reposter) upload once the keys that accepted it no longer count.
+//! A signature proves a [late](super::reposter) upload once the keys that accepted it no longer count. So nothing is
+//! stamped without it, a peer that catches up is given it, and it goes into the [reserve](super::reserve).
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Height, SignedDescriptor, Standing};
+use lanternway_format::{Digest, Height, PublicKey, SignedDescriptor, Standing};
 use lanternway_merge::is_expired;
 
-use super::revisions::{self, Key};
+use super::{
+    Holdings,
+    revisions::{self, Key},
+};
 use crate::{
-    Stored,
+    Certified, Stored,
+    context::Context,
     effects::Effects,
+    message::Certificate,
     records::{self, SIGNATURE, StartError},
 };
 
-/// Each with the greatest height of its batches.
-pub(super) struct Signatures(BTreeMap<Digest, (Height, Bytes)>);
+/// How much we take from one peer, after each start, under certificates that old keys may have forged. A liar can sign any
+/// number of descriptors that never pass a probe, and with its signature each would stay owed.
+const MAX_UNPROVEN_BYTES: usize = 1 << 20;
+
+pub(crate) struct Signatures {
+    /// Each with the greatest height of its batches.
+    kept: BTreeMap<Digest, (Height, Bytes)>,
+    unproven_bytes: BTreeMap<PublicKey, usize>,
+}
 
 impl Signatures {
     pub fn restore(stored: &Stored) -> Result<Self, StartError> {
         let all = records::read_all::<(Digest, _)>(stored, SIGNATURE)?;
-        Ok(Self(all.into_iter().map(|(_, it)| it).collect()))
+        Ok(Self {
+            kept: all.into_iter().map(|(_, it)| it).collect(),
+            unproven_bytes: BTreeMap::new(),
+        })
+    }
+
+    pub fn get(&self, descriptor: &Digest) -> Option<&Bytes> {
+        self.kept.get(descriptor).map(|(_, signed)| signed)
     }
 
     pub fn keep(&mut self, effects: &mut Effects, descriptor: &SignedDescriptor, height: Height) {
-        let digest = descriptor.digest();
-        if self.0.get(&digest).is_none_or(|it| it.0 < height) {
-            let kept = (height, Bytes::copy_from_slice(descriptor.bytes()));
+        self.keep_checked(effects, descriptor.digest(), descriptor.bytes(), height);
+    }
+
+    pub fn keep_checked(
+        &mut self,
+        effects: &mut Effects,
+        digest: Digest,
+        signed: &[u8],
+        height: Height,
+    ) {
+        if self.kept.get(&digest).is_none_or(|it| it.0 < height) {
+            let kept = (height, Bytes::copy_from_slice(signed));
             effects.store(SIGNATURE.of(digest), &(digest, &kept));
-            self.0.insert(digest, kept);
+            self.kept.insert(digest, kept);
         }
     }
 
-    pub fn all(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
-        self.0.iter().map(|(digest, it)| (*digest, &it.1))
+    /// Keeps the good signatures that a certificate carries, of the uploads that we `want` and have none for.
+    pub fn keep_carried(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        certificate: &Certificate,
+        mut wants: impl FnMut(&Digest, usize) -> bool,
+    ) {
+        let new = (certificate.signed())
+            .filter(|(digest, signed)| self.get(digest).is_none() && wants(digest, signed.len()));
+        let new =
+            Vec::from_iter(new.filter_map(|(_, it)| SignedDescriptor::parse(it.clone()).ok()));
+        let verdicts = SignedDescriptor::verify_each(&Vec::from_iter(&new), cx.network());
+        for (descriptor, _) in new.iter().zip(verdicts).filter(|(_, it)| it.is_ok()) {
+            self.keep(effects, descriptor, cx.height());
+        }
+    }
+
+    /// The same for what we have recovered from a peer.
+    pub fn keep_recovered(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        from: PublicKey,
+        (certificate, certified): (&Certificate, &Certified),
+        recovered: &[&SignedDescriptor],
+    ) {
+        let mut taken = self.unproven_bytes.get(&from).copied().unwrap_or_default();
+        self.keep_carried(cx, effects, certificate, |digest, bytes| {
+            recovered.iter().any(|it| it.digest() == *digest)
+                && (certified.proves(cx, *digest) || {
+                    taken += bytes;
+                    taken <= MAX_UNPROVEN_BYTES
+                })
+        });
+        self.unproven_bytes.insert(from, taken);
     }
 
     /// Those that take a revision, as a retirement doesn't.
     pub fn revisions(&self) -> impl Iterator<Item = (Key, Height)> {
-        self.0.values().filter_map(|(height, bytes)| {
+        self.kept.values().filter_map(|(height, bytes)| {
             let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
             (descriptor.profile().standing != Standing::Retired)
                 .then(|| (revisions::key(&descriptor), *height))
         })
     }
 
-    pub fn expire(&mut self, effects: &mut Effects, height: Height) {
-        for (digest, _) in self.0.extract_if(.., |_, it| is_expired(it.0, height)) {
+    /// Forgets those that no certificate can be made for any more, and that none of ours needs.
+    pub fn expire(&mut self, effects: &mut Effects, held: &Holdings, height: Height) {
+        let is_needless = |digest: &Digest, kept: &mut (Height, _)| {
+            is_expired(kept.0, height) && held.get(digest).is_none()
+        };
+        for (digest, _) in self.kept.extract_if(.., is_needless) {
             effects.forget(SIGNATURE.of(digest));
         }
     }

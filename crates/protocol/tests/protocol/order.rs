@@ -83,10 +83,13 @@ fn a_slow_relay_gets_a_receipt_from_the_last_six_just_after_a_recovery() {
 }
 
 #[test]
-fn an_unlisted_keys_revision_is_taken_for_twelve_periods_and_its_refusal_names_the_present() {
+fn an_unlisted_keys_revision_is_taken_down_to_the_floor_and_its_refusal_names_the_present() {
     for (age, is_taken) in [(12 * PERIOD, true), (12 * PERIOD + secs(1), false)] {
         let mut rig = Rig::with(|body| list(body, [1]));
-        let (old, known) = (revision::at(rig.time() - age), revision::at(rig.time()) - 1);
+        let (old, known) = (
+            revision::at(rig.newest().body().valid_after - age),
+            revision::at(rig.time()) - 1,
+        );
         let refusal = (!is_taken).then_some(UploadError::Revision { known });
         assert_eq!(rig.accepts(&rig.revision(2, old)), is_taken);
         assert_eq!(rig.upload(&rig.revision(3, old)).err(), refusal);

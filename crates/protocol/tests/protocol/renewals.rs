@@ -1,8 +1,8 @@
 //! The rules for renewing a certificate: what a peer accepts, and for how long a holder asks.
 
 use lanternway_format::{
-    Body, Entry, Flags, Period, PublicKey, Seat, SignedDescriptor, Standing, limits::MAX_RETIRED,
-    testing,
+    Body, Entry, Flags, Period, PublicKey, Seat, SignedDescriptor, Standing, admission::Left,
+    limits::MAX_RETIRED, testing,
 };
 use lanternway_protocol::{
     Message, Offence,
@@ -16,7 +16,8 @@ use crate::{
 };
 
 mod losses;
-mod words;
+mod previous_release;
+mod signatures;
 
 const IDLE: u64 = Entry::IDLE_DOCUMENTS;
 
@@ -27,9 +28,41 @@ pub struct Old {
 
 pub fn certified(rig: &Rig, descriptor: SignedDescriptor) -> Old {
     Old {
-        certificate: rig.certificate(descriptor.clone()),
+        certificate: rig.certify_signed(rig.batch(std::slice::from_ref(&descriptor))),
         descriptor,
     }
+}
+
+fn unsigned(mut old: Old) -> Old {
+    let slot = &mut old.certificate.batch.descriptors[0];
+    slot.truncate(slot.len() - 64);
+    old
+}
+
+/// From the next document on, the annex has a whole memory of who left, which is nobody.
+fn move_to_version_7(rig: &mut Rig) {
+    rig.publish(|body| body.add_left(Period(0), &[]));
+}
+
+/// A certificate whose first so many acceptances are by keys that expire in three periods.
+fn expiring(rig: &mut Rig, keys: usize, descriptor: SignedDescriptor) -> Old {
+    let (signers, until) = (rig.net.signers.clone(), rig.time() + 3 * PERIOD);
+    for seat in 1..=keys {
+        rig.net.signers[seat] = testing::expiring_signer(&rig.net.identities[seat], until);
+    }
+    let old = certified(rig, descriptor);
+    rig.net.signers = signers;
+    old
+}
+
+fn expiring_retirement(rig: &mut Rig, keys: usize) -> Old {
+    let retirement = with_standing(rig, 1, Standing::Retired).descriptor;
+    expiring(rig, keys, retirement)
+}
+
+/// Whether it accepts each of these seats' requests.
+fn asked_by<const N: usize>(rig: &mut Rig, seats: [u8; N], old: &Old) -> [bool; N] {
+    seats.map(|seat| ask_as(rig, seat, old).unwrap())
 }
 
 fn with_standing(rig: &Rig, relay: u32, standing: Standing) -> Old {
@@ -76,7 +109,7 @@ pub fn renews(rig: &mut Rig, old: &Old) -> bool {
 }
 
 /// Lists relay 1 in this revision for the last time, and then drops it.
-fn drop_relay(rig: &mut Rig, revision: u32) {
+pub fn drop_relay(rig: &mut Rig, revision: u32) {
     rig.pass(IDLE);
     rig.publish(|body| {
         let mut entry = testing::entry(1);
@@ -207,17 +240,13 @@ fn no_revision_replaces_a_retirement() {
 }
 
 #[test]
-fn only_a_higher_revision_or_a_later_batch_than_a_dropped_entrys_is_renewed() {
+fn only_a_higher_revision_or_a_later_descriptor_than_a_dropped_entrys_is_renewed() {
     let mut rig = Rig::new();
     let [lower, same, higher] = [1, 2, 3].map(|it| certified(&rig, rig.revision(1, it)));
     drop_relay(&mut rig, 2);
     rig.restart();
     for old in [lower, same] {
         assert!(!renews(&mut rig, &old));
-        assert!(
-            rig.sent(1)
-                .contains(&Message::Dropped(vec![old.descriptor.digest()]))
-        );
     }
     let afresh = certified(&rig, rig.revision(1, 1));
     assert!(renews(&mut rig, &higher) && renews(&mut rig, &afresh));
@@ -243,9 +272,10 @@ fn one_that_may_have_lost_its_note_renews_only_what_cannot_have_been_dropped() {
 }
 
 #[test]
-fn a_renewal_needs_six_acceptances_of_which_three_are_by_keys_that_are_not_revoked() {
+fn a_renewal_needs_six_acceptances_of_which_without_a_signature_three_are_by_keys_that_are_not_revoked()
+ {
     let mut rig = Rig::new();
-    let [mut short, first, second] = [1, 2, 3].map(|it| certified(&rig, rig.relay(it)));
+    let [mut short, first, second] = [1, 2, 3].map(|it| unsigned(certified(&rig, rig.relay(it))));
     short.certificate.acceptances[5].endorsement.seat = Seat(7);
     assert!(matches!(
         ask(&mut rig, &short),
@@ -279,24 +309,59 @@ fn a_holder_asks_for_longer_than_its_reserve_lasts_and_until_the_upload_is_liste
     rig.publish(|body: &mut Body| list(body, [1]));
     assert!(!posts(&mut rig, &old));
     rig.restart();
-    for (documents, kept) in [(166, 1), (1, 0)] {
-        rig.pass(documents);
-        assert_eq!(rig.records(Disk, "reserve-"), kept);
-    }
+    rig.pass(166);
+    assert_eq!(rig.records(Disk, "reserve-"), 1);
 }
 
 #[test]
-fn a_holder_stops_on_the_word_of_three_peers_and_not_of_two() {
+fn a_listed_upload_is_kept_for_as_long_as_the_annex_knows_its_key_and_without_its_batch() {
+    let mut rig = Rig::new();
+    move_to_version_7(&mut rig);
+    let relays = rig.relays(1..=64);
+    rig.hold(&rig.certify_signed(rig.batch(&relays))).unwrap();
+    let remember = |rig: &mut Rig, since: Period, relays: std::ops::RangeInclusive<u32>| {
+        let entries = Vec::from_iter(relays.map(|it| (testing::entry(it).id(), 1)));
+        rig.publish(|body| {
+            body.unknown_annex_lines.clear();
+            let period = body.period;
+            body.add_left(since, &[Left { period, entries }]);
+        });
+    };
+    let bytes = |rig: &Rig| {
+        let lots = (rig.stored.iter()).filter(|((_, key), _)| key.starts_with("reserve-"));
+        lots.map(|(_, value)| value.len()).sum::<usize>()
+    };
+    remember(&mut rig, Period(0), 1..=64);
+    rig.pass(200);
+    let (whole, now) = (bytes(&rig), rig.newest().period());
+    assert!(whole > 64 * relays[0].bytes().len());
+    remember(&mut rig, now, 1..=1);
+    assert!((1..whole / 3).contains(&bytes(&rig)));
+    rig.restart();
+    rig.pass(2);
+    assert_eq!(rig.records(Disk, "reserve-"), 1);
+    remember(&mut rig, now, 99..=99);
+    assert_eq!(rig.records(Disk, "reserve-"), 0);
+}
+
+#[test]
+fn a_holder_stops_once_the_annex_has_its_revision_and_not_on_its_peers_word() {
     let mut rig = Rig::new();
     let old = certified(&rig, rig.relay(1));
     stamp(&mut rig, &old);
     rig.pass(13);
-    for (seats, goes_on) in [([1, 2, 2], true), ([1, 2, 3], false)] {
-        for seat in seats {
-            rig.hear(seat, Message::Dropped(vec![old.descriptor.digest()]))
-                .unwrap();
-        }
+    for seat in 1..=3 {
+        let dropped = Message::Dropped(vec![old.descriptor.digest()]);
+        rig.hear(seat, dropped).unwrap();
+    }
+    for (revision, goes_on) in [(0, true), (1, false)] {
+        rig.publish(|body| {
+            let (period, entries) = (body.period, vec![(testing::entry(1).id(), revision)]);
+            body.unknown_annex_lines.clear();
+            body.add_left(Period(0), &[Left { period, entries }]);
+        });
         assert_eq!(posts(&mut rig, &old), goes_on);
+        assert_eq!(renews(&mut rig, &old), goes_on);
     }
 }
 

@@ -80,7 +80,7 @@ fn forge(documents: u64, lead: u64) -> Option<Forgery> {
         height: since.after(lead),
         descriptors: vec![upload.digest()],
     };
-    let mut batch = Batch {
+    let batch = Batch {
         header: header.clone(),
         descriptors: vec![upload.bytes().clone()],
     };
@@ -102,7 +102,6 @@ fn forge(documents: u64, lead: u64) -> Option<Forgery> {
     }
     acceptances.retain(|it| it.mask == 1);
     acceptances.sort_by_key(|it| it.endorsement.seat);
-    batch.descriptors[0].truncate(upload.bytes().len() - 64);
 
     let selection = BatchHeader::selection(header.digest(), 1);
     let statement = Stamp::statement(&net.network, selection, period);

@@ -118,7 +118,11 @@ fn a_certificate_that_liars_keep_displaces_no_later_upload_after_a_lost_disk() {
     lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
     let farewell = farewell(&nine, 0);
     assert!(gets_receipt(&mut nine, NEAR, &farewell));
-    give(&mut nine, &ALL[..7], Message::Hold(rig.certify(batch)));
+    give(
+        &mut nine,
+        &ALL[..7],
+        Message::Hold(rig.certify_signed(batch)),
+    );
     nine.split(&[ALL]);
     for _ in 0..3 {
         nine.wait_for_document();

@@ -14,7 +14,10 @@ fn twins_that_different_authorities_stamp_give_one_list_and_cost_no_other_upload
     for (place, hosts) in [&ALL[..7], &ALL[3..]].into_iter().enumerate() {
         let mut batch = rig.batch(&[twins[place].clone(), others[place].clone()]);
         (batch.header.period, batch.header.height) = (newest.period().next(), newest.body().height);
-        let (from, bytes) = (rig.identity(1), Message::Hold(rig.certify(batch)).encode());
+        let (from, bytes) = (
+            rig.identity(1),
+            Message::Hold(rig.certify_signed(batch)).encode(),
+        );
         for host in hosts {
             nine.give(
                 *host,

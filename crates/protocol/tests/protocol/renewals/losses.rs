@@ -70,7 +70,8 @@ fn is_renewed_once_it_has_expired(descriptor: fn(&Rig) -> SignedDescriptor) {
     let mut rig = Rig::new();
     let old = certified(&rig, descriptor(&rig));
     stamp(&mut rig, &old);
-    rig.pass(13);
+    move_to_version_7(&mut rig);
+    rig.pass(12);
     assert!(posts(&mut rig, &old), "it has given the upload up");
     assert!(renews(&mut rig, &old));
 }

@@ -204,7 +204,8 @@ fn control_a_hidden_document_that_comes_one_sooner() {
 
 /// The holders miss so many documents, and the revocation of four keys. They may stamp a forged farewell meanwhile.
 fn cut_off_from_revocations(is_forged: bool, documents: u64) {
-    let (mut nine, [.., newcomer]) = forgotten_after(0);
+    // On version 7 they would stamp nothing that its relay hasn't signed.
+    let (mut nine, [.., newcomer]) = forgotten_in(nine_on_version_6(), |_| {});
     (0..4).for_each(|seat| revoke_first_key(&mut nine, seat, seat));
     nine.pass(8);
     // A holder stamps only while five peers answer it, so a thief answers for seat 0.
@@ -283,11 +284,17 @@ fn recovered_beside_a_forgery(is_the_liar_first: bool) {
     let (mut nine, uploads) = forgotten_in(with_expiring_keys(4), |_| {});
     nine.pass(2);
     let contents = uploads.iter().map(content).collect();
-    let forged = forge(&nine, 1, &stolen_keys(&nine), contents);
+    let mut forged = forge(&nine, 1, &stolen_keys(&nine), contents);
+    forged.batch.descriptors = uploads.iter().map(|it| it.bytes().clone()).collect();
     replace_keys(&mut nine, 0);
     nine.pass(EXPIRED);
-    let name = (StoragePlace::Disk, "certificate-forged".into());
-    (nine.hosts[9].stored).insert(name, binary::seal(&forged).into());
+    let name = (StoragePlace::Disk, "reserve-forged".into());
+    let reserved = (
+        nine.newest(9).period(),
+        nine.newest(9).body().height,
+        &forged,
+    );
+    (nine.hosts[9].stored).insert(name, binary::seal(&reserved).into());
     nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
     nine.restart(9);
     nine.pass(2);
@@ -306,25 +313,26 @@ fn recovered_beside_a_forgery(is_the_liar_first: bool) {
         nine.is_lost = |_, _, it| is_lost(false, it);
         nine.wait(PERIOD / 3);
         assert_eq!(nine.hosts[holder].awaited, None);
-        let is_hearsay = |(_, key): &(StoragePlace, String)| key.starts_with("hearsay-");
-        assert!(nine.hosts[holder].stored.keys().any(is_hearsay));
+        let signature = binary::seal(&forged.acceptances[0].endorsement.signature);
+        let has_it = |it: &Bytes| it.windows(32).any(|it| signature.ends_with(it));
+        assert!(nine.hosts[holder].stored.values().any(has_it));
     }
     assert_listed_in_the_end(&mut nine, &uploads);
 }
 
 #[test]
-fn hearsay_hides_no_true_certificate() {
+fn a_forgery_hides_no_true_certificate() {
     recovered_beside_a_forgery(true);
 }
 
 #[test]
-fn control_the_true_certificate_comes_before_the_hearsay() {
+fn control_the_true_certificate_comes_before_the_forgery() {
     recovered_beside_a_forgery(false);
 }
 
 /// One holder has stamped a forgery by keys that are then revoked. It returns 5 s before a hand-over.
 fn renewed_at_a_handover(is_misspelt: bool) {
-    let (mut nine, uploads) = forgotten_after(0);
+    let (mut nine, uploads) = forgotten_in(nine_on_version_6(), |_| {});
     let mut bytes = content(&descriptor(&nine, 3, |_| {})).to_vec();
     if is_misspelt {
         // Its first number takes two bytes in place of one.

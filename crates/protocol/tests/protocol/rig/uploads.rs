@@ -134,6 +134,11 @@ impl Rig {
         for slot in &mut batch.descriptors {
             slot.truncate(slot.len() - 64);
         }
+        self.certify_signed(batch)
+    }
+
+    /// The same with its relays' signatures, as a stamper needs it that hasn't seen the batch.
+    pub fn certify_signed(&self, batch: Batch) -> Certificate {
         let acceptances = (1..=6).map(|seat| self.acceptance(seat, &batch, whole(&batch)));
         Certificate {
             acceptances: acceptances.collect(),

@@ -1,4 +1,6 @@
-//! A relay is dropped, and returns with its revisions begun again. A voiding then brings its former entry back.
+//! A relay is dropped, and returns with an agent that counts its revisions and has lost its folder. A voiding then brings its former entry back.
+
+use lanternway_protocol::UploadError;
 
 use super::*;
 
@@ -24,7 +26,13 @@ fn after_a_voided_return(former: u32, periods_ahead: u32) -> Nine {
     let first = go_ahead(&mut nine, periods_ahead);
     nine.pass(13);
     assert_eq!(nickname(&nine), None);
-    upload(&mut nine, "returned", 1);
+    for revision in [1, former] {
+        let ticket = nine.post(0, &descriptor(&nine, 2, |it| it.revision = revision));
+        nine.wait(RESEND);
+        let refusal = UploadError::Revision { known: former };
+        assert_eq!(nine.replies[&ticket].clone().err(), Some(refusal));
+    }
+    upload(&mut nine, "returned", former + 1);
     void_from(&mut nine, first);
     nine.restart_ahead(0);
     next_document(&mut nine, 2);
@@ -44,44 +52,17 @@ fn names_after_losses(mut nine: Nine, losses: usize) -> Vec<String> {
     names
 }
 
-const LISTED_ONCE: [&str; 4] = ["former", "", "returned", ""];
-
 #[test]
-fn the_return_is_listed_once_after_the_former_entry_is_dropped_again() {
+fn a_return_whose_drop_was_voided_is_in_the_next_document() {
     for (former, periods_ahead) in [(1, 0), (3, 200)] {
         let nine = after_a_voided_return(former, periods_ahead);
-        assert_eq!(names_after_losses(nine, 0), LISTED_ONCE);
+        assert_eq!(nickname(&nine).unwrap(), "returned", "it is late");
+        assert_eq!(names_after_losses(nine, 0), ["returned", ""]);
     }
 }
 
-/// Those three say that it was dropped, and the first renewal gets no answers.
 #[test]
-fn so_it_is_if_three_have_no_note_of_the_voided_drop() {
-    let mut nine = after_a_voided_return(1, 0);
-    for host in 6..9 {
-        nine.wipe(host);
-        nine.pass(1);
-    }
-    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. });
-    nine.pass(15);
-    assert_eq!(nickname(&nine), None);
-    nine.is_lost = |_, _, _| false;
-    let names = names_after_losses(nine, 0);
-    assert_eq!(names.join(" ").trim_start(), "returned ");
-}
-
-/// A known issue: no peer hands such a note on, and a renewal needs six.
-#[test]
-#[should_panic(expected = "it is lost")]
-fn a_return_is_listed_though_four_have_no_note_of_the_voided_drop() {
+fn it_is_listed_once_though_four_lose_their_disks() {
     let names = names_after_losses(after_a_voided_return(1, 0), 4);
-    assert_eq!(names, LISTED_ONCE, "it is lost");
-}
-
-/// A proven limit of the merge: no vote can replace an entry by a revision that isn't higher.
-#[test]
-#[should_panic(expected = "it is late")]
-fn a_return_whose_drop_was_voided_is_in_the_next_document() {
-    let nine = after_a_voided_return(1, 0);
-    assert_eq!(nickname(&nine).unwrap(), "returned", "it is late");
+    assert_eq!(names, ["returned", ""]);
 }

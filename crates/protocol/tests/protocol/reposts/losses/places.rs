@@ -211,7 +211,7 @@ fn control_the_holders_see_the_entry_dropped() {
 
 /// A key that was dropped begins its revisions again, and that upload is late. So many periods on, one is voided.
 fn begun_again_before_a_void_period(periods: u32) {
-    let mut nine = nine();
+    let mut nine = nine_on_version_6();
     leave_and_be_dropped(&mut nine, 1, 2, &[]);
     let uploads = forget(&mut nine, |nine| {
         acknowledged(nine, descriptor(nine, 1, |_| {}))
@@ -236,7 +236,7 @@ fn control_the_void_period_is_far_from_the_batch() {
 /// The holders have revision 5, and are away until its entry is dropped. The key then begins its revisions again,
 /// and that upload is late.
 fn begun_again_beside_a_stale_upload(are_holders_told_before: bool) {
-    let mut nine = nine();
+    let mut nine = nine_on_version_6();
     nine.receipt(0, &descriptor(&nine, 2, |it| it.revision = 5))
         .unwrap();
     nine.split(&[&[0, 1, 2, 3, 7, 8]]);
