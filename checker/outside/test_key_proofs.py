@@ -1,5 +1,6 @@
 """Operators turn key proofs on and off in a network that was upgraded, and has older clients."""
 
+import re
 import subprocess
 import sys
 from base64 import b64decode
@@ -55,3 +56,36 @@ def test_a_client_keeps_the_guards_of_the_previous_release_while_key_proofs_go_o
     for value, form in (1, "map"), (0, "list"), (1, "map"):
         configure(net.authorities[:5], f"{REQUIRED}params = {{ key-proofs = {value} }}")
         assert (["key-proofs", "1"] in lines(await_form(form), "param")) == bool(value)
+
+
+@needs_previous
+def test_the_previous_releases_programs_carry_the_words_on_tenure(bare: Testnet) -> None:
+    net = bare
+    with release(PREVIOUS):
+        net.up("--period", "4s", "--relays", "200", "--caches", "1", "--clients", "0", "--key-proofs")
+        cache = net.caches[0]
+        wait_for("guards", lambda: cache.document().count(b"Guard,") > 32)
+        wait_for("a map", lambda: net.fetch("upgraded", "--map")["form"] == "map")
+        net.fetch("map", "--map")
+        net.fetch("list")
+
+    def aliases() -> list[bytes]:
+        return re.findall(rb"(?s)by address.{6}", (net.folder / "upgraded" / "guards").read_bytes())
+
+    drawn = aliases()
+    assert len(drawn) == 16
+    for node in net.authorities:
+        node.kill()
+        upgrade(net, node)
+        net.published(node)
+    wait_for("version 7", lambda: lines(cache.document(), "merge") == [["7"]])
+    with release(PREVIOUS):
+        net.upload("relay", net.authorities[0], "--capabilities", "udp")
+        wait_for("its word", lambda: b" can=udp since=" in cache.document())
+        for form, options in ("map", ["--map"]), ("list", ["--annex"]):
+            fetched = net.fetch(form, "--from", cache.url, *options)
+            assert (fetched["form"], fetched["via"]) == (form, "delta")
+            assert b" can=udp since=" in fetched["file"]
+    assert net.fetch("upgraded", "--map")["form"] == "map"
+    assert aliases() == drawn
+    assert (net.folder / "upgraded" / "guard-periods").exists()

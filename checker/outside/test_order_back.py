@@ -1,4 +1,4 @@
-"""A network of 0.4 that the previous release has ordered back to merge version 4 keeps its ended log."""
+"""Orders back, in a network of 0.4 that has skipped merge versions."""
 
 import json
 import shutil
@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from rig.network import lines
-from rig.product import release
+from rig.product import lanternway, release
 from rig.waiting import wait_for
 
 from .record_release import await_handovers
@@ -42,11 +42,8 @@ def test_a_log_that_has_ended_outlasts_a_lost_data_folder(
     bare: Testnet, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     net = bare
-    unpack("0.4", net.folder)
-    set_clocks(monkeypatch, json.loads((net.folder / "end.json").read_text())["time_ms"])
     with release(PREVIOUS):
-        net.up()
-        await_handovers(net, 2)
+        resume_0_4(net, monkeypatch)
         await_log(net, is_kept=True)
         wait_for("some leaves", lambda: net.run("audit log")["size"] > 1)
         node, path = net.authorities[-1], f"/v1/log/{net.run('audit log')['first_height']}/checkpoint"
@@ -63,3 +60,56 @@ def test_a_log_that_has_ended_outlasts_a_lost_data_folder(
     shutil.rmtree(node.data_dir)
     net.restart(node)
     wait_for("the ended log", lambda: node.ask(path) == before)
+
+
+def await_version(net: Testnet, version: int) -> bytes:
+    wait_for(f"version {version}", lambda: lines(net.authorities[0].document(), "merge") == [[str(version)]])
+    return net.published(net.authorities[0])
+
+
+def resume_0_4(net: Testnet, patch: pytest.MonkeyPatch) -> None:
+    unpack("0.4", net.folder)
+    set_clocks(patch, json.loads((net.folder / "end.json").read_text())["time_ms"])
+    net.up()
+    await_handovers(net, 2)
+
+
+def assert_no_way_back_to_4(net: Testnet, file: bytes) -> None:
+    (net.folder / "current").write_bytes(file)
+    current = "--network", net.network_file, "--document", net.folder / "current"
+    refused = lanternway("merge-order", "draft", *current, "--merge", 4, "--out", net.folder / "refused")
+    assert refused.returncode == 1 and "would drop relays' capabilities" in refused.stderr
+
+
+def test_capabilities_that_were_announced_once_outlast_an_order_back(
+    bare: Testnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    net = bare
+    resume_0_4(net, monkeypatch)
+    file = await_version(net, 7)
+    assert lines(file, "merge-before") == [["6"]]
+    assert_no_way_back_to_4(net, file)
+    net.upload("relay", net.authorities[0], "--capabilities", "rare.1")
+    wait_for("its capability", lambda: b"rare.1" in net.authorities[0].document())
+    for version in 6, 7:
+        order_merge_version(net, version)
+        assert b" can=rare.1" in await_version(net, version)
+
+
+@needs_previous
+def test_both_releases_merge_alike_if_the_previous_one_carries_an_order_back_to_4(
+    bare: Testnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    net = bare
+    with release(PREVIOUS):
+        resume_0_4(net, monkeypatch)
+    await_version(net, 6)
+    # Neither release has six authorities.
+    for node in net.authorities[4:]:
+        node.kill()
+        upgrade(net, node)
+        file = net.published(node)
+    assert_no_way_back_to_4(net, file)
+    with release(PREVIOUS):
+        order_merge_version(net, 4)
+    await_version(net, 4)
