@@ -8,4 +8,4 @@
 
 **Cost.** A guard that hands its address to a friend can learn that a client which never came knew its id.
 
-**Test.** `a_client_of_whole_lists_refuses_a_stranger_at_a_guard_that_it_never_contacted`, which failed before. For a client of maps it stays open, since ids in the map would be a new format.
+**Test.** `a_client_of_whole_lists_refuses_a_stranger_at_a_guard_that_it_never_contacted`, which failed before. For a client of maps it stayed open until [merge version 7](../design/how-a-map-names-a-guard.md).
