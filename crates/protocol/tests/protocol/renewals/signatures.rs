@@ -1,5 +1,6 @@
 //! A relay's signature proves its late upload, whatever has become of the accepting keys. Seats 5 and 6 are the liars.
 
+use lanternway_format::binary;
 use lanternway_protocol::message::{Dated, Item, Past};
 
 use super::*;
@@ -208,9 +209,9 @@ fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() 
     }
 }
 
-/// Liars can sign any number for addresses that never answer, and name any origin in a false certificate.
+/// Liars can sign any number for addresses that never answer.
 #[test]
-fn false_certificates_with_good_signatures_are_bounded_and_stop_no_origins_stamps() {
+fn it_keeps_a_mebibyte_of_signatures_from_one_peers_false_certificates() {
     let mut rig = on_version_7();
     let (signers, until) = (rig.net.signers.clone(), rig.time() + 3 * PERIOD);
     for seat in 1..=4 {
@@ -248,8 +249,22 @@ fn false_certificates_with_good_signatures_are_bounded_and_stop_no_origins_stamp
     assert!(rig.records(Disk, "certificate-") >= all.len());
     let kept = rig.records(Disk, "signature-") * relays[0].bytes().len();
     assert!((1_000_000..1_100_000).contains(&kept), "{kept}");
-    catch_up(&mut rig);
-    rig.pass(6);
-    let fresh = certified(&rig, rig.relay(7000));
-    assert!(is_stamped(&mut rig, &fresh));
+}
+
+/// A false one can name any origin.
+#[test]
+fn what_is_owed_under_a_certificate_that_may_be_false_stops_no_origins_stamps() {
+    for (expired, is_stopped) in [(3, true), (4, false)] {
+        let mut rig = on_version_7();
+        let old = expiring_retirement(&mut rig, expired);
+        rig.pass(13);
+        let lot = binary::seal(&(rig.newest().period(), rig.height(), &old.certificate));
+        for copy in 0..=(8 << 20) / lot.len() {
+            let name = (Disk, format!("reserve-{copy}"));
+            rig.stored.insert(name, lot.clone().into());
+        }
+        rig.restart();
+        let fresh = certified(&rig, rig.relay(2));
+        assert_eq!(is_stamped(&mut rig, &fresh), !is_stopped);
+    }
 }
