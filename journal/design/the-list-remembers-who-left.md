@@ -34,6 +34,9 @@ So the floor follows from when the newest forgotten entry was *dropped*, which n
 The design had one comparison: the entry, else the line, else the floor. That is unsafe for counters. A key that was forgotten at 50 and began again at 1 could have its ancient 50 posted over today's 2. So the floor applies
 unless both revisions are times, or the key has been listed since.
 
+I first took a descriptor's word for when it was signed. An attack showed, with no fault at all, that one with the highest revision, or from voided future periods, stayed above the floor. Its holders listed it again whenever the annex had forgotten it,
+and enough of them would have stopped an origin's stamps for good. Nothing now counts as signed after its certificate, and a void one is dated by the voiding.
+
 The merge never looks at the floor or the lines. An upload that was admitted just above the floor is listed even if the next list raises it.
 
 ### The move from version 6

@@ -6,7 +6,7 @@
 //! [`Departures`]: lanternway_format::admission::Departures
 
 use lanternway_format::{
-    Digest, Revoked, SignedDescriptor, Standing,
+    Digest, Period, Revoked, SignedDescriptor, Standing,
     admission::{Bar, Edition, MAX_DATE_ERROR},
 };
 
@@ -28,6 +28,25 @@ pub(super) struct Proven {
     pub bit: usize,
     pub descriptor: SignedDescriptor,
     pub is_probed: bool,
+}
+
+/// What places an upload that has a certificate of this date.
+///
+/// It was signed before that, whatever it says. One that claimed to be from the future would otherwise be above the floor
+/// for ever, and be listed again whenever the annex had forgotten its key.
+pub(super) fn edition(cx: &Context, descriptor: &SignedDescriptor, certified: Date) -> Edition {
+    let mut period = certified.period;
+    // A void period may be far ahead too, but the list says at which height it went on.
+    if certified.may_follow_void(cx.network()) {
+        let documents = cx.height().since(cx.counted_height(certified));
+        period = period.min(Period(cx.newest_period().0.saturating_sub(documents)));
+    }
+    let (edition, schedule) = (cx.edition(descriptor), cx.network().schedule());
+    let latest = schedule.valid_until(Period(period.0.saturating_add(MAX_DRIFT)));
+    Edition {
+        signed: edition.signed.min(latest),
+        ..edition
+    }
 }
 
 /// Whether no document so far has shown this upload, or a later one of its key.
@@ -79,9 +98,9 @@ pub(super) fn admissible(
     for (bit, digest) in renewal.header.descriptors.iter().enumerate() {
         let descriptor = old.descriptors.iter().find(|it| it.digest() == *digest);
         let descriptor = descriptor.ok_or(CertificateError::Shape)?;
-        let (edition, standing) = (cx.edition(descriptor), descriptor.profile().standing);
+        let standing = descriptor.profile().standing;
         let is_true = old.proves(cx, *digest);
-        if is_unlisted(cx, drops, edition, standing)
+        if is_unlisted(cx, drops, edition(cx, descriptor, old.date), standing)
             && (signed.iter().any(|it| it.bit == bit)
                 || may_stand_in && (is_true || words.prove(cx, &old, descriptor, holder)))
         {

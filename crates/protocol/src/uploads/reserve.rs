@@ -22,6 +22,7 @@ use lanternway_format::{
     binary::{self, BinaryError},
     limits::MAX_RETIRED,
 };
+use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::{
     Ground, Holdings, RECOVERED, Signatures, Undone, late,
@@ -316,14 +317,19 @@ fn firm_height(cx: &Context) -> Option<Height> {
 
 impl Lot {
     fn new(cx: &Context, record: Record, sealed: Bytes, undone: &Undone) -> Self {
-        let (_, since, stored): Reserved = binary::open(&sealed).expect("read before");
+        let (came, since, stored): Reserved = binary::open(&sealed).expect("read before");
         let mut certified =
             Certified::unchecked(&stored, cx.committee.quorum()).expect("read before");
         certified.handovers = undone.needed_by(cx, &certified).unwrap_or_default();
         let signed = BTreeSet::from_iter(stored.signed().map(|(digest, _)| digest));
+        // The list dates a void batch only until its periods are past. It came here before its certificate had expired.
+        let mut date = certified.date;
+        if date.may_follow_void(cx.network()) && date.period > came {
+            date.period = Period(came.0.saturating_sub(CERTIFICATE_DOCUMENTS));
+        }
         let upload = |descriptor: &SignedDescriptor| Upload {
             descriptor: descriptor.digest(),
-            edition: cx.edition(descriptor),
+            edition: late::edition(cx, descriptor, date),
             rank: descriptor.profile().rank(),
             standing: descriptor.profile().standing,
             is_signed: signed.contains(&descriptor.digest()),

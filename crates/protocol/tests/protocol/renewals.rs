@@ -15,6 +15,7 @@ use crate::{
     rig::*,
 };
 
+mod forgotten;
 mod losses;
 mod previous_release;
 mod signatures;
