@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_files::{config::FileError, go_on, merge_order};
+use lanternway_files::{config::FileError, merge_order, order::Order};
 use lanternway_format::{Body, MergeOrder, Period};
 use lanternway_judge::Policy;
 use lanternway_merge::plan_after;
@@ -121,7 +121,11 @@ impl Files {
         let room = room::check(&running.data_dir, &runtime_dir, entries);
         self.state.record().note(ROOM, room);
         self.keys.poll(&self.state);
-        if go_on::take(&self.started_with.keys) {
+        if Order::Found.take(&self.started_with.keys) {
+            info!("its operator has told it that its seat has run on no other host");
+            (self.state.inbox).push(Source::Local, vec![Input::Found], None);
+        }
+        if Order::GoOn.take(&self.started_with.keys) {
             warn!("its operator has told it to go on without any peers that it waits for");
             (self.state.inbox).push(Source::Local, vec![Input::GoOnWithoutPeers], None);
             self.state.told_to_go_on.cancel();

@@ -13,13 +13,13 @@ mod folder;
 pub mod founding;
 pub mod fs;
 #[cfg(feature = "operator")]
-pub mod go_on;
-#[cfg(feature = "operator")]
 pub mod keyring;
 #[cfg_attr(target_family = "wasm", expect(clippy::disallowed_methods))]
 mod lock;
 #[cfg(feature = "operator")]
 pub mod merge_order;
+#[cfg(feature = "operator")]
+pub mod order;
 #[cfg(feature = "operator")]
 pub mod pledges;
 #[cfg(unix)]

@@ -127,14 +127,6 @@ impl Alerts {
         if let Err(fault) = peer_port(state, status) {
             add(Level::Critical, fault);
         }
-        if let Some(holders) = record.founding_holders {
-            add(
-                Level::Warning,
-                format!(
-                    "it doesn't know of {holders} authorities that have had a document, so fewer than {holders} give no receipts; this ends once {holders} have been connected with a document, however briefly"
-                ),
-            );
-        }
         let has_measurements = state
             .knowledge
             .policy

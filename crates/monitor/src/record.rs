@@ -17,7 +17,10 @@ use tokio::time::Instant;
 use tracing::{debug, error, info, warn};
 
 use crate::{Check, NoPass, reports};
-use crate::{cache_reading::CacheReading, recovery::Recovery};
+use crate::{
+    cache_reading::CacheReading,
+    recovery::{Recovery, way_to_found},
+};
 
 pub(crate) const MAX_PERIODS: usize = 72;
 
@@ -60,8 +63,6 @@ pub struct Record {
     pub caught_up: bool,
     /// Why the protocol wouldn't cast the next vote that it owes.
     pub obstacle: Option<Waiting>,
-    /// How many holders a receipt needs, while it doesn't know that so many seats have had a document.
-    pub founding_holders: Option<usize>,
     /// What keeps it from catching up as after a plain restart.
     pub recovery: Option<Recovery>,
     /// The latest periods.
@@ -185,7 +186,6 @@ impl Record {
             trust: Trust::new(network),
             caught_up: false,
             obstacle: Some(Waiting::CatchingUp),
-            founding_holders: None,
             recovery: None,
             periods: BTreeMap::new(),
             clocks: BTreeMap::new(),
@@ -215,7 +215,10 @@ impl Record {
                 (self.caught_up, self.recovery) = (true, None);
             }
             Event::Lost(loss) => {
-                warn!("{loss}, so it must catch up from peers that have kept their memory");
+                warn!(
+                    "{loss}, so it must catch up from peers that have kept their memory{}",
+                    way_to_found(loss)
+                );
                 let (needed, peers) = (0, Vec::new());
                 self.recovery = Some(Recovery::Lost {
                     loss,
@@ -239,7 +242,6 @@ impl Record {
                     });
                 }
             }
-            Event::Founding(holders) => self.founding_holders = holders,
             Event::Number(_) => {}
             Event::Displaced => {
                 error!("{}", Recovery::Displaced.describe(&self.trust));

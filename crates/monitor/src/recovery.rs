@@ -25,6 +25,13 @@ impl Recovery {
     /// The cause, and what ends it.
     pub fn describe(&self, trust: &Trust) -> String {
         match self {
+            Self::Lost { loss, .. } => self.wait(trust) + way_to_found(*loss),
+            Self::Displaced => self.wait(trust),
+        }
+    }
+
+    fn wait(&self, trust: &Trust) -> String {
+        match self {
             Self::Lost { loss, or_fallbacks: true, .. } => format!(
                 "catching up, since {loss}; too many peers have lost their own data, so it waits for every fallback to say what it has, and its log names them; see \"A lost disk\" in the manual"
             ),
@@ -38,6 +45,16 @@ impl Recovery {
             }
             Self::Displaced => "another host has taken its seat, so it has stopped acting; stop it, or stop the other and restart this one".into(),
         }
+    }
+}
+
+/// What to add for one that may be a late founder.
+pub(crate) fn way_to_found(loss: Loss) -> &'static str {
+    match loss {
+        Loss::Late => {
+            ". If the network has yet to begin, and this is the seat's first host, run `lanternway found`; see \"Late founders\" in the manual"
+        }
+        _ => "",
     }
 }
 

@@ -163,18 +163,6 @@ fn a_clock_is_named_once_it_is_off_by_more_than_the_skew() {
 }
 
 #[test]
-fn it_warns_while_receipts_wait_for_a_seventh_authority() {
-    let scene = Scene::new();
-    scene.tell(Event::Founding(Some(7)));
-    scene.assert_alert(
-        "warning",
-        "This authority: it doesn't know of 7 authorities",
-    );
-    scene.tell(Event::Founding(None));
-    assert!(scene.page().contains(WELL));
-}
-
-#[test]
 fn a_signing_key_is_named_for_its_last_30_days_and_after() {
     let with_hours_left = |hours: i64| {
         let scene = Scene::new();

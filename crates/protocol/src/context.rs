@@ -14,8 +14,7 @@ use lanternway_format::{
 use lanternway_merge::{Contribution, Draw};
 
 use crate::{
-    Now, Timing, answers::Answers, founding::Founding, merge_versions::MergeVersions,
-    revocations::Distrusted,
+    Now, Timing, answers::Answers, merge_versions::MergeVersions, revocations::Distrusted,
 };
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
@@ -29,7 +28,6 @@ pub(crate) struct Context {
     pub committee: Arc<Committee>,
     pub distrusted: Distrusted,
     pub answers: Answers,
-    pub founding: Founding,
     pub merge_versions: MergeVersions,
     pub timing: Timing,
     /// The latest [`Pace::wait`](crate::Pace::wait).
@@ -57,7 +55,6 @@ impl Context {
             needs_thin_link: false,
             distrusted: Distrusted::default(),
             answers: Answers::default(),
-            founding: Founding::default(),
             merge_versions: MergeVersions::default(),
             now,
             signers: vec![signer],

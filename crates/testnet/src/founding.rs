@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use lanternway_files::config::{self, FileError};
 use lanternway_files::create_private_dir;
 use lanternway_files::founding::usual_thresholds;
 use lanternway_files::keyring::{CACHE_IDENTITY_FILE, Keyring, check_format};
+use lanternway_files::order::Order;
 use lanternway_format::{
     KEY_PROOFS_RELEASE, KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
     admission::params::KEY_PROOFS,
@@ -33,6 +35,8 @@ pub struct Testnet {
     dir: PathBuf,
     network: Arc<Network>,
     nodes: Vec<Node>,
+    /// To each authority that it has made, so that one may start late or without the others.
+    _orders_to_found: Arc<Vec<File>>,
 }
 
 impl Testnet {
@@ -93,7 +97,10 @@ impl Testnet {
         )?;
         // Last, so that a founding that was cut short is simply done again.
         config::write_atomically(&dir.join(NETWORK_FILE), network.file().to_toml().as_bytes())?;
+        let authorities = nodes.iter().filter(|node| node.role == Role::Authority);
+        let orders = authorities.map(|node| Order::Found.give(&node.keys_dir()));
         Ok(Self {
+            _orders_to_found: Arc::new(orders.collect::<Result<_, _>>()?),
             dir,
             network: Arc::new(network),
             nodes,
@@ -123,6 +130,7 @@ impl Testnet {
             network: Arc::new(lanternway_files::read_network(&dir.join(NETWORK_FILE))?),
             dir,
             nodes,
+            _orders_to_found: Arc::default(),
         }))
     }
 

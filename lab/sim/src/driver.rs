@@ -4,7 +4,7 @@ use std::{hash::Hash as _, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::PublicKey;
-use lanternway_protocol::{Action, Input, Lane, Message, StoragePlace};
+use lanternway_protocol::{Action, Event, Input, Lane, Loss, Message, StoragePlace};
 use rand::Rng as _;
 
 use crate::{
@@ -199,21 +199,21 @@ impl World<'_> {
                 );
             }
             Action::Event(event) => {
-                if !matches!(
-                    event,
-                    lanternway_protocol::Event::Clock { .. }
-                        | lanternway_protocol::Event::Step { .. }
-                ) {
+                if !matches!(event, Event::Clock { .. } | Event::Step { .. }) {
                     self.log(host, || format!("{event:?}"));
                 }
                 // A real host asks the fallbacks at every start. One that started with a document hears from them
                 // only now, so that they hide no fault in its catch-up with its peers.
-                if let lanternway_protocol::Event::Awaits {
+                if let Event::Awaits {
                     or_fallbacks: true, ..
                 } = event
                     && self.facts.hosts[host].fallbacks_answer <= self.facts.now
                 {
                     self.ask_fallbacks(host);
+                }
+                // Its operator knows whether it has ever lost a disk.
+                if matches!(event, Event::Lost(Loss::Late)) && !self.checks.is_restored(host) {
+                    self.give(host, Duration::ZERO, Input::Found);
                 }
                 if self.facts.is_honest(host) {
                     self.gauges.event(&self.facts, host, &event);

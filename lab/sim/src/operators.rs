@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternway_format::{Epoch, Handover, Member, Period, Rank, RankedHandover, Seat, testing};
 use lanternway_liars::{Liar, Plot};
-use lanternway_protocol::{Authority, Input, Message, Start, StoragePlace};
+use lanternway_protocol::{Authority, Input, Start, StoragePlace};
 use rand::Rng as _;
 
 use crate::{
@@ -64,15 +64,6 @@ impl World<'_> {
                 format!("host {host} can't start: {error}"),
             )
         })?);
-        let claims = plan.claimants().iter().map(|peer| Input::Message {
-            from: self.facts.hosts[peer].signer.identity,
-            bytes: Message::HasDocument {
-                period: PREBUILT,
-                is_founded: false,
-            }
-            .encode(),
-        });
-        let claims = Vec::from_iter(claims);
         let machine = &self.facts.hosts[host];
         let installed: Vec<_> = machine
             .handovers
@@ -80,7 +71,6 @@ impl World<'_> {
             .cloned()
             .map(Input::Handover)
             .chain(machine.merge_order.clone().map(Some).map(Input::MergeOrder))
-            .chain(claims)
             .collect();
         let role = match plan.liars.contains(host) {
             true => {

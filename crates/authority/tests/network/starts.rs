@@ -184,7 +184,9 @@ async fn one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on
         (alerts.iter()).any(|it| it.text.contains("its newest document"))
     };
     until("its alert", async || is_waiting().await.then_some(())).await;
-    let _order = lanternway_files::go_on::give(&network.node(0).keys_dir()).unwrap();
+    let _order = lanternway_files::order::Order::GoOn
+        .give(&network.node(0).keys_dir())
+        .unwrap();
     until("its start", async || (!is_waiting().await).then_some(())).await;
 }
 

@@ -1,11 +1,11 @@
 //! What an authority's operator does away from the server: keys, founding and hand-overs.
 
 mod consent;
-mod go_on;
 mod handover;
 mod keys;
 mod merge_order;
 mod network;
+mod orders;
 
 use std::path::Path;
 
@@ -28,9 +28,12 @@ pub enum Command {
     /// Set the version of the merge's rules, past an absent authority or back from a faulty one
     #[command(subcommand, after_help = merge_order::EXAMPLE)]
     MergeOrder(merge_order::Command),
+    /// Tell an authority that first started after genesis to found the network
+    #[command(after_help = orders::FOUND_EXAMPLE)]
+    Found(orders::Found),
     /// Tell an authority that has lost its data to go on without the peers that it waits for
-    #[command(after_help = go_on::EXAMPLE)]
-    GoOn(go_on::Options),
+    #[command(after_help = orders::GO_ON_EXAMPLE)]
+    GoOn(orders::GoOn),
 }
 
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
@@ -39,7 +42,8 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Network(command) => network::run(command, output),
         Command::Handover(command) => handover::run(command, output).await,
         Command::MergeOrder(command) => merge_order::run(command, output),
-        Command::GoOn(options) => go_on::run(options, output),
+        Command::Found(options) => orders::found(&options, output),
+        Command::GoOn(options) => orders::go_on(&options, output),
     }
 }
 

@@ -2,11 +2,12 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use lanternway_files::order::Order;
 use lanternway_format::{Document, Period};
 use lanternway_net::http;
-use lanternway_testnet::Node;
+use lanternway_testnet::{Node, Plan, Ports};
 
-use crate::net::{Net, await_some, relay_command, request, sleep_until};
+use crate::net::{Net, PERIOD, await_some, relay_command, request, sleep_until};
 use crate::support::{fail, succeed};
 
 fn signers(document: &Document) -> Vec<usize> {
@@ -160,6 +161,28 @@ fn an_operator_can_have_a_lost_authority_go_on_without_a_sixth_peer() {
     succeed(net.dir(), &accepting);
     let after = net.await_document(&all[0], "a document that needs it", |_| true);
     assert_eq!(signers(&after), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn six_late_founders_say_that_they_wait_for_an_order_and_publish_once_they_have_it() {
+    let mut ports = Ports::default();
+    let mut plan = Plan::loopback(PERIOD, 1, &mut ports).unwrap();
+    plan.genesis = plan.genesis - 10 * PERIOD;
+    let mut net = Net::found(&plan, ports);
+    let all = net.authorities.clone();
+    for node in &all {
+        fs::remove_file(Order::Found.path(&node.keys_dir())).unwrap();
+    }
+    // The fallback stays down.
+    net.cluster.start(&all[..6]).unwrap();
+    for node in &all[..6] {
+        await_health(node, "`lanternway found`");
+        let found = format!("found --keys {}", node.keys_dir().display());
+        fail(net.dir(), &found, 1, "add --first-host");
+        succeed(net.dir(), &format!("{found} --first-host"));
+    }
+    let first = net.await_document(&all[0], "a first document", |_| true);
+    assert_eq!(first.body().parent, None);
 }
 
 fn health(node: &Node) -> String {

@@ -80,13 +80,7 @@ impl Authority {
         }
         let (cx, effects) = (&mut self.cx, &mut self.effects);
         effects.act(Action::Publish(document.clone()));
-        let is_first = cx.newest().is_none();
         cx.push_document(document.clone());
-        // This stores our own seat, so the document is durable before any peer hears that we have it.
-        cx.count_founders_in(effects, document.body());
-        if let Some(news) = cx.founding_news().filter(|_| is_first) {
-            effects.send_to(&cx.peers(), news);
-        }
         self.round.note_taken(document.period());
         if document.period() == self.round.period() {
             self.round.handle_published(cx, effects, &document);

@@ -75,7 +75,8 @@ impl Authority {
     pub(super) fn knows_parent(&self) -> bool {
         // If every authority has lost its disk, only the caches have the list. Voting on no
         // parent then would start again from an empty one.
-        let may_lack_any = self.cx.newest().is_none() && self.awaits_fallbacks();
+        let may_lack_any =
+            self.cx.newest().is_none() && self.awaits_fallbacks() && !self.is_told_to_found;
         // A doubted one is newer than ours, and may be true.
         !may_lack_any && self.doubted.is_none()
     }

@@ -62,8 +62,5 @@ impl Authority {
             None => cx.answers.note_ready(from, asked, pong.newest),
             Some(recall) => cx.answers.note_unready(from, asked, pong.newest, recall),
         }
-        if let Some(id) = pong.newest {
-            cx.count_founder(effects, from, (id.period, false));
-        }
     }
 }

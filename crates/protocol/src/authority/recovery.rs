@@ -28,13 +28,15 @@ impl Authority {
                 .is_some_and(|at| cx.now.monotonic <= at + patience)
     }
 
-    /// Whether a fallback may have a document that it hasn't shown. There is none before the first round, so founders
-    /// that start in time need no fallback.
+    /// Whether a fallback may have a document that it hasn't shown. There is none before genesis.
     pub(super) fn awaits_fallbacks(&self) -> bool {
-        // A pause of the machine counts as a later start here, since it may have slept through documents.
+        !self.fallbacks_checked && self.round_at_start() > Period(0)
+    }
+
+    /// By its own clock. A pause of the machine counts as a later start, since it may have slept through documents.
+    pub(super) fn round_at_start(&self) -> Period {
         let started = self.cx.now.wall - (self.cx.now.monotonic - self.started);
-        let first_round = self.cx.network().schedule().round_at(started);
-        !self.fallbacks_checked && first_round > Period(0)
+        self.cx.network().schedule().round_at(started)
     }
 
     pub(super) fn recover(&mut self) {
@@ -54,6 +56,7 @@ impl Authority {
         if self.memory.is_unready_for(seated) {
             self.lose(Loss::NewSeat);
         }
+        self.follow_order_to_found();
         self.hear_witnesses();
         self.report_fresh_document();
         (self.memory).redate_loss(&self.cx, &mut self.effects, || self.clocks.latest(&self.cx));
@@ -81,7 +84,7 @@ impl Authority {
             self.reposter
                 .start_again(cx, &self.held, &self.reserve, &self.ledger.signatures);
         }
-        // One with an empty folder is a founder only if no fallback has a document either.
+        // A founder is lost if a document that it doubts is true.
         let is_founder = self.memory.recall() == Recall::Blank;
         if (!is_founder || self.knows_parent())
             && let Some(first_round) = self.first_round

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{Document, Period, Trust};
+use lanternway_format::{Period, Trust};
 
 use super::{Authority, Reported, clearance::Clearance, seating::Seating};
 use crate::{
@@ -13,7 +13,6 @@ use crate::{
     context::Context,
     effects::Effects,
     fetch::Fetcher,
-    founding::Founding,
     memory::Memory,
     message::SignedVote,
     nonces::Nonces,
@@ -69,10 +68,6 @@ impl Authority {
         }
         let mut nonces = Nonces::new(seed);
         let (memory, journal) = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
-        cx.founding = Founding::restore(&cx, &stored)?;
-        if let Some(newest) = cx.newest().cloned() {
-            cx.count_founders_in(&mut effects, newest.body());
-        }
         let round = Round::restore(&cx, &mut effects, &stored)?;
         let entered = records::read(&stored, ENTERED)?;
         let (is_restart, entered) = (entered.is_some(), entered.unwrap_or(Period(0)));
@@ -102,6 +97,7 @@ impl Authority {
             started: now.monotonic,
             heard: None,
             fallbacks_checked: false,
+            is_told_to_found: false,
             doubted: None,
             first_round: records::read(&stored, FIRST_ROUND)?,
             entered,
@@ -128,6 +124,7 @@ impl Authority {
         };
         // Either way, this signs its number and begins the catch-up with that.
         authority.heed_undone(has_seat_back);
+        authority.follow_order_to_found();
         authority.report_first_round();
         Ok(authority)
     }
@@ -136,18 +133,6 @@ impl Authority {
     /// none of its actions may fetch the document, and start anew.
     pub fn lacked_document(&self) -> Option<Period> {
         self.memory.lacked_document
-    }
-
-    /// The same authority, which has also held these documents. Earlier releases didn't record which seats have
-    /// had one, so after an upgrade it reads as many as it takes to find seven.
-    #[must_use]
-    pub fn with_history(mut self, mut documents: impl Iterator<Item = Document>) -> Self {
-        while !(self.cx.founding.has_counted || self.cx.is_founded())
-            && let Some(document) = documents.next()
-        {
-            (self.cx).count_founders_in(&mut self.effects, document.body());
-        }
-        self
     }
 
     /// The same authority, able to run these versions of the merge in place of this release's.

@@ -88,6 +88,7 @@ impl Memory {
         let mut memory = Self {
             record,
             lacked_document,
+            is_late: false,
             is_pretending: false,
         };
         match (verdict, behind) {

@@ -40,7 +40,7 @@ pub enum Recall {
     /// It does, as far as it knows.
     #[default]
     Kept,
-    /// It knows of no document and of no earlier run. It is a founder, unless one turns up.
+    /// It knows of no document and of no earlier run. It is a founder, unless a document turns up.
     Blank,
     /// It has lost some.
     Lost,

@@ -5,7 +5,8 @@
 //! [knows of the loss](crate::memory::Memory::may_predate_a_loss). That one does as an honest origin would: it
 //! signs only if a quorum has the uploads within one batch's time. Its stamp alone then shows four honest holders.
 //!
-//! While the network could be [founded again](crate::founding), every stamp is held back, and needs a seventh holder.
+//! Before genesis every stamp is held back, and needs all peers. A new host then passes for a founder, so any six may
+//! make the first document.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,7 +16,7 @@ use std::{
 use lanternway_format::{Digest, Period, PublicKey};
 
 use crate::{
-    Message,
+    Message, UploadError,
     certified::Date,
     context::Context,
     effects::{Effects, Mark},
@@ -122,9 +123,9 @@ impl Backing {
     /// Returns those that may now be stamped for `next`.
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects, next: Option<Period>) -> Vec<Due> {
         let mut backed = Vec::new();
-        let needed = match cx.is_founded() {
-            true => cx.enough_peers(),
-            false => cx.founding_holders() - 1,
+        let needed = match next.is_some_and(is_before_genesis) {
+            true => cx.peers().len(),
+            false => cx.enough_peers(),
         };
         self.held_back.retain_mut(|each| {
             if each.asking.is_over(effects) {
@@ -147,6 +148,19 @@ impl Backing {
             true
         });
         backed
+    }
+}
+
+/// Whether a host that starts after a stamp for this vote could be a founder.
+pub(super) fn is_before_genesis(next_vote: Period) -> bool {
+    next_vote <= Period(1)
+}
+
+/// The refusal of an upload whose time is up.
+pub(super) fn too_few_holders(cx: &Context) -> UploadError {
+    match is_before_genesis(cx.open_round().next()) {
+        true => UploadError::Founding,
+        false => UploadError::NoQuorum,
     }
 }
 

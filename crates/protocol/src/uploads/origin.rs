@@ -15,6 +15,7 @@ use lanternway_format::{
 use super::{
     Ledger, Pace, Target,
     acceptor::MAX_DRIFT,
+    backing::too_few_holders,
     copies::Carried,
     ledger::{Admitted, Source, listed},
     pace::Pacer,
@@ -183,7 +184,7 @@ impl Origin {
             {
                 if self.tickets.leave_queue(effects, &late) {
                     let digest = late.descriptor.digest();
-                    self.tickets.fail(effects, digest, &cx.too_few_holders());
+                    self.tickets.fail(effects, digest, &too_few_holders(cx));
                 }
             }
             while let Some(descriptors) = self.next_batch(cx, effects, share_bytes, probed) {
@@ -195,7 +196,7 @@ impl Origin {
             (self.tickets).fail(effects, *digest, &UploadError::Revision { known });
             self.tickets.is_waiting(digest)
         });
-        self.tickets.expire(effects, &cx.too_few_holders());
+        self.tickets.expire(effects, &too_few_holders(cx));
     }
 
     /// Checks the new uploads' signatures, many at a time, and admits those that are good.

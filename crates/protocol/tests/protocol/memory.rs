@@ -8,7 +8,7 @@ use crate::{
     rig::{twins::Nine, *},
 };
 
-const RECORDS_OF_0_4: [&str; 5] = ["founding", "memory", "marker", "witnessed", "registered"];
+const RECORDS_OF_0_4: [&str; 4] = ["memory", "marker", "witnessed", "registered"];
 
 pub fn nine() -> Nine {
     let mut nine = Nine::with(in_production);
@@ -280,6 +280,7 @@ fn founded_by_six() -> Nine {
         nine.hosts[host].stored.clear();
         nine.wipe(host);
     }
+    (0..6).for_each(|host| nine.give(host, Input::Found));
     nine.pass(2);
     nine
 }

@@ -28,8 +28,6 @@ pub(crate) struct Able {
     waits: Vec<Wait>,
     /// Since when each host has had a document.
     holding: [Option<Duration>; HOSTS],
-    /// By when seven had been connected, each with a document.
-    founded: Option<Duration>,
 }
 
 /// A time in which a host was lost. An open one ends at `Duration::MAX`.
@@ -47,18 +45,6 @@ impl Able {
 
     pub fn published(&mut self, facts: &Facts, host: usize) {
         self.holding[host].get_or_insert(facts.now);
-        let since = facts.now.saturating_sub(facts.plan.settle());
-        let is_holding = |it: usize| self.holding[it].is_some_and(|at| at <= since);
-        if self.founded.is_none() && has_seven(facts, since, is_holding) {
-            self.founded = Some(facts.now);
-        }
-    }
-
-    /// Whether a receipt has needed no seventh holder since then, or has had one within reach.
-    pub fn has_seventh(&self, facts: &Facts, since: Duration) -> bool {
-        facts.plan.claimants().count() > 0
-            || self.founded.is_some_and(|at| at <= since)
-            || has_seven(facts, since, |it| self.remembering(since).contains(it))
     }
 
     pub fn pledged(&mut self, facts: &Facts, host: usize, epoch: Epoch, from: Period) {
@@ -193,11 +179,4 @@ impl Able {
         }
         Ok(())
     }
-}
-
-/// Whether seven founders that pass the test have been well and connected since then.
-fn has_seven(facts: &Facts, since: Duration, passes: impl Fn(usize) -> bool) -> bool {
-    let reach = facts.reach(&(since..facts.now));
-    let founders = Hosts::from_iter(0..SEATS).filter(passes);
-    (founders.subsets(QUORUM + 1)).any(|group| group.iter().all(|it| reach[it].includes(group)))
 }

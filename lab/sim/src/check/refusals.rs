@@ -62,7 +62,7 @@ impl Checks {
     /// Those that owe a receipt for an upload that was posted then.
     ///
     /// One that has just started, or has just been seated, must first catch up.
-    /// Want of a seventh and too many gaps each excuse a wait, and only the `refusal` that names them.
+    /// Genesis that is yet to come and too many gaps each excuse a wait, and only the `refusal` that names them.
     pub fn owing_receipts(
         &self,
         facts: &Facts,
@@ -79,11 +79,11 @@ impl Checks {
             let is_pair = |heir, leaver| facts.predecessor(heir) == Some(leaver);
             (six.iter()).any(|other| is_pair(host, other) || is_pair(other, host))
         };
-        let lacks_seventh = || !self.able.has_seventh(facts, since);
+        let is_early = || ORIGIN + posted < facts.plan.schedule().genesis;
         let has_gaps = || self.documents.has_had_too_many_gaps(since);
         let is_excused = match refusal {
-            None => lacks_seventh() || has_gaps(),
-            Some(UploadError::Founding(_)) => lacks_seventh(),
+            None => is_early() || has_gaps(),
+            Some(UploadError::Founding) => is_early(),
             Some(UploadError::Gaps) => has_gaps(),
             Some(_) => false,
         };
@@ -91,7 +91,7 @@ impl Checks {
         let connected = facts.connected(steady, &(since..facts.now));
         let gives_way = matches!(
             refusal,
-            None | Some(UploadError::NoQuorum | UploadError::Founding(_))
+            None | Some(UploadError::NoQuorum | UploadError::Founding)
         );
         connected.filter(|origin| {
             !(gives_way
@@ -109,7 +109,7 @@ impl Checks {
             UploadError::Budget { .. }
             | UploadError::Full
             | UploadError::NoQuorum
-            | UploadError::Founding(_)
+            | UploadError::Founding
                 if is_in_crowd(profile) =>
             {
                 true
