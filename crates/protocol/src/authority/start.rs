@@ -169,7 +169,8 @@ fn forget_void_rounds(
     effects: &mut Effects,
     mut stored: Stored,
 ) -> Result<Stored, StartError> {
-    if records::periods_used(&stored)?.any(|period| cx.network().is_void(period)) {
+    let mut periods = records::periods_used(&stored)?.chain(Round::period_in(&stored)?);
+    if periods.any(|period| cx.network().is_void(period)) {
         for record in records::take_rounds(&mut stored) {
             effects.forget(record);
         }

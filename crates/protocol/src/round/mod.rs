@@ -165,6 +165,11 @@ impl Round {
         }
     }
 
+    /// The period of the round in the journal. It may have been opened, and never voted in.
+    pub fn period_in(stored: &Stored) -> Result<Option<Period>, StartError> {
+        Ok(records::read::<Progress>(stored, ROUND)?.map(|it| it.period))
+    }
+
     /// The round in the journal, or an empty one for period zero.
     pub fn restore(
         cx: &Context,
