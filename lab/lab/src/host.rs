@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use lanternway_files::config;
+use lanternway_files::{config, order::Order};
 use lanternway_format::{Flags, Timestamp};
 use lanternway_herd::link::{Link, LinkReport};
 use lanternway_net::{Clock, system_time};
@@ -38,6 +38,8 @@ pub struct Host {
     bodies: Arc<Bodies>,
     /// When it last ran, if it has lost power since.
     last_seen: Option<Timestamp>,
+    /// Without a history its authorities found the network, and they start after genesis.
+    orders_to_found: Vec<std::fs::File>,
 }
 
 impl Host {
@@ -59,15 +61,17 @@ impl Host {
         let last_seen =
             claim_records(&stage.launch, &heartbeat_file(&stage.launch.records, index))?;
         let bodies = Arc::new(Bodies::new(&stage.launch.records)?);
-        if last_seen.is_none() {
-            install_nodes(&stage, &hosts[index].roles, &bodies)?;
-        }
+        let orders_to_found = match last_seen {
+            None => install_nodes(&stage, &hosts[index].roles, &bodies)?,
+            Some(_) => Vec::new(),
+        };
         Ok(Self {
             stage,
             index,
             plan,
             bodies,
             last_seen,
+            orders_to_found,
         })
     }
 
@@ -100,6 +104,7 @@ impl Host {
             plan,
             bodies,
             last_seen,
+            orders_to_found: _held,
         } = self;
         let (roles, heartbeat) = (
             &stage.layout.hosts[index].roles,
@@ -212,8 +217,12 @@ fn claim_records(launch: &Launch, heartbeat: &Path) -> anyhow::Result<Option<Tim
     Ok(None)
 }
 
-/// Puts this host's nodes in its data folder, with their keys and the history.
-fn install_nodes(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Result<()> {
+/// Puts this host's nodes in its data folder, with their keys and the history. Returns its orders to found.
+fn install_nodes(
+    stage: &Stage,
+    roles: &[Role],
+    bodies: &Bodies,
+) -> anyhow::Result<Vec<std::fs::File>> {
     let (prepared, dir) = (stage.prepared.dir(), stage.network_dir());
     files::remove(&dir)?;
     std::fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
@@ -234,11 +243,13 @@ fn install_nodes(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Resu
         let record = recorder.as_ref().map(|recorder| (bodies, recorder));
         log = Some(prebuilt::build(stage, record)?.into());
     }
+    let mut orders = Vec::new();
     for role in nodes {
         files::copy(&prepared.join(role.name()), &dir.join(role.name()))?;
         let data_dir = stage.placed(role)?.data_dir();
         match log.as_ref().filter(|_| stage.scenario.run.history > 0) {
-            None => {}
+            None if matches!(role, Role::Cache(_)) => {}
+            None => orders.push(Order::Found.give(&stage.placed(role)?.keys_dir())?),
             Some(_) if matches!(role, Role::Cache(_)) => files::copy(&history, &data_dir)?,
             Some(log) => {
                 files::copy(&history, &data_dir.join("documents"))?;
@@ -251,7 +262,7 @@ fn install_nodes(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Resu
         // A power loss is to test the product's writes, not these.
         rustix::fs::syncfs(std::fs::File::open(&dir)?)?;
     }
-    Ok(())
+    Ok(orders)
 }
 
 async fn supervise(stage: &Stage, supervisors: Vec<(Role, Supervisor)>) -> anyhow::Result<()> {
