@@ -87,7 +87,7 @@ fn an_origin_leaves_thin_links_to_the_round_by_its_own_clock() {
 #[test]
 #[should_panic(expected = "don't serve period 1")]
 fn uploads_just_before_the_first_cut_on_thin_links_delay_no_period() {
-    run(Family::ThinLinks, [9334]);
+    run(Family::ThinLinks, [9334, 9561, 9571]);
 }
 
 #[test]
