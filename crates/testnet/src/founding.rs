@@ -45,7 +45,7 @@ impl Testnet {
         if dir.join(NETWORK_FILE).exists() {
             return Err(FileError::new(&dir.join(NETWORK_FILE), "exists already").into());
         }
-        let dir = std::fs::create_dir_all(dir)
+        let dir = lanternway_files::create_dir(dir)
             .and_then(|()| dir.canonicalize())
             .map_err(|error| FileError::new(dir, error))?;
         let (mut nodes, mut members) = (Vec::new(), Vec::new());
