@@ -17,3 +17,5 @@ It then says that the relay may stay in use, and to give `--address` or to try a
 ## Tests
 
 `a_relay_is_not_said_to_have_left_once_authorities_name_a_newer_revision`.
+
+A farewell that is [signed with the time](../design/asking-the-authorities-for-the-time.md) meets no conflict. So every such refusal now gives that advice, and the test is gone.

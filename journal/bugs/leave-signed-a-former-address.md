@@ -14,3 +14,9 @@ The fix took a descriptor's date for its age. A relay whose clock was over 12 pe
 The age now comes from the period of the stored receipt, which no relay's clock affects. The date counts only if the receipt is gone or its period is void.
 
 The test is `a_slow_relay_that_has_just_moved_leaves_from_its_new_address`, which failed before.
+
+## Since revisions are times
+
+With a slow clock and no receipt in the folder, the fix above still signed the old address. A revision is now [the authorities' time](../design/asking-the-authorities-for-the-time.md), so the folder's descriptor is the newer one exactly if its revision is a time and the higher. Dates and receipts play no part.
+
+The test is `a_slow_relay_whose_move_has_no_receipt_leaves_from_its_new_address`, which was expected to fail until then. It replaces the two above.

@@ -2,14 +2,14 @@
 
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, HashSet},
+    collections::HashSet,
     sync::{Arc, Mutex, PoisonError},
 };
 
 use crate::{
     AnyDocument, Committee, Digest, DocumentId, Endorsement, Epoch, Format, Handover,
     HandoverError, Height, KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked,
-    Sealing, Seat, Signature, Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215,
+    Seat, Signature, Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215,
     revocation::Revocations,
 };
 
@@ -32,7 +32,6 @@ pub struct Trust {
     height: Height,
     /// Those of that period's document.
     signatures: Arc<[Endorsement]>,
-    sealing_keys: Arc<BTreeMap<Seat, PublicKey>>,
     good_signatures: Arc<Mutex<HashSet<(PublicKey, Statement, Signature)>>>,
 }
 
@@ -49,7 +48,6 @@ impl Trust {
             digest: None,
             height: Height::ZERO,
             signatures: Arc::default(),
-            sealing_keys: Arc::default(),
             good_signatures: Arc::default(),
         }
     }
@@ -217,7 +215,6 @@ impl Trust {
             digest: Some(document.0.digest()),
             height: body.height,
             signatures: document.0.signatures().into(),
-            sealing_keys: body.sealing_keys.clone().into(),
             ..extended
         };
     }
@@ -432,18 +429,6 @@ impl Trust {
     /// That document's height, or zero.
     pub fn newest_height(&self) -> Height {
         self.height
-    }
-
-    /// Each member of the newest committee, and how it may be asked.
-    pub fn sealings(&self) -> impl Iterator<Item = (&Member, Sealing)> {
-        let committee = self.committee();
-        committee
-            .seats()
-            .zip(committee.members())
-            .map(|(seat, member)| {
-                let listed = self.sealing_keys.get(&seat).copied();
-                (member, self.network.sealing(seat, member, listed))
-            })
     }
 
     /// The newest committee known.

@@ -75,9 +75,6 @@ pub const CACHES: HeaderName = HeaderName::from_static("lanternway-caches");
 pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
-/// On a 409 to an upload that is dated before a lower revision, the least date that the next may have, in milliseconds
-/// since 1970. After a space comes that revision's upload in hex, as proof that its relay has signed such a date.
-pub const LEAST_DATE: HeaderName = HeaderName::from_static("lanternway-least-date");
 /// On a probe or a test download, the name of the authority that sends it.
 pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 /// On a probe, the onion key that the authority would send clients to.
@@ -161,11 +158,6 @@ pub fn testimony_path(nonce: &Digest, member: Option<&PublicKey>) -> String {
 /// The value of a header that holds one number, such as [`PERIOD`], [`WAIT`] or [`REVISION`].
 pub fn number(headers: &HeaderMap, name: &HeaderName) -> Option<u64> {
     headers.get(name)?.to_str().ok()?.parse().ok()
-}
-
-/// The value for a [`LEAST_DATE`] header.
-pub fn format_least_date(millis: u64, proof: &[u8]) -> String {
-    format!("{millis} {}", hex::encode(proof))
 }
 
 /// The value for a [`CACHES`] header.
