@@ -45,7 +45,7 @@ The first floor is 12 periods before the last list of version 6. Every expired u
 So the private notes stay, in `previous_release/drops.rs`, until the annex's own memory is 168 periods long. An order back fills them from the last annex.
 Holders' words stay likewise, only for what release 0.5.1 had stored, and count only once all nine have upgraded. That made the history of keys and the marks for hearsay needless.
 
-My first version of the notes ignored the documents that an authority had skipped. A holder that had been away then went on posting a dropped upload, and its revision 5 kept the key's new revision 1 out. Peers used to tell it to stop. It now reads what it skipped from its archive.
+My first version of the notes ignored the documents that an authority had skipped. A holder that had been away would then go on posting a dropped upload, where peers used to tell it to stop. It now reads what it skipped from its archive.
 
 ### Signatures
 

@@ -18,6 +18,7 @@ fn list_and_forget(rig: &mut Rig, old: &Old) {
     });
     let dropped = rig.newest().period();
     rig.pass(167);
+    rig.restart();
     rig.publish(|body| {
         body.unknown_annex_lines.clear();
         body.add_left(dropped, &[]);
@@ -50,6 +51,9 @@ fn from_a_void_period(is_recorded: bool) -> (Rig, Old) {
     });
     let mut batch = rig.batch(std::slice::from_ref(&descriptor));
     batch.header.period = future;
+    if !is_recorded {
+        batch.header.height = batch.header.height.after(100);
+    }
     let certificate = rig.certify_signed(batch);
     let reserved = lanternway_format::binary::seal(&(future, rig.height(), &certificate));
     (rig.stored).insert((Disk, "reserve-void".into()), reserved.into());
