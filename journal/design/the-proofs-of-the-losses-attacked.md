@@ -43,7 +43,7 @@ An agent that reaches only two liars, who hold four revoked keys, gets the bytes
 
 The told time is a new target. It is the median of five answers, so two liars and **one** revoked key can choose it for an agent that hasn't heard of the revocation and reaches only them.
 Nothing is forged by that, but the agent signs a revision that is far ahead, and its key then counts on from there. Its other folders are no longer ordered against a command of its that failed.
-It takes three bad keys, so it is beyond the promised faults. The signed time should be held to the life of the key that tells it, or the revision could be the last that there is.
+It takes three bad keys, so it is beyond the promised faults. I first thought that it could reach the last revision there is, and end the key. It can't, since a key tells no time past its own expiry.
 
 ## A stalled disk
 

@@ -1,7 +1,7 @@
 """A random model of the order of one key's uploads under timed revisions. It needs only Python 3.
 
-    python3 model.py [RUNS]            prints how many runs break each rule set
-    python3 model.py RULES WORLD KIND  prints the shortest such run that it finds
+    python3 order_model.py [RUNS]            prints how many runs break each rule set
+    python3 order_model.py RULES WORLD KIND  prints the shortest such run that it finds
 
 Seven honest seats are explicit. The two liars accept and stamp everything, keep every descriptor and
 certificate, choose the merged votes, and lie about the time. So four honest seats are a quorum. Three machines
