@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use lanternway_format::{AuthoritiesTime, Period, Times, Timestamp, ToldTime, Trust, revision};
 
+/// No question reaches an authority sooner. That covers the rounding of its clocks to milliseconds.
+const LEAST_TRIP: Duration = Duration::from_millis(2);
+
 /// Which way an adversary wants a told time to err.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bias {
@@ -35,7 +38,8 @@ pub fn worst_time(
         revision::lead(trust.network()),
         Times::new(trust.committee()),
     );
-    let answers = std::iter::repeat_n(lie, liars).chain(answers);
+    let trip = if bias == Bias::Early { LEAST_TRIP } else { Duration::ZERO };
+    let answers = std::iter::repeat_n(lie, liars).chain(answers.iter().map(|it| *it + trip));
     (trust.committee().seats().zip(answers)).find_map(|(seat, time)| {
         let (lead_s, in_use) = (lead.as_secs() as u32, Period(0));
         let told = ToldTime {
