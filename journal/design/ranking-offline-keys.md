@@ -25,7 +25,7 @@ A revision is now the authorities' time, which fills the whole field. A thief ca
 |---|---|---|
 | The entry | Its annex line has the serial, unless that is 0. This is part of merge version 7 | The list must remember what outranks the thief. Readers of 0.5.1 carry a further word |
 | The `left` line | Its word becomes `ID,REVISION,SERIAL`. Today's readers skip further fields | Otherwise a drop would let the thief back in |
-| The floor | It stays a time, and is held against the revision alone | It follows from when entries were dropped, so no revision can move it |
+| The floor | It stays a time, and ignores the serial | It follows from when entries were dropped, so no revision can move it. No upload counts as signed after its certificate, so none stays above it |
 | The merge, admission, votes, the reserve and `audit receipt` | They compare through `Profile::rank`, which has 64 bits. A 16-bit serial fits above the revision | One comparison has one home. `Revisions::place` and `Departures::bar` still compare bare revisions, and must change |
 | A conflict | It names the serial beside the revision. An agent passes a revision only of its own serial | So the thief's revision never reaches the owner's folder, and the owner's next one is the present time |
 | The agent's folder | It notes its last revision for each serial | The same |
@@ -47,7 +47,6 @@ That loses nothing of use, since its relay answers no probe with that key either
 
 - Until the owner uploads, the thief can move the relay or have it leave.
 - Once the list has forgotten the `left` line, a stolen key counts again until it expires. The owner's next upload shuts it out again.
-- A thief's descriptor with a revision far ahead is above the floor for ever. Only the expiry of its key ends it, which is why the expiry has a limit.
 
 ## Tests to write first
 

@@ -38,7 +38,11 @@ pub fn worst_time(
         revision::lead(trust.network()),
         Times::new(trust.committee()),
     );
-    let trip = if bias == Bias::Early { LEAST_TRIP } else { Duration::ZERO };
+    let trip = if bias == Bias::Early {
+        LEAST_TRIP
+    } else {
+        Duration::ZERO
+    };
     let answers = std::iter::repeat_n(lie, liars).chain(answers.iter().map(|it| *it + trip));
     (trust.committee().seats().zip(answers)).find_map(|(seat, time)| {
         let (lead_s, in_use) = (lead.as_secs() as u32, Period(0));

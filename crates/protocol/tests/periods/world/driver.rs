@@ -15,11 +15,11 @@ use crate::{backdating, script::*};
 impl World {
     pub fn start(&mut self, host: usize) {
         self.count += 1;
-        self.drop_void_document(host);
-        let own = &self.hosts[host];
-        if !own.is_founded {
+        if !self.hosts[host].is_founded {
             return;
         }
+        self.heed_voidings(host);
+        let own = &self.hosts[host];
         let start = Start {
             network: self.network().clone(),
             signer: own.keys[0].clone(),

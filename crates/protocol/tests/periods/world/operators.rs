@@ -37,8 +37,6 @@ impl World {
         let was_ahead = std::mem::take(&mut self.periods_ahead) > 0;
         let next = if was_ahead { self.round() } else { last }.next();
         self.record.void(first..=last, next);
-        // Whoever has used a void period forgets its journal.
-        self.rebooted = self.time;
         for host in &mut self.hosts {
             (host.published).retain(|period, _| !(first..=last).contains(period));
         }
@@ -46,8 +44,13 @@ impl World {
     }
 
     /// Takes a host back to the newest document of its archive that isn't void.
-    pub(super) fn drop_void_document(&mut self, host: usize) {
+    pub(super) fn heed_voidings(&mut self, host: usize) {
         let (own, network) = (&mut self.hosts[host], &self.net.network);
+        // At its first start after a voiding, it may forget its journal.
+        let voidings = network.file().void.len();
+        if std::mem::replace(&mut own.voidings, voidings) < voidings {
+            self.rebooted = self.time;
+        }
         if let Some(void) = own.newest.take_if(|it| network.is_void(it.period())) {
             let mut chain = self.record.chain(&void);
             own.newest = chain.find(|it| !network.is_void(it.period())).cloned();
