@@ -33,6 +33,8 @@
 
 `verify` and `merge-order install` were read and left. Each claims only what its files show, and the authority alerts on an order that it passes over.
 
+A healthy network still passes. On `up` with 50 relays, periods of 2 s and an archive, `log`, `proof`, `merge` and `chain`, and `chain` and `log` on the archive's folder, each passed 242 of 242 runs in a minute. `audit log` fetches the newest list again if a checkpoint is ahead of it, and only that run covers this.
+
 ## Wrong guesses
 
 - **A vote's arrival time would show a thin link.** The record has the time of a vote's claim, which any peer may pass on. Pings queue behind the vote on its own link, so a late answer is the evidence. In the simulator a line of 25 kbit/s was called spare before the change, and isn't now. Thinner lines fail the simulator's own checks, so a stopped list was only reasoned.

@@ -258,6 +258,26 @@ fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_ha
 }
 
 #[test]
+fn a_sealing_key_that_could_not_be_tested_is_named() {
+    let nine = Nine::new();
+    (0..9).for_each(|seat| nine.tell(seat, &[], 0, |_| {}));
+    nine.write_network(|seat| &nine.servers[seat].url, &[GONE.into()]);
+    let path = nine.folder.path().join("network.toml");
+    let mut file = lanternway_files::read_network(&path)
+        .unwrap()
+        .file()
+        .clone();
+    let key = lanternway_net::seal::SealingKey::from_secret([7; 32]).public();
+    file.sealing_keys.extend([(GONE.into(), key)]);
+    std::fs::write(path, file.to_toml()).unwrap();
+    let (text, line) = (
+        nine.status(),
+        format!("not checked: the sealing key of {GONE}"),
+    );
+    assert!(!text.contains(WELL) && text.contains(&line), "{text}");
+}
+
+#[test]
 fn no_proof_is_a_pass_only_on_the_word_of_a_quorum() {
     let nine = Nine::new();
     let dir = nine.folder.path();

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use lanternway_format::admission::Left;
 use lanternway_format::{
     BatchHeader, Body, Descriptor, Epoch, Flags, Height, Period, Receipt, Stamp, Standing,
     VoidPeriods, binary, revision::FIRST_TIMED, testing,
@@ -231,6 +232,21 @@ fn a_higher_revision_honours_a_receipt_if_it_surely_came_later() {
         let (saved, line) = returned(revision, is_voided, &[Some((revision + 1, "later"))]);
         assert_eq!(succeed(saved.dir(), &line)["verdict"], "honoured");
     }
+}
+
+#[test]
+fn nobody_is_blamed_if_an_entry_of_as_high_a_revision_has_left() {
+    let (saved, line) = returned(FIRST_TIMED, false, &[None]);
+    let leave = |revision| {
+        let mut body = saved.net.body(Period(134), Some(&saved.child), Vec::new());
+        let (period, entries) = (body.period, vec![(testing::entry(2).id(), revision)]);
+        body.add_left(Period(1), &[Left { period, entries }]);
+        saved.put(&saved.net.sign(body));
+    };
+    leave(FIRST_TIMED);
+    not_checked(saved.dir(), &line, "as dropped at revision");
+    leave(FIRST_TIMED - 1);
+    failed(saved.dir(), &line, "not honoured");
 }
 
 #[test]

@@ -26,6 +26,7 @@ fn an_idle_relay_is_warned_of_and_then_said_to_be_dropped() {
     };
     let last = idle_for(Entry::IDLE_DOCUMENTS - 1);
     assert_eq!(last["listed"], true);
+    assert_eq!(last["unanswered"].as_array().unwrap().len(), 9);
     let reason = last["reason"].as_str().unwrap();
     assert!(
         reason.ends_with("dropped from the next document"),
