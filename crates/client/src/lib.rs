@@ -34,6 +34,7 @@ mod pins;
 mod reach;
 mod refresh;
 mod responsible;
+mod retrial;
 mod runtime;
 mod saving;
 mod settlement;

@@ -271,6 +271,7 @@ impl Client {
             settled.or_else(|| self.settled_time(&report.times)),
             Instant::now(),
         );
+        self.retry_unheard_guards(&report).await;
         let (directory, unsaved) = self.directory_soon().await;
         self.tell_of_splits();
         let named = report

@@ -13,6 +13,9 @@ use crate::Client;
 use crate::assembler::MAX_PERIODS_AHEAD;
 use crate::clock::{DATE_TOLERANCE, brought_forward, is_short_of};
 
+/// To a client that names this, every server answers only with its time. It tells nothing of the client.
+pub(crate) const LAST_PERIOD: Period = Period(u32::MAX as u64);
+
 /// The last time that the authorities were asked.
 #[derive(Clone, Copy)]
 pub(crate) struct Settlement {
@@ -111,8 +114,6 @@ impl Client {
     }
 
     pub(crate) async fn ask_the_time(&self, caches: &Caches) -> Report {
-        /// To a client that names this, every server answers only with its time. It tells nothing of the client.
-        const LAST_PERIOD: Period = Period(u32::MAX as u64);
         let (settings, policy) = (&self.0.settings, &self.0.settings.policy);
         let mut guards = self.held().memory.directory_guards.witnesses_only();
         let job = Job {
@@ -137,7 +138,7 @@ fn sorted<'a>(said: impl Iterator<Item = &'a ServerTime>) -> Vec<Timestamp> {
     times
 }
 
-struct Nothing;
+pub(crate) struct Nothing;
 
 impl Receiver for Nothing {
     fn check(&mut self, _: &Bytes, _: usize) -> Result<Period, Rejection> {

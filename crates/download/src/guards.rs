@@ -175,12 +175,7 @@ impl Guards {
     }
 
     /// Every guard withheld a list that a witness had. A new one is tried first, while there is room.
-    pub(super) fn handle_betrayal(
-        &mut self,
-        caches: &Caches,
-        newest: Period,
-        rng: &mut impl RngExt,
-    ) {
+    pub fn handle_betrayal(&mut self, caches: &Caches, newest: Period, rng: &mut impl RngExt) {
         if self.draw(caches, newest, rng) {
             self.sample.rotate_right(1);
         }

@@ -39,6 +39,9 @@ pub struct Report {
     pub faults: Vec<Fault>,
     /// The hinted caches that may have seen the client, and haven't failed.
     pub hinted: Vec<Hint>,
+    /// If no guard helped and another could be drawn, those that failed without a word of their own. The client's link
+    /// may be to blame, so it is for the caller to try them again before it [draws](crate::Guards::handle_betrayal).
+    pub unheard_guards: Vec<Endpoint>,
     /// How many witnesses failed or stayed silent.
     pub failed_witnesses: usize,
     /// How many servers said that they lack the wanted list. Only those of the client's own choice count, each once.

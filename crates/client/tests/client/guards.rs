@@ -122,7 +122,7 @@ fn guards_that_leave_the_list_are_replaced_only_up_to_the_sample_until_their_tim
 
 #[test]
 fn four_guards_that_all_withhold_the_list_earn_a_fifth() {
-    let mut net = Net::of(&[Frozen(99), Silent, Corrupt, Frozen(99), Honest, Honest]);
+    let mut net = Net::of(&[Frozen(99), Corrupt, Corrupt, Frozen(99), Honest, Honest]);
     net.listed.truncate(5);
     assert_eq!(net.warm(0).seen_by, [0, 1, 2, 3, 5].into());
     assert_eq!(net.warm(1).seen_by, [4].into());

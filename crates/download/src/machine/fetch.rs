@@ -99,13 +99,13 @@ impl Fetch {
             promises: 1,
             ..Self::default()
         };
-        fetch.expect_answer(session);
+        fetch.expect_answer(session.now, session);
         fetch
     }
 
-    /// The request has just gone out.
-    pub fn expect_answer(&mut self, session: &Session) {
-        self.expect_at(session.now, session);
+    /// The request goes out at this time.
+    pub fn expect_answer(&mut self, sent: Duration, session: &Session) {
+        self.expect_at(sent, session);
         self.start += session.round_trip() + self.guessed_wait;
     }
 

@@ -1,9 +1,12 @@
 //! The open links of one download, the connections kept spare, and the measured round trip.
+//!
+//! **Only a server's own bytes say anything about it or the path.** A modem, a proxy or a firewall beside the client can
+//! accept a connection, refuse it or answer with a status, so those prove neither that the link works nor that it is short.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::message::{Action, Event, LinkId, Request};
+use super::message::{Action, Answer, Event, LinkId, Request};
 use super::roster::SourceId;
 use crate::{Policy, Server, Way};
 
@@ -17,15 +20,19 @@ pub(super) struct Links {
     pub actions: VecDeque<Action>,
     open: Vec<Link>,
     count: u32,
-    /// The shortest in this download.
-    pub measured_round_trip: Option<Duration>,
+    /// The shortest time that a server has taken to answer in this download.
+    measured_round_trip: Option<Duration>,
+    /// The quickest handshake. It can show that the path is long, but not that it is short.
+    handshake: Option<Duration>,
     /// Who was sent a datagram, and who of those then accepted a connection.
     pub sent_datagram: Vec<SourceId>,
-    pub only_connected: Vec<SourceId>,
+    only_connected: Vec<SourceId>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
-    /// Whether anything has happened on any link, if only a failure.
-    pub has_heard: bool,
+    /// Whether anything has happened on any link, if only a handshake or a failure.
+    pub has_stirred: bool,
+    /// Whether any fault has been recorded.
+    pub has_setback: bool,
 }
 
 struct Link {
@@ -34,7 +41,10 @@ struct Link {
     /// `None` for a spare connection.
     way: Option<Way>,
     opened: Duration,
-    /// Whether anything has come from the server.
+    /// When it was opened, connected or given its request, whichever was last.
+    since: Duration,
+    is_connected: bool,
+    /// Whether any of the server's own bytes have come.
     heard: bool,
 }
 
@@ -69,12 +79,13 @@ impl Links {
     ) -> LinkId {
         let spare = self
             .spares(source)
-            .min_by_key(|link| !link.heard)
+            .min_by_key(|link| !link.is_connected)
             .map(|link| link.id);
         let id = spare.unwrap_or_else(|| self.prepare(source, server, now));
         if let Some(link) = self.open.iter_mut().find(|link| link.id == id) {
             let is_sealed = matches!(request, Request::Sealed(..) | Request::SealedRange { .. });
             link.way = Some(if is_sealed { Way::Stream } else { Way::Plain });
+            link.since = now;
         }
         self.actions.push_back(Action::Ask { id, request });
         id
@@ -91,13 +102,22 @@ impl Links {
         }
     }
 
-    /// Whether two servers have accepted a connection, and none has answered a datagram.
+    /// Whether two servers have accepted a connection, and none has answered a datagram. A modem and a long path could
+    /// be all that this shows, until some server has answered or failed.
     pub fn are_datagrams_blocked(&self) -> bool {
-        !self.datagram_answered && self.only_connected.len() >= 2
+        !self.datagram_answered
+            && self.only_connected.len() >= 2
+            && (self.has_heard() || self.has_setback)
+    }
+
+    /// Whether any server's own bytes have come.
+    pub fn has_heard(&self) -> bool {
+        self.measured_round_trip.is_some()
     }
 
     pub fn has_connected_request(&self) -> bool {
-        (self.open.iter()).any(|it| it.heard && matches!(it.way, Some(Way::Stream | Way::Plain)))
+        (self.open.iter())
+            .any(|it| it.is_connected && matches!(it.way, Some(Way::Stream | Way::Plain)))
     }
 
     pub fn has_spare(&self, source: SourceId) -> bool {
@@ -105,12 +125,16 @@ impl Links {
     }
 
     pub fn has_open_spare(&self, source: SourceId) -> bool {
-        self.spares(source).any(|link| link.heard)
+        self.spares(source).any(|link| link.is_connected)
     }
 
     /// How a request on this link travels.
     pub fn way(&self, id: LinkId) -> Option<Way> {
         self.open.iter().find(|link| link.id == id)?.way
+    }
+
+    pub fn opened(&self, id: LinkId) -> Option<Duration> {
+        Some(self.open.iter().find(|link| link.id == id)?.opened)
     }
 
     pub fn source(&self, id: LinkId) -> Option<SourceId> {
@@ -123,29 +147,44 @@ impl Links {
     /// Whom the link leads to, unless it was closed.
     pub fn handle_event(&mut self, id: LinkId, event: &Event, now: Duration) -> Option<SourceId> {
         let link = self.open.iter_mut().find(|link| link.id == id)?;
-        self.has_heard = true;
-        if !matches!(event, Event::Failed(_)) && !std::mem::replace(&mut link.heard, true) {
-            let took = match event {
-                Event::Offered { round_trip, .. } => *round_trip,
-                _ => now - link.opened,
-            };
-            self.measured_round_trip = Some(
-                self.measured_round_trip
-                    .map_or(took, |least| least.min(took)),
-            );
-            self.datagram_answered |= link.way == Some(Way::Datagram);
-            if self.sent_datagram.contains(&link.source)
-                && !self.only_connected.contains(&link.source)
-            {
-                self.only_connected.push(link.source);
+        self.has_stirred = true;
+        let took = match event {
+            Event::Offered { round_trip, .. } => *round_trip,
+            _ => now - link.since,
+        };
+        let least = |so_far: Option<Duration>| Some(so_far.map_or(took, |it| it.min(took)));
+        let by_datagram = link.way == Some(Way::Datagram);
+        match event {
+            Event::Connected if !link.is_connected => {
+                (link.is_connected, link.since) = (true, now);
+                self.handshake = least(self.handshake);
             }
+            Event::Connected | Event::Failed(_) => {}
+            // A server's own refusal tells its line first.
+            Event::Answer(Answer::Busy(_)) if !by_datagram => {}
+            _ if std::mem::replace(&mut link.heard, true) => {}
+            _ => {
+                // A browser shows no handshake.
+                link.is_connected = true;
+                self.measured_round_trip = least(self.measured_round_trip);
+                self.datagram_answered |= by_datagram;
+            }
+        }
+        if link.is_connected
+            && self.sent_datagram.contains(&link.source)
+            && !self.only_connected.contains(&link.source)
+        {
+            self.only_connected.push(link.source);
         }
         Some(link.source)
     }
 
     /// A cache can make it look long, but only up to a limit.
     pub fn round_trip(&self, policy: &Policy) -> Duration {
-        self.measured_round_trip
+        // Once something has failed, a slow answer on a stream is likelier a crowd's doing than a modem's.
+        let handshake = (self.handshake)
+            .filter(|_| !self.has_heard() || self.has_setback && !self.datagram_answered);
+        (self.measured_round_trip.into_iter().chain(handshake).min())
             .unwrap_or_default()
             .min(policy.patience * 5)
     }
@@ -170,13 +209,15 @@ impl Links {
 
     fn add(&mut self, source: SourceId, way: Option<Way>, opened: Duration) -> LinkId {
         self.count += 1;
-        let (id, heard) = (LinkId(self.count), false);
+        let id = LinkId(self.count);
         self.open.push(Link {
             id,
             source,
             way,
             opened,
-            heard,
+            since: opened,
+            is_connected: false,
+            heard: false,
         });
         id
     }

@@ -334,6 +334,7 @@ impl<'a> Download<'a> {
 
     fn refuse(&mut self, delivery: &Delivery, offence: Offence, receiver: &dyn Receiver) {
         self.session.blame(delivery.source, offence);
+        self.session.roster[delivery.source].sealed_a_lie |= delivery.way != Way::Plain;
         if receiver.was_misfit() {
             (self.misfits).add(delivery.source, delivery.way, &self.session);
             if self.misfits.by_authorities(&self.session).is_some() {
@@ -344,7 +345,7 @@ impl<'a> Download<'a> {
 
     fn teach_guards(&mut self) {
         let session = &mut self.session;
-        let (job, report, roster) = (&session.job, &session.report, &mut session.roster);
+        let (job, report, roster) = (&session.job, &mut session.report, &mut session.roster);
         if self.outcome == Some(Outcome::TimedOut) && roster.denials() == 0 {
             roster.forget_failed_witnesses();
         }
@@ -358,12 +359,20 @@ impl<'a> Download<'a> {
         // Refusals say nothing against the guards: in a rush every cache is busy.
         let betrayed = guards().count() == Guards::ACTIVE
             && guards().all(|guard| guard.is_absent() || guard.state == SourceState::Failed);
+        // Any other failure may have been that of the client's own link.
+        let unheard = guards().filter(|guard| !guard.is_absent() && !guard.sealed_a_lie);
+        let unheard = Vec::from_iter(unheard.map(|guard| guard.server.endpoint.clone()));
         let server = roster[source].server.endpoint.clone();
         roster.guards.handle_delivery(&server);
-        if let Some(newest) = job.newest.filter(|_| betrayed) {
-            roster
-                .guards
-                .handle_betrayal(job.caches, newest, &mut roster.rng);
+        let Some(newest) = job.newest.filter(|_| betrayed) else {
+            return;
+        };
+        let mut with_another = roster.guards.clone();
+        with_another.handle_betrayal(job.caches, newest, &mut roster.rng);
+        if unheard.is_empty() {
+            *roster.guards = with_another;
+        } else if with_another != *roster.guards {
+            report.unheard_guards = unheard;
         }
     }
 }
@@ -388,7 +397,8 @@ fn is_last_call(questions: &Questions, offers: &Offers, session: &mut Session) -
     };
     // A long path may explain why nothing has been heard, but through a proxy the wait for one outlasts
     // the top. So it ends while there is still time to connect to another source and ask it.
-    if !session.links.has_heard && session.is_past(top.saturating_sub(patience * 2).max(patience)) {
+    if !session.links.has_heard() && session.is_past(top.saturating_sub(patience * 2).max(patience))
+    {
         return true;
     }
     let is_no_help = |it: &Source| it.has_failed() || it.is_absent() || it.is_busy();

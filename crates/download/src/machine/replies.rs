@@ -170,7 +170,7 @@ impl Offer {
         let fetch = &mut self.fetches[index];
         let source = fetch.source;
         match event {
-            Event::Connected => fetch.expect_answer(session),
+            Event::Connected => fetch.expect_answer(session.heard_at(fetch.link, &event), session),
             Event::Answer(answer) => self.handle_answer(index, answer, session)?,
             Event::Bytes { .. } if !fetch.is_answered => return Err(Offence::WrongRange),
             Event::Bytes { body, wire_bytes } => {

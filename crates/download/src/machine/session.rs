@@ -13,7 +13,7 @@ use rand::RngExt;
 use super::budget::Budget;
 use super::inflow::Inflow;
 use super::links::Links;
-use super::message::{Action, Head, LinkId, Request, Subject};
+use super::message::{Action, Event, Head, LinkId, Request, Subject};
 use super::roster::{AUTHORITY_WITNESSES, Roster, SourceId, SourceState};
 use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way, Witnesses, pace};
 
@@ -100,6 +100,21 @@ impl<'a> Session<'a> {
 
     pub fn round_trip(&self) -> Duration {
         self.links.round_trip(self.job.policy)
+    }
+
+    /// When `event` counts as having come on a link. A handshake that took less than a round trip was made beside
+    /// the client, and brings the reply no nearer.
+    pub fn heard_at(&self, id: LinkId, event: &Event) -> Duration {
+        match (event, self.links.opened(id)) {
+            (Event::Connected, Some(opened)) => self.now.max(opened + self.round_trip()),
+            _ => self.now,
+        }
+    }
+
+    /// Whether a long path could be all that is wrong. Handshakes and resets change nothing about that until
+    /// some server has failed in every way, and then more may see the client anyhow.
+    pub fn is_silence_excused(&self) -> bool {
+        !(self.links.has_heard() || self.links.has_setback && self.links.has_stirred)
     }
 
     /// Whether the budget has this many requests. If not, the download is woken when it has.
@@ -285,6 +300,7 @@ impl<'a> Session<'a> {
     pub fn record(&mut self, source: SourceId, offence: Offence) {
         let cache = self.roster[source].server.endpoint.clone();
         self.report.faults.push(Fault { cache, offence });
+        self.links.has_setback = true;
     }
 }
 

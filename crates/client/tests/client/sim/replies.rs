@@ -26,7 +26,7 @@ impl Wire<'_> {
         };
         let Some(conduct) = self
             .conduct(number)
-            .filter(|conduct| *conduct != Conduct::Silent)
+            .filter(|conduct| !matches!(conduct, Conduct::Silent | Conduct::FalselyLined(_)))
         else {
             return;
         };

@@ -32,7 +32,7 @@ impl Questions {
     ) -> Option<Finding> {
         let index = self.open.iter().position(|question| question.id == id)?;
         let question = &mut self.open[index];
-        let source = question.source;
+        let (source, way, asked) = (question.source, question.way, question.asked);
         let was_idle = question.joined.is_some() && !session.was_busy(source);
         let handled = match event {
             Event::Queue(_) if question.promised.is_some() => Ok(None),
@@ -41,7 +41,7 @@ impl Questions {
                     Event::Queue(wait) => (State::Placed, Some(wait)),
                     _ => (State::OnTime, question.promised.and(Some(Duration::ZERO))),
                 };
-                question.since = session.now;
+                question.since = session.heard_at(id, &event);
                 if session.roster[source].state == SourceState::Late {
                     session.roster[source].state = SourceState::Asked;
                 }
@@ -70,13 +70,30 @@ impl Questions {
             _ => Err(Offence::WrongRange),
         };
         handled.unwrap_or_else(|offence| {
-            self.dismiss(source, offence, session);
+            // Whatever ended the stream may be beside the client, and the server's datagrams still on their way.
+            let is_unproved = way != Way::Datagram && !session.links.has_heard();
+            let is_pending =
+                |it: &Question| it.source == source && it.way == Way::Datagram && it.is_awaited();
+            // Only if it ended at once is that likely enough to wait for, as dead guards would else cost as much as
+            // silent ones. See `journal/bugs/a-clients-own-link-was-blamed-on-servers.md`.
+            if is_unproved && session.now < asked + GRACE && self.open.iter().any(is_pending) {
+                self.close(session, |it| it.id == id);
+            } else {
+                let is_down = matches!(offence, Offence::Http(HttpError::Connect(_)));
+                self.dismiss(source, offence, is_down || is_unproved, session);
+            }
             None
         })
     }
 
-    fn dismiss(&mut self, source: SourceId, offence: Offence, session: &mut Session) {
-        let is_down = matches!(offence, Offence::Http(HttpError::Connect(_)));
+    /// The datagrams of one that `is_down` are still listened for.
+    fn dismiss(
+        &mut self,
+        source: SourceId,
+        offence: Offence,
+        is_down: bool,
+        session: &mut Session,
+    ) {
         self.close(session, |it| {
             it.source == source && !(is_down && it.way == Way::Datagram)
         });
@@ -105,13 +122,13 @@ impl Questions {
         session.roster[source].state = SourceState::Lined;
         session.roster[source].had_line = true;
         session.roster.is_crowded |= !wait.is_zero();
-        // In an outage, an idle server's offer only answers the knock.
-        if !wait.is_zero() || !session.roster.is_outage() {
+        // In an outage, or after a question that was lost, an idle server's offer only answers the knock.
+        if !wait.is_zero() || !(session.roster.is_outage() || was_ignored) {
             session.record(source, Offence::Busy);
         }
-        // Datagrams pass after all, and a stream would only add to a server's load.
+        // A stream would only add to a busy server's load. An idle one's is kept, as long datagrams may not pass.
         self.close(session, |it| {
-            it.way != Way::Datagram && (it.source == source || it.is_late())
+            !wait.is_zero() && it.way != Way::Datagram && (it.source == source || it.is_late())
         });
     }
 

@@ -34,6 +34,8 @@ pub(super) struct Questions {
     streamed: Vec<SourceId>,
     /// How many sources have refused since one was asked in their place. Silence costs its own time.
     unpaid: u32,
+    /// How many lines were joined, and brought no reply in time.
+    missed_turns: u32,
     /// The longest line that a refusal on a stream has told of.
     crowd: Duration,
 }
@@ -52,7 +54,7 @@ impl Questions {
             // While nothing at all has been heard, the client's own path may be a long one. All but
             // the first get long enough that no more servers see a client merely because it is far away.
             // In an outage all its guards may.
-            let is_far = question.follows_silence && !session.links.has_heard && !is_outage;
+            let is_far = question.follows_silence && session.is_silence_excused() && !is_outage;
             let slack = session.inflow.queue_time()
                 + session.patience() * 4 * u32::from(is_far)
                 + self.back_off(index, session);
@@ -71,11 +73,20 @@ impl Questions {
                     (question.way == Way::Datagram).then_some(session.now + delay);
                 self.open[index].state = State::Late;
                 session.roster[question.source].state = SourceState::Late;
+                self.missed_turns += u32::from(question.joined.is_some());
+                // That is for a stream to show, and not for another server.
+                if self.may_lose_long_datagrams(&question, session) {
+                    self.repeat_on_stream(question.source, State::OnTime, session);
+                }
             }
             // This source has seen the client already, so its handshake needn't wait that long.
             let is_waiting = question.way == Way::Datagram && question.state == State::OnTime;
             if is_far && is_waiting && session.is_past(question.asked + session.patience()) {
-                session.prepare(question.source);
+                if session.links.has_open_spare(question.source) {
+                    self.repeat_on_stream(question.source, State::OnTime, session);
+                } else if !std::mem::replace(&mut self.open[index].has_prepared, true) {
+                    session.prepare(question.source);
+                }
             }
             self.repeat_if_due(index, session);
             self.stream_if_due(index, session);
@@ -284,6 +295,22 @@ impl Questions {
         claims.count() > session.roster.denials()
     }
 
+    /// Whether a small MTU could be why `question` is late: its server's short datagrams have come, and not its reply.
+    ///
+    /// A busy server may simply miss a turn, so that counts only from the second. And a crowd that polls for a late
+    /// list would make it later yet with streams, so it waits until no server is busy.
+    fn may_lose_long_datagrams(&self, question: &Question, session: &Session) -> bool {
+        let is_idle = |wait: Duration| wait.max(question.promised.unwrap_or_default()).is_zero();
+        let is_outage = session.roster.is_outage();
+        let was_knocked = question.ignored_since.is_some() || is_outage;
+        question.way == Way::Datagram
+            && !(is_outage && session.roster.ids().any(|it| session.was_busy(it)))
+            && match question.joined {
+                Some(wait) => is_idle(wait) && was_knocked || self.missed_turns > 1,
+                None => question.since > question.asked,
+            }
+    }
+
     /// Whether a stream, which costs a server far more than a datagram, would only add to a crowd.
     fn are_swamped(&self, session: &Session) -> bool {
         self.has_line() || session.links.datagram_answered && session.roster.is_outage()
@@ -415,7 +442,7 @@ impl Questions {
 
     /// Whether some source has let its time pass, by more than a long path could explain.
     pub fn is_any_late(&self, session: &Session) -> bool {
-        let is_telling = |it: &Question| it.follows_silence || session.links.has_heard;
+        let is_telling = |it: &Question| it.follows_silence || session.links.has_heard();
         self.open.iter().any(|it| it.is_late() && is_telling(it))
     }
 

@@ -32,6 +32,8 @@ pub(super) struct Question {
     pub repeats_at: Duration,
     /// When it is also asked on a stream, if it is still late then.
     pub streams_at: Option<Duration>,
+    /// Whether a spare connection has been opened for that.
+    pub has_prepared: bool,
     pub state: State,
 }
 
@@ -69,6 +71,7 @@ impl Question {
             // If only the question was lost, the knock is then answered before any stream has opened.
             repeats_at: session.now + session.patience() - 2 * GRACE,
             streams_at: None,
+            has_prepared: false,
             state,
         }
     }

@@ -532,6 +532,7 @@ impl<'a> Roster<'a> {
             is_guard,
             had_line: false,
             has_erred: false,
+            sealed_a_lie: false,
             uses_other_key: false,
             lacks_maps: false,
             stands_in: false,

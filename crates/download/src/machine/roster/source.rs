@@ -15,6 +15,8 @@ pub(in crate::machine) struct Source {
     pub had_line: bool,
     /// Whether it has failed in a way that no overload explains.
     pub has_erred: bool,
+    /// Whether it has sent a bad update under its own key.
+    pub sealed_a_lie: bool,
     /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
     pub uses_other_key: bool,
     /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
