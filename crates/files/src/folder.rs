@@ -50,19 +50,26 @@ pub fn lock_dir(dir: &Path, if_taken: &str) -> Result<File, FileError> {
 
 fn create(dir: &Path, mode: u32) -> io::Result<()> {
     let is_missing = |it: &&Path| !it.as_os_str().is_empty() && !it.is_dir();
-    for each in Vec::from_iter(dir.ancestors().take_while(is_missing))
-        .iter()
-        .rev()
-    {
-        let mode = if *each == dir { mode } else { 0o777 };
+    let missing = Vec::from_iter(dir.ancestors().take_while(is_missing));
+    // An empty one may have been made a moment ago, by the user or by a run that was killed here.
+    if missing.is_empty() && dir.read_dir().is_ok_and(|mut it| it.next().is_none()) {
+        // A read-only disk may refuse, and then has nothing to lose.
+        let _ = sync_name(dir);
+    }
+    for each in missing.into_iter().rev() {
+        let mode = if each == dir { mode } else { 0o777 };
         // Another process may make it first, which only a recursive builder lets pass.
         DirBuilder::new().recursive(true).mode(mode).create(each)?;
-        match File::open(each.join("..")) {
-            // A folder that may be written and not read can't be opened. Syncing the new one commits its making too.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => File::open(each)?,
-            parent => parent?,
-        }
-        .sync_all()?;
+        sync_name(each)?;
     }
     Ok(())
+}
+
+fn sync_name(dir: &Path) -> io::Result<()> {
+    match File::open(dir.join("..")) {
+        // A folder that may be written and not read can't be opened. Syncing the new one commits its making too.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => File::open(dir)?,
+        parent => parent?,
+    }
+    .sync_all()
 }

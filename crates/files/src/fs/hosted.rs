@@ -205,7 +205,7 @@ pub fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
     ask(path, Host::remove)
 }
 
-/// As [`std::fs::create_dir_all`].
+/// As [`std::fs::create_dir_all`], and durable.
 pub fn create_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
     ask(path, Host::make_folder)
 }

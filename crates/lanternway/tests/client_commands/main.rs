@@ -444,3 +444,31 @@ impl Drop for Running {
         let _already_gone = self.0.kill().and_then(|()| self.0.wait());
     }
 }
+
+/// A synced file is still lost in a power cut if its folder's name wasn't synced.
+#[test]
+#[ignore = "needs strace"]
+fn a_new_state_folder_is_synced_in_its_parent_before_any_guard_is_stored() {
+    for is_made_by_user in [false, true] {
+        let site = Site::new(HOUR);
+        site.publish(10, 5);
+        let top = site.folder.path().canonicalize().unwrap();
+        if is_made_by_user {
+            fs::create_dir_all(top.join("app/state")).unwrap();
+        }
+        let traced = std::process::Command::new("strace")
+            .args(["-fy", "--trace=fsync", support::PROGRAM])
+            .args("fetch --network network.toml --state app/state".split(' '))
+            .current_dir(&top)
+            .output();
+        let calls = String::from_utf8(traced.unwrap().stderr).unwrap();
+        let (before, _) = calls.split_once("guard").expect("guards are stored");
+        for parent in [top.join("app"), top]
+            .iter()
+            .take(2 - usize::from(is_made_by_user))
+        {
+            let name = format!("<{}>", parent.display());
+            assert!(before.contains(&name), "{calls}");
+        }
+    }
+}

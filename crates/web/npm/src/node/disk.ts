@@ -149,7 +149,10 @@ const calls = {
       fs.mkdirSync(path);
     } catch (error) {
       if (!fs.statSync(path, { throwIfNoEntry: false })?.isDirectory()) throw error;
+      return;
     }
+    // A power cut would otherwise take the folder, with all that is synced in it. The parent may not be readable.
+    void inOrder({ make: () => syncFolder(dirname(path)).catch(() => {}) }).catch(() => {});
   },
 };
 
