@@ -138,7 +138,7 @@ impl EvidenceFolder {
 
     fn save(&self, period: Period, evidence: &[u8], chain: &[Period]) -> Result<(), FileError> {
         let failed = |error| FileError::new(&self.folder, error);
-        fs::create_dir_all(&self.folder).map_err(failed)?;
+        lanternway_files::create_dir(&self.folder).map_err(failed)?;
         checked::write(&self.path(period), evidence)?;
         self.prune(period, chain).map_err(failed)
     }

@@ -89,7 +89,7 @@ impl Swarm {
         relays: usize,
         bandwidth_files: Vec<PathBuf>,
     ) -> Result<Self, SwarmError> {
-        std::fs::create_dir_all(dir).map_err(|error| FileError::new(dir, error))?;
+        lanternway_files::create_dir(dir).map_err(|error| FileError::new(dir, error))?;
         let seed = config::read_or_create_key(&dir.join("seed.key"))?.expose_seed();
         let state_file = dir.join("swarm.toml");
         let mut state = State {
