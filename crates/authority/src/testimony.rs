@@ -3,19 +3,15 @@
 //! A receipt waits for these answers, so they don't queue with downloads. Each costs one signature, which is
 //! less than anyone can cause with a forged upload.
 
-use std::{collections::HashMap, net::IpAddr, sync::Arc, sync::Mutex, time::Duration};
+use std::{net::IpAddr, sync::Arc};
 
 use bytes::Bytes;
 use http::{Response, StatusCode};
-use lanternway_format::{Digest, Member, Period, PublicKey, Testimony, ToldTime, revision};
-use lanternway_net::{Tcp, http::exchange, wire};
-use lanternway_server::{Allowance, Archive, Gate, text_reply};
+use lanternway_format::{Digest, Period, Testimony, ToldTime, revision};
+use lanternway_server::{Archive, Courier, Gate, text_reply};
 use tokio_util::sync::CancellationToken;
 
 use crate::{driver::since_boot, public::binary_reply, state::State};
-
-/// How long another member has to answer. With the allowance, this bounds the connections that are open to it.
-const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Testimonies {
     state: Arc<State>,
@@ -23,8 +19,7 @@ pub struct Testimonies {
     gate: Gate,
     /// The gate may open sooner, while the authority has yet to hear again of revocations.
     caught_up: CancellationToken,
-    /// For each member that is asked, so that none gets more than this from us, whoever asks.
-    allowances: Mutex<HashMap<PublicKey, Allowance>>,
+    courier: Courier,
 }
 
 impl Testimonies {
@@ -39,24 +34,17 @@ impl Testimonies {
             archive,
             gate,
             caught_up,
-            allowances: Mutex::default(),
+            courier: Courier::of_an_authority(),
         }
     }
 
     /// `question` is what follows the prefix of the path.
     pub async fn reply(&self, question: &str, asker: IpAddr) -> Response<Bytes> {
-        let mut words = question.splitn(2, '/');
-        let nonce = words.next().and_then(|it| it.parse().ok());
-        match (nonce, words.next().map(str::parse)) {
-            (Some(nonce), None) => self.own(&nonce),
-            (Some(nonce), Some(Ok(Digest(identity)))) => {
-                self.pass_on(&nonce, PublicKey(identity), asker).await
-            }
-            _ => text_reply(
-                StatusCode::BAD_REQUEST,
-                "the path must end in a nonce, or a nonce and an identity, each of 64 hexadecimal digits",
-            ),
-        }
+        let member = |identity| self.state.observed.member(identity);
+        (self
+            .courier
+            .reply(question, asker, member, |it| self.own(it)))
+        .await
     }
 
     fn own(&self, nonce: &Digest) -> Response<Bytes> {
@@ -91,35 +79,4 @@ impl Testimonies {
         };
         binary_reply(told.sign(network, &self.state.signer.borrow(), nonce))
     }
-
-    /// The asker names only a member, whose address comes from the committee. What is sent on names none, so
-    /// it goes no further.
-    async fn pass_on(&self, nonce: &Digest, identity: PublicKey, asker: IpAddr) -> Response<Bytes> {
-        let Some(member) = self.state.observed.member(identity) else {
-            return text_reply(StatusCode::NOT_FOUND, "no member has that identity");
-        };
-        if !self.admit(identity, asker) {
-            return text_reply(StatusCode::SERVICE_UNAVAILABLE, wire::BUSY);
-        }
-        match ask(&member, nonce).await {
-            Some(answer) => binary_reply(answer),
-            None => text_reply(
-                StatusCode::BAD_GATEWAY,
-                format!("{} gave no testimony", member.name),
-            ),
-        }
-    }
-
-    fn admit(&self, member: PublicKey, asker: IpAddr) -> bool {
-        let mut allowances = self.allowances.lock().expect("no holder panics");
-        allowances.entry(member).or_default().admit(asker)
-    }
-}
-
-async fn ask(member: &Member, nonce: &Digest) -> Option<Bytes> {
-    let server = member.url.parse().ok()?;
-    let request = lanternway_net::http::get(&wire::testimony_path(nonce, None));
-    let reply = exchange(&Tcp, &server, request, Testimony::MAX_BYTES, TIMEOUT).await;
-    let reply = reply.ok().filter(|it| it.status() == StatusCode::OK)?;
-    Some(reply.into_body())
 }

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::future::ready;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -17,12 +16,12 @@ use lanternway_announce::{
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::{create_dir, create_private_dir, keyring::Keyring, lock_dir};
-use lanternway_format::{Network, Role};
+use lanternway_format::{Member, Network, PublicKey, Role, Trust};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
-    Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, only_when_woken,
-    text_reply,
+    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Metrics, Server,
+    only_when_woken, text_reply,
 };
 
 use crate::Config;
@@ -164,11 +163,13 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         server.gate(),
         description.address().or(Some(listen)),
     );
-    let routes = Routes {
+    let routes = Arc::new(Routes {
+        network: network.clone(),
         status: status.clone(),
         probes,
+        courier: Courier::of_a_cache(),
         metrics: server.metrics(),
-    };
+    });
     let upkeep = async {
         tokio::select! {
             never = follower.run() => never,
@@ -179,7 +180,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         }
     };
     tokio::select! {
-        never = server.serve(move |request| ready(routes.reply(&request))) => Ok(never),
+        never = server.serve(move |request| routes.clone().reply(request)) => Ok(never),
         never = only_when_woken(upkeep) => Ok(never),
     }
 }
@@ -216,13 +217,15 @@ async fn public_addresses(
 }
 
 struct Routes {
+    network: Arc<Network>,
     status: Arc<Status>,
     probes: Responder,
+    courier: Courier,
     metrics: Arc<Metrics>,
 }
 
 impl Routes {
-    fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
+    async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
         match request.uri().path() {
             "/" => typed("text/html; charset=utf-8", self.status.page()),
             wire::HEALTH_PATH => match self.status.health() {
@@ -230,11 +233,26 @@ impl Routes {
                 (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
             },
             wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
-            _ => self.probes.reply(request).unwrap_or_else(|| {
-                text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache")
-            }),
+            path if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) => {
+                let peer: SocketAddr = *(request.extensions().get()).expect("the server adds it");
+                let (member, own) = (|identity| self.member(identity), |_: &_| not_found());
+                self.courier.reply(question, peer.ip(), member, own).await
+            }
+            _ => self.probes.reply(&request).unwrap_or_else(not_found),
         }
     }
+
+    /// The member of the newest list's committee that has this identity.
+    fn member(&self, identity: PublicKey) -> Option<Member> {
+        let mut trust = Trust::new(self.network.clone());
+        (self.status.archive.newest()).inspect(|newest| trust.learn(newest));
+        let mut members = trust.committee().members().iter();
+        members.find(|it| it.identity == identity).cloned()
+    }
+}
+
+fn not_found() -> Response<Bytes> {
+    text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache")
 }
 
 fn typed(media_type: &'static str, body: String) -> Response<Bytes> {

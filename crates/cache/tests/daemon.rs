@@ -658,3 +658,49 @@ async fn the_key_folder_is_private_though_the_data_folder_is_inside_it() {
     assert!(started.is_err());
     assert_eq!(keys.metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }
+
+#[tokio::test]
+async fn a_question_for_a_member_is_passed_on_with_its_nonce_alone_and_only_so_often() {
+    let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let test = network(3, authority.local_addr().unwrap(), &[]);
+    let nonce = lanternway_format::Digest([7; 32]);
+    let (heads, mut heard) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = authority.accept().await {
+            let mut head = [0; 1024];
+            let length = stream.read(&mut head).await.unwrap_or(0);
+            let head = String::from_utf8_lossy(&head[..length]).into_owned();
+            // The cache's own agent asks the time too.
+            if head.contains(&nonce.to_string()) {
+                heads.send(head).unwrap();
+                let reply = b"HTTP/1.1 200 OK\r\ncontent-length: 6\r\n\r\nsigned";
+                stream.write_all(reply).await.unwrap();
+            }
+        }
+    });
+    let cache = Cache::start(&test, &[]);
+    cache.first_answer("/metrics").await;
+    let [member, stranger] = [test.identities[0].public(), Default::default()];
+    for named in [None, Some(&stranger)] {
+        let reply = fetch(cache.address, &wire::testimony_path(&nonce, named)).await;
+        assert_eq!(reply.status(), StatusCode::NOT_FOUND);
+    }
+    let path = wire::testimony_path(&nonce, Some(&member));
+    let mut request = get(&path);
+    (request.headers_mut()).insert("user-agent", "a rare app".parse().unwrap());
+    assert_eq!(ask(cache.address, request).await.body(), "signed");
+    let head = heard.recv().await.unwrap();
+    let line = format!("GET {} ", wire::testimony_path(&nonce, None));
+    assert!(head.starts_with(&line) && !head.contains("rare"), "{head}");
+    eventually("a refusal", async || {
+        let replies = [(); 10].map(|()| tokio::spawn(try_ask(cache.address, get(&path))));
+        let mut is_refused = false;
+        for reply in replies {
+            let status = reply.await.unwrap().unwrap().status();
+            is_refused |= status == StatusCode::SERVICE_UNAVAILABLE;
+        }
+        is_refused
+    })
+    .await;
+    assert!(heard.len() < 20, "{} were passed on", heard.len());
+}

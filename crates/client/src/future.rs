@@ -83,7 +83,7 @@ impl Client {
         clock.lead() > self.schedule().skew() || self.time_shown() > self.now()
     }
 
-    /// A client that talks to one server has no witnesses: that server could otherwise set it back.
+    /// A client that talks only to its user's servers has no witnesses. A question would just show them its doubt.
     fn may_poll(&self) -> bool {
         let is_due = (self.held().next_doubt).is_none_or(|time| time <= Instant::now());
         is_due && self.0.settings.only.is_none()
@@ -116,6 +116,12 @@ impl Client {
     /// late by it. Returns the time, if that was settled.
     pub(crate) async fn hear_dispute(&self, report: &Report) -> Option<Timestamp> {
         let (schedule, now) = (self.schedule(), self.now());
+        if self.0.settings.only.is_some() {
+            // Those servers have told their times with the download.
+            let doubted = self.time_shown() - DATE_TOLERANCE;
+            (self.is_at_odds_with_clock() && self.is_contested_in(report, doubted)).then_some(())?;
+            return self.settle_time(&report.times).await;
+        }
         let held = report.held.filter(|held| *held < schedule.period_at(now))?;
         // A program that corrects its clock also doubts that the list is as old as that clock says.
         let ages = [schedule.valid_until(held), schedule.usable_until(held)];
@@ -149,7 +155,12 @@ impl Client {
         // Without the authorities, most servers' word still counts against a clock that a list has proved slow.
         let is_borne_out = clock.lead() > schedule.skew() && times.len() > said.len() / 2;
         let unsettled = times.into_iter().min().filter(|_| is_borne_out);
-        if let Some(time) = self.settle_time(said).await.or(unsettled) {
+        // A question through the user's own server would show the path a slow clock, and is needed only to go back.
+        let settled = match self.0.settings.only {
+            Some(_) => None,
+            None => self.settle_time(said).await,
+        };
+        if let Some(time) = settled.or(unsettled) {
             clock.advance_to(time.min(top));
         }
     }

@@ -41,6 +41,7 @@ mod settlement;
 mod split;
 mod store;
 mod target;
+mod testimony;
 mod waiting;
 
 use lanternway_download::random;

@@ -32,10 +32,10 @@ impl Client {
     /// witnesses have `said`, that happens once a period.
     pub(crate) async fn settle_time(&self, said: &[ServerTime]) -> Option<Timestamp> {
         let recent = (self.held().settlement).filter(|it| it.at.elapsed() < self.schedule().length);
-        if self.0.settings.only.is_some() || recent.is_some_and(|it| !it.may_repeat) {
+        if recent.is_some_and(|it| !it.may_repeat) {
             return self.settled_time(said);
         }
-        let time = self.ask_authorities(said).await;
+        let time = self.ask_authorities().await;
         let went_back = time.is_some_and(|time| self.go_back_to(time));
         self.held().settlement = Some(Settlement {
             at: Instant::now(),
@@ -83,29 +83,32 @@ impl Client {
         is_proof_false || is_far
     }
 
-    /// The median of most authorities' sealed times. With over twice as many as can be liars, that lies
-    /// between two honest clocks.
-    async fn ask_authorities(&self, witnesses: &[ServerTime]) -> Option<Timestamp> {
+    /// The median of most authorities' sealed or signed times. With over twice as many as can be liars, that lies
+    /// between two honest clocks. No other time counts, since the path could have written it.
+    async fn ask_authorities(&self) -> Option<Timestamp> {
+        if let Some(servers) = &self.0.settings.only {
+            for server in servers {
+                if let Some(time) = self.hear_testimonies(Some(server)).await {
+                    return Some(time);
+                }
+            }
+            return None;
+        }
         let committee = self.network().founders();
         let newest = self.held().lists.newest().cloned();
         let mut known = vec![self.caches(None), self.caches(newest.as_ref())];
         known.retain(|it| self.0.settings.policy.sealed && it.has_sealed_authority());
         known.dedup_by(|one, other| one.has_same_authorities(other));
         if known.is_empty() {
-            // Without keys the path can speak for anyone, so an authority is just one more witness.
-            let poll = self
-                .ask_the_time(&self.caches(None).authorities_only())
-                .await;
-            let is_other = |it: &&ServerTime| poll.times.iter().all(|new| new.server != it.server);
-            let all = poll.times.iter().chain(witnesses.iter().filter(is_other));
-            let times = sorted(all);
-            return times.get((times.len() / 2).max(committee.liars())).copied();
+            return self.hear_testimonies(None).await;
         }
         let too_few = (committee.members().len() / 2).max(2 * committee.liars());
         // The file's and the list's apart, or an authority that has moved would count twice.
         for caches in known {
             let poll = self.ask_the_time(&caches.authorities_only()).await;
-            let times = sorted(poll.times.iter().filter(|it| it.is_sealed));
+            let sealed = poll.times.iter().filter(|it| it.is_sealed);
+            let mut times = Vec::from_iter(sealed.map(brought_forward));
+            times.sort_unstable();
             if times.len() > too_few {
                 return Some(times[times.len() / 2]);
             }
@@ -130,12 +133,6 @@ impl Client {
             .keep_witnesses_of(guards);
         report
     }
-}
-
-fn sorted<'a>(said: impl Iterator<Item = &'a ServerTime>) -> Vec<Timestamp> {
-    let mut times = Vec::from_iter(said.map(brought_forward));
-    times.sort_unstable();
-    times
 }
 
 pub(crate) struct Nothing;

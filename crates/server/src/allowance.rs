@@ -49,10 +49,15 @@ impl Default for Allowance {
 impl Allowance {
     /// Whether there is room for another request. A refusal costs nothing.
     pub fn admit(&self, asker: IpAddr) -> bool {
-        let mut spending = self.spending();
-        let has_room = spending.load(asker) + LEAST_COST <= BURST;
+        self.admit_as(1, asker)
+    }
+
+    /// The same for one that counts as so many `requests`.
+    pub(crate) fn admit_as(&self, requests: u32, asker: IpAddr) -> bool {
+        let (mut spending, cost) = (self.spending(), LEAST_COST * requests);
+        let has_room = spending.load(asker) + cost <= BURST;
         if has_room {
-            spending.add(asker, LEAST_COST);
+            spending.add(asker, cost);
         }
         has_room
     }

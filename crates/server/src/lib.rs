@@ -9,6 +9,7 @@
 mod allowance;
 mod archive;
 mod checkup;
+mod courier;
 mod follow;
 mod metrics;
 mod open_files;
@@ -20,6 +21,7 @@ mod waking;
 pub use allowance::Allowance;
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker, etag};
 pub use checkup::{Checkup, Finding};
+pub use courier::Courier;
 pub use follow::Follower;
 pub use follow::damaged::{refetch, refetch_damaged};
 pub use follow::fallbacks::{FallbackNews, ask_fallbacks};

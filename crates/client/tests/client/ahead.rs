@@ -9,7 +9,7 @@ use lanternway_download::Guards;
 use lanternway_format::testing::entry;
 use lanternway_format::{Document, Flags, Period, Timestamp};
 
-use crate::mock::{Cache, Conduct::Honest, Content, Links, address};
+use crate::mock::{Cache, Conduct::Honest, Content, Links, address, signed_time};
 use crate::sim::{self, Net};
 use crate::world::{PERIOD, World};
 
@@ -24,7 +24,12 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let (world, links) = (World::new((1..4).map(address)), Links::default());
+        let world = World::with((1..4).map(address), |file| {
+            for (number, authority) in (500..).zip(&mut file.authorities) {
+                authority.url = format!("http://{}", address(number));
+            }
+        });
+        let links = Links::default();
         Self { world, links }
     }
 
@@ -34,6 +39,20 @@ impl Scene {
             let dated = Some((behind_s, 0));
             let cache = Cache::new(content, Honest);
             self.links.put(number, Cache { dated, ..cache });
+        }
+    }
+
+    /// The network has no sealing keys, so only their signed word can take a list away.
+    fn let_authorities_tell_the_time(&self) {
+        let members = self.world.test.network.founders().members();
+        for (seat, member) in members.iter().enumerate() {
+            let world = self.world.clone();
+            let testify = move |head: &str| signed_time(&world.test, seat, head, world.now());
+            let authority = Cache {
+                testimony: Some(Arc::new(testify)),
+                ..Cache::new(&self.world.up_to(100), Honest)
+            };
+            (self.links.caches.lock().unwrap()).insert(member.url.parse().unwrap(), authority);
         }
     }
 
@@ -118,10 +137,11 @@ async fn one_guards_word_on_the_time_does_not_make_a_list_of_the_far_future_stic
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stored_list_of_the_far_future_goes_once_the_clock_and_the_fallbacks_agree() {
+async fn a_stored_list_of_the_far_future_goes_once_the_clock_and_the_authorities_agree() {
     let (scene, state) = (Scene::new(), tempfile::tempdir().unwrap());
     let far = state.path().join(format!("document-{FAR}"));
     std::fs::write(&far, scene.world.document(FAR).text()).unwrap();
+    scene.let_authorities_tell_the_time();
     scene.serve(0..4, &scene.world.up_to(100), 0);
     for via in [Via::Snapshot, Via::Unchanged] {
         let client = scene.client().state_dir(state.path()).build().unwrap();
@@ -142,6 +162,7 @@ async fn a_running_client_leaves_a_list_of_the_far_future_when_its_clock_is_set_
     let client = scene.client().clock(clock);
     let client = client.holding(scene.world.document(FAR)).build().unwrap();
     assert_eq!(client.directory().unwrap().period(), Period(FAR));
+    scene.let_authorities_tell_the_time();
     scene.serve(0..4, &scene.world.up_to(100), 0);
     tokio::spawn(client.clone().follow());
     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -156,6 +177,7 @@ async fn a_running_client_leaves_a_list_of_the_far_future_when_its_clock_is_set_
 #[tokio::test(start_paused = true)]
 async fn whoever_waits_after_any_list_of_the_far_future_gets_the_true_one() {
     let scene = Scene::new();
+    scene.let_authorities_tell_the_time();
     scene.serve(0..4, &scene.world.up_to(100), 0);
     let client = scene.client().holding(scene.world.document(FAR));
     let client = client.build().unwrap();

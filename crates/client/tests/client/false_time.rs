@@ -56,17 +56,108 @@ async fn lead_after_an_early_list(stage: &Stage, client: Builder) -> Duration {
     client.now().since(stage.now())
 }
 
-// A known issue: its one server could be echoing a slow clock, as in the next test.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the false time has lasted")]
 async fn a_client_with_one_server_gives_up_the_time_of_a_list_that_was_signed_early() {
     let stage = Stage::new(HOUR, 10..13);
     let client = stage.client().only(url(10).parse().unwrap());
     let lead = lead_after_an_early_list(&stage, client).await;
     assert_eq!(lead, Duration::ZERO, "the false time has lasted");
+    assert!(stage.dialled.lock().unwrap().iter().all(|it| *it == 10));
 }
 
-/// This client sees what the one above does, but its clock is slow and its server passes on each list late.
+#[tokio::test(start_paused = true)]
+async fn one_refresh_from_one_server_gives_up_a_list_of_the_far_future() {
+    let stage = Stage::new(HOUR, 10..13);
+    publish(&stage, 100);
+    let client = stage.client().only(url(10).parse().unwrap());
+    let client = client.holding(stage.list(112, &[], 0..9)).build().unwrap();
+    refresh(&client).await;
+    assert_eq!(refresh(&client).await.0, Some(100));
+    assert_eq!(client.now(), stage.now());
+}
+
+fn testimonies_asked(stage: &Stage) -> usize {
+    let requests = stage.requests.lock().unwrap();
+    (requests.iter().filter(|it| it.1.contains("testimony"))).count()
+}
+
+/// The server and two authorities echo a clock that is a day slow. It passes on only so many of the others' answers.
+#[tokio::test(start_paused = true)]
+async fn one_server_and_two_liars_do_not_set_a_client_back_and_draw_one_question_a_period() {
+    for honest in [0, 2, 3, 7] {
+        let stage = Stage::new(HOUR, 10..13);
+        let content = holding(&[&stage.list(100, &[], 0..9)]);
+        stage.serve(AUTHORITY + 2..AUTHORITY + 2 + honest, &content, NO_QUEUE);
+        for liars in [10..11, AUTHORITY..AUTHORITY + 2] {
+            stage.serve_behind(liars, &content, NO_QUEUE, 24 * HOUR);
+        }
+        let time = stage.clone();
+        let client = stage.client().clock(move || time.now() - 24 * HOUR);
+        let client = client.only(url(10).parse().unwrap());
+        let client = client.holding(stage.list(100, &[], 0..9)).build().unwrap();
+        for _ in 0..3 {
+            refresh(&client).await;
+        }
+        assert_eq!(client.newest_period(), Some(Period(100)), "{honest}");
+        assert_eq!(testimonies_asked(&stage), 9, "{honest}");
+    }
+}
+
+/// Every authority's clock was a day slow once, and the server has kept what they signed then.
+#[tokio::test(start_paused = true)]
+async fn one_server_does_not_set_a_client_back_with_answers_to_another_nonce() {
+    let stage = Stage::new(HOUR, 10..13);
+    let content = holding(&[&stage.list(100, &[], 0..9)]);
+    stage.serve_behind(AUTHORITY..AUTHORITY + 9, &content, NO_QUEUE, 24 * HOUR);
+    let past = stage.clone();
+    stage.put(10, move |mut call| {
+        let (past, content) = (past.clone(), content.clone());
+        async move {
+            let mut head = call.head.clone();
+            let nonce = head.find("testimony/").map(|it| it + "testimony/".len());
+            nonce.inspect(|it| head.replace_range(it + 32..it + 64, &"0".repeat(32)));
+            match past.testimony(10, &head) {
+                Some(old) => call.reply(200, "", &old).await,
+                None => answer(call, 10, past.now() - 24 * HOUR, content, NO_QUEUE).await,
+            }
+        }
+    });
+    let time = stage.clone();
+    let client = stage.client().clock(move || time.now() - 24 * HOUR);
+    let client = client.only(url(10).parse().unwrap());
+    let client = client.holding(stage.list(100, &[], 0..9)).build().unwrap();
+    refresh(&client).await;
+    assert_eq!(testimonies_asked(&stage), 9);
+    assert_eq!(client.newest_period(), Some(Period(100)));
+}
+
+/// The path would see such a question, and so learn of the slow clock.
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_asks_its_one_honest_server_for_no_testimony() {
+    for held in [96, 100] {
+        let stage = Stage::new(HOUR, 10..13);
+        publish(&stage, 100);
+        let time = stage.clone();
+        let client = stage.client().clock(move || time.now() - 24 * HOUR);
+        let client = client.only(url(10).parse().unwrap());
+        let client = client.holding(stage.list(held, &[], 0..9)).build().unwrap();
+        let _ = timeout(HOUR / 2, client.follow()).await;
+        assert_eq!(testimonies_asked(&stage), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_path_can_not_make_a_client_drop_its_list_where_nobody_has_a_key() {
+    let stage = Stage::with(HOUR, 10..18, |file| file.sealing_keys.clear());
+    for servers in [10..18, AUTHORITY..AUTHORITY + 9] {
+        stage.forge_date(servers, stage.now() - 24 * HOUR);
+    }
+    let client = slow_client(&stage, 24 * HOUR, 100);
+    refresh(&client).await;
+    assert!(client.newest_period().is_some(), "the path was believed");
+}
+
+/// This client is sent what one with a right clock and an early list would be, but its clock is slow and its server passes on each list late.
 #[tokio::test(start_paused = true)]
 async fn one_server_that_echoes_a_slow_clock_does_not_pass_off_late_lists_as_fresh() {
     let (stage, behind) = (Stage::new(HOUR, 10..13), 2 * HOUR);

@@ -35,19 +35,6 @@ async fn a_slow_clock_refuses_an_expired_list_though_every_server_echoes_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the path was believed")]
-async fn the_path_can_not_make_a_client_drop_its_list_where_nobody_has_a_key() {
-    let stage = Stage::with(HOUR, 10..18, |file| file.sealing_keys.clear());
-    let time = stage.clone();
-    let clock = move || time.now() - 24 * HOUR;
-    stage.forge_date(10..18, clock());
-    let client = stage.client().clock(clock);
-    let client = client.holding(stage.list(100, &[], 0..9)).build().unwrap();
-    refresh(&client).await;
-    assert!(client.newest_period().is_some(), "the path was believed");
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the pace differs")]
 async fn the_pace_of_tries_does_not_show_whether_a_list_is_held() {
     let mut tries = Vec::new();

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Form};
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Digest, Form, Period, Timestamp, ToldTime};
 use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -48,6 +49,8 @@ pub struct Cache {
     pub annex: Option<Bytes>,
     /// What it says of the time: how many seconds behind its `Date` is, and its `Age`.
     pub dated: Option<(u64, u64)>,
+    /// Its answer to the head of a request for its testimony, if it is an authority.
+    pub testimony: Option<Testify>,
     /// The head of each request, and when it came.
     pub requests: Arc<Mutex<Vec<(String, Instant)>>>,
 }
@@ -61,6 +64,7 @@ impl Cache {
             hints: Vec::new(),
             annex: None,
             dated: None,
+            testimony: None,
             requests: Arc::default(),
         }
     }
@@ -103,11 +107,11 @@ impl Cache {
     async fn serve(self, stream: impl Stream, round_trip: Duration) -> io::Result<()> {
         let (mut stream, mut request) = (BufReader::new(stream), String::new());
         while !request.ends_with("\r\n\r\n") && stream.read_line(&mut request).await? > 0 {}
-        if let Some(annex) = &self.annex
-            && request.contains(wire::ANNEX_UPDATE_PREFIX)
-        {
-            let head = format!("HTTP/1.1 200 -\r\ncontent-length: {}\r\n\r\n", annex.len());
-            return stream.write_all(&[head.as_bytes(), annex].concat()).await;
+        let annex = (self.annex.as_ref()).filter(|_| request.contains(wire::ANNEX_UPDATE_PREFIX));
+        let testimony = self.testimony.as_ref().and_then(|it| it(&request));
+        if let Some(body) = annex.map(|it| it.to_vec()).or(testimony) {
+            let head = format!("HTTP/1.1 200 -\r\ncontent-length: {}\r\n\r\n", body.len());
+            return stream.write_all(&[head.as_bytes(), &body].concat()).await;
         }
         let wants_outline = wants_outline(&request);
         let Some(held) = held(&request).or(wants_outline.then_some(0)) else {
@@ -304,4 +308,22 @@ pub fn wants_outline(head: &str) -> bool {
 /// What a plain request asks for.
 pub fn form(head: &str) -> Form {
     (head.split(' ').nth(1).and_then(wire::list_path_of)).map_or(Form::List, |_| Form::Map)
+}
+
+pub type Testify = Arc<dyn Fn(&str) -> Option<Vec<u8>> + Send + Sync>;
+
+/// The answer of the authority in `seat`, if this is the head of a request for the time.
+pub fn signed_time(
+    test: &TestNetwork,
+    seat: usize,
+    head: &str,
+    time: Timestamp,
+) -> Option<Vec<u8>> {
+    let nonce = head.split_once(wire::TESTIMONY_PREFIX)?.1.get(..64)?;
+    let told = ToldTime {
+        time,
+        lead_s: 0,
+        in_use: Period(0),
+    };
+    Some(told.sign(&test.network, &test.signers[seat], &nonce.parse().ok()?))
 }

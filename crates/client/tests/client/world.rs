@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use lanternway_client::{Builder, Client};
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Period, PublicKey, Role, Timestamp, UnverifiedDocument};
+use lanternway_format::{
+    Document, NetworkFile, Period, PublicKey, Role, Timestamp, UnverifiedDocument,
+};
 use lanternway_net::system_time;
 use tokio::time::Instant;
 
@@ -26,13 +28,21 @@ pub struct World {
 impl World {
     /// A network at the start of period 100.
     pub fn new(fallbacks: impl IntoIterator<Item = SocketAddr>) -> Self {
+        Self::with(fallbacks, |_| {})
+    }
+
+    pub fn with(
+        fallbacks: impl IntoIterator<Item = SocketAddr>,
+        edit: impl FnOnce(&mut NetworkFile),
+    ) -> Self {
         let start = Timestamp::from_secs(system_time().as_secs());
         let fallbacks = fallbacks
             .into_iter()
             .map(|address| format!("http://{address}"))
             .collect();
         let test = TestNetwork::with(start - PERIOD * 99, PERIOD, |file| {
-            file.fallbacks = fallbacks
+            file.fallbacks = fallbacks;
+            edit(file);
         });
         Self {
             test,
