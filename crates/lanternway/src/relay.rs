@@ -88,7 +88,7 @@ pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
     let margin = Margin::default();
     let work = options.run(output, margin.clone());
     if !options.runs_until_stopped() {
-        return signals::deferring(work, margin.wait()).await;
+        return signals::deferring(work, async move { margin.wait().await }).await;
     }
     let result = signals::until_stopped(work).await;
     margin.wait().await;

@@ -1,7 +1,7 @@
 //! What signals do, whatever started the program. See journal/bugs/a-hang-up-ended-servers.md.
 
 use std::ffi::c_int;
-use std::io::{self, IsTerminal as _};
+use std::io::{self, IsTerminal as _, Read as _};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
@@ -12,6 +12,8 @@ use nix::sys::signal::SigSet;
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ};
 use signal_hook::{flag, low_level::pipe};
 use tokio::io::AsyncReadExt;
+use tokio::runtime::Builder;
+use tokio_util::sync::CancellationToken;
 
 /// Some supervisors stop a program with SIGQUIT, which by default would write its keys to a core file.
 const STOPS: [c_int; 3] = [SIGINT, SIGTERM, SIGQUIT];
@@ -77,10 +79,10 @@ pub fn stopped() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-/// Runs `work`, which ends by itself. A signal that would end the program first lets `last` finish.
+/// Runs `work`, which ends by itself. A signal that would end the program stops that, and first lets `last` finish.
 pub async fn deferring<T>(
     work: impl Future<Output = anyhow::Result<T>>,
-    last: impl Future<Output = ()>,
+    last: impl Future<Output = ()> + Send + 'static,
 ) -> anyhow::Result<T> {
     let endings = STOPS.into_iter().chain(HANG_UPS);
     let endings = Vec::from_iter(endings.filter(|it| !is_ignored(*it)));
@@ -89,18 +91,31 @@ pub async fn deferring<T>(
     for signal in &endings {
         flag::register_usize(*signal, came.clone(), *signal as usize)?;
     }
-    let mut caught = Caught::new(endings)?;
+    let (mut caught, stop) = (pipe_for(endings)?, CancellationToken::new());
+    let (timer, stopping) = (
+        Builder::new_current_thread().enable_time().build()?,
+        stop.clone(),
+    );
+    // A thread of its own, since `work` may block ours on a disk or on its output.
+    std::thread::Builder::new().spawn(move || {
+        // It is closed only if every one of them is ignored.
+        let Ok(()) = caught.read_exact(&mut [0]) else {
+            return;
+        };
+        stopping.cancel();
+        timer.block_on(last);
+        let signal = came.load(SeqCst) as c_int;
+        // A container's first process can't die of its own signal.
+        if std::process::id() != 1 {
+            let _unknown = signal_hook::low_level::emulate_default_handler(signal);
+        }
+        signal_hook::low_level::exit(128 + signal)
+    })?;
     STOPS_AT_ONCE.store(false, SeqCst);
-    tokio::select! {
-        result = work => return result,
-        () = caught.next() => last.await,
+    match stop.run_until_cancelled(work).await {
+        Some(result) => result,
+        None => std::future::pending().await,
     }
-    let signal = came.load(SeqCst) as c_int;
-    // A container's first process can't die of its own signal.
-    if std::process::id() != 1 {
-        signal_hook::low_level::emulate_default_handler(signal)?;
-    }
-    std::process::exit(128 + signal)
 }
 
 fn is_ignored(signal: c_int) -> bool {
@@ -121,10 +136,7 @@ struct Caught(tokio::net::UnixStream);
 
 impl Caught {
     fn new(signals: impl IntoIterator<Item = c_int>) -> io::Result<Self> {
-        let (caught, handler) = UnixStream::pair()?;
-        for signal in signals {
-            pipe::register(signal, handler.try_clone()?)?;
-        }
+        let caught = pipe_for(signals)?;
         caught.set_nonblocking(true)?;
         tokio::net::UnixStream::from_std(caught).map(Self)
     }
@@ -132,4 +144,13 @@ impl Caught {
     async fn next(&mut self) {
         drop(self.0.read_u8().await);
     }
+}
+
+/// Gets a byte for each of these signals.
+fn pipe_for(signals: impl IntoIterator<Item = c_int>) -> io::Result<UnixStream> {
+    let (caught, handler) = UnixStream::pair()?;
+    for signal in signals {
+        pipe::register(signal, handler.try_clone()?)?;
+    }
+    Ok(caught)
 }

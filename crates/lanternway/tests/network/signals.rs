@@ -1,7 +1,10 @@
 //! What signals do to each command, whatever started it.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -10,7 +13,7 @@ use nix::sys::signal::Signal::{self, SIGHUP, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2,
 use nix::unistd::Pid;
 
 use crate::net::{Net, PERIOD, await_some, relay_command};
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, command};
 
 fn silent_network() -> Net {
     let mut ports = Ports::default();
@@ -152,4 +155,22 @@ fn a_short_command_can_be_stopped_as_a_containers_first_process() {
     send(only_child(container.pid()), SIGTERM);
     let end = await_some("its end", || container.exit_status());
     assert_eq!(end.code(), Some(143), "{}", log(net.dir()));
+}
+
+#[test]
+fn a_signal_ends_a_single_upload_that_is_blocked_on_its_output() {
+    let net = Net::start(0);
+    let (_unread, mut full) = std::os::unix::net::UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let mut relay = command(net.dir(), &format!("{} --once", relay_command("relay")));
+    let mut relay = relay.stdout(OwnedFd::from(full)).spawn().unwrap();
+    await_some("its receipt", || {
+        net.dir().join("relay/receipt").exists().then_some(())
+    });
+    net.await_everyone(&net.authorities[0]);
+    send(relay.id(), SIGTERM);
+    let status = await_some("its end", || relay.try_wait().unwrap());
+    assert_eq!(status.signal(), Some(SIGTERM as i32));
 }
