@@ -109,3 +109,14 @@ def test_receipts_go_on_after_a_hand_over(mixed: Testnet, seat: int) -> None:
     leaver.kill()
     net.nodes.remove(leaver)
     change_among_six(net, [*net.authorities[:5], newcomer])
+
+
+def test_an_agent_of_release_0_5_1_leaves_twice(mixed: Testnet) -> None:
+    """Its second farewell restates the first, and upgraded authorities have it sign the time instead."""
+    net, origin = mixed, mixed.authorities[0]
+    for _ in range(2):
+        with release(PREVIOUS):
+            receipt = net.run("relay", "--dir", net.folder / "previous", "--authority", origin.name, "--leave")
+        wait_for("the list", lambda: origin.document(receipt["listed_from"]))  # noqa: B023
+    assert int((net.folder / "previous/revision").read_text().split()[1]) > 2**30
+    assert net.run("audit receipt", net.folder / "previous")["verdict"] == "honoured"

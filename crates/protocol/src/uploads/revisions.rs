@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use lanternway_format::{
-    Body, Digest, Fingerprint, Height, SignedDescriptor, admission::Bar, revision,
+    Body, Digest, Fingerprint, Height, SignedDescriptor, Standing, admission::Bar, revision,
 };
 use lanternway_merge::{is_expired, outlasts_a_certificate};
 
@@ -45,6 +45,11 @@ pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     (profile.identity.id(), profile.revision, descriptor.digest())
 }
 
+/// What a refusal names so that an agent that counts, and signs just above it, signs the present time.
+fn just_now(cx: &Context) -> u32 {
+    revision::at(cx.now.wall + revision::lead(cx.network())) - 1
+}
+
 /// Refuses what may bring back an entry that has been dropped.
 fn check_departures(
     cx: &Context,
@@ -56,8 +61,7 @@ fn check_departures(
         Some(Bar::Left(known)) => known,
         // A counter's date may be two hours out, and is all that bars it. A late upload [has been judged](super::late).
         Some(Bar::Floor) if !is_late && revision::time_of(edition.revision).is_some() => {
-            // An agent that counts signs just above this, which must not be too old in turn.
-            revision::at(cx.now.wall + revision::lead(cx.network())) - 1
+            just_now(cx)
         }
         Some(Bar::Floor | Bar::Listed(_)) | None => return Ok(()),
     };
@@ -98,7 +102,14 @@ impl Revisions {
                     && outlasts_a_certificate(entry, cx.height())
                     && (known == revision || is_repeat) =>
             {
-                Ok(Place::Listed)
+                // An agent that counts would restate its farewell though it has since sent a higher revision. Only
+                // those who accepted that could tell, and they may have forgotten.
+                match entry.profile.standing == Standing::Leaving && !is_repeat {
+                    true => Err(UploadError::Revision {
+                        known: known.max(just_now(cx)),
+                    }),
+                    false => Ok(Place::Listed),
+                }
             }
             _ => Err(UploadError::Revision { known }),
         }

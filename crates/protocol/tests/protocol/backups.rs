@@ -22,7 +22,7 @@ fn misses_after(earlier: fn(&mut Rig), reboots: bool, happening: fn(&mut Rig)) -
     count!(&rig.actions, Action::Event(Event::Lost(_))) > 0
 }
 
-fn answer_a_lost_peer(rig: &mut Rig) {
+pub fn answer_a_lost_peer(rig: &mut Rig) {
     let (nonce, tenure, is_lost) = (7, None, true);
     let question = Message::CatchUp {
         nonce,

@@ -1,7 +1,9 @@
 //! Nothing displaces an acknowledged upload that was signed before it, since a revision is the authorities' time.
 
-use lanternway_format::{Entry, Profile, SignedDescriptor, Standing, Timestamp, revision, testing};
-use lanternway_protocol::{Message, StoragePlace, UploadError};
+use lanternway_format::{
+    Entry, Profile, Seat, SignedDescriptor, Standing, Timestamp, revision, testing,
+};
+use lanternway_protocol::{Input, Message, StoragePlace, UploadError, message::Batch};
 
 use crate::{
     founders::start_on_a_new_host,
@@ -50,6 +52,31 @@ fn nickname(nine: &Nine, relay: u32) -> String {
 fn is_shown(nine: &Nine, upload: &SignedDescriptor) -> bool {
     let newest = nine.newest(1);
     (newest.body().entry(&upload.profile().identity)).is_some_and(|it| upload.is_shown_by(it))
+}
+
+/// A batch of seat 7, as it would make it now.
+fn batch_of_a_liar(nine: &Nine, uploads: &[SignedDescriptor]) -> Batch {
+    let (mut batch, newest) = (Rig::new().batch(uploads), nine.newest(4));
+    (batch.header.period, batch.header.height) = (newest.period().next(), newest.body().height);
+    batch.header.origin = Seat(7);
+    batch
+}
+
+fn send_as_liar(nine: &mut Nine, hosts: &[usize], message: &Message) {
+    for host in hosts {
+        let (from, bytes) = (nine.hosts[7].signer.identity, message.encode());
+        nine.give(*host, Input::Message { from, bytes });
+    }
+    nine.wait(RESEND);
+}
+
+/// Seat 7 asks these to stamp a certificate of the batch.
+fn have_stamped(nine: &mut Nine, hosts: &[usize], batch: Batch) {
+    send_as_liar(
+        nine,
+        hosts,
+        &Message::Hold(Rig::new().certify_signed(batch)),
+    );
 }
 
 /// Only seat 0 gets its certificate, and is then cut off until that has expired.

@@ -1,7 +1,6 @@
 //! The order holds though authorities lose their disks or seats, and they need only their stamps back for that.
 
-use lanternway_format::{Epoch, Handover, Seat};
-use lanternway_protocol::Input;
+use lanternway_format::{Epoch, Handover};
 
 use super::*;
 
@@ -94,40 +93,58 @@ fn nor_once_every_acceptor_has_lost_its_disk_twice() {
     );
 }
 
-/// The liars have it stamped by those who never heard of the later one, before any document lists that.
-#[test]
-fn a_certificate_that_liars_keep_displaces_no_later_upload_after_a_lost_disk() {
-    let (mut nine, rig) = (after_a_document(), Rig::new());
-    let (mut batch, newest) = (rig.batch(&[named(&nine, 0, "kept")]), nine.newest(4));
-    (batch.header.period, batch.header.height) = (newest.period().next(), newest.body().height);
-    batch.header.origin = Seat(7);
-    let give = |nine: &mut Nine, hosts: &[usize], message: Message| {
-        let (from, bytes) = (nine.hosts[7].signer.identity, message.encode());
-        for host in hosts {
-            nine.give(
-                *host,
-                Input::Message {
-                    from,
-                    bytes: bytes.clone(),
-                },
-            );
-        }
-        nine.wait(RESEND);
-    };
-    give(&mut nine, &[0, 4, 5, 6], Message::Admit(batch.clone()));
+/// The liars gather acceptances for an upload, and one of those is forgotten. The relay then gets a receipt for its
+/// farewell from the other side, and they have the upload stamped before any document lists that.
+fn outlasts_a_kept_certificate(
+    mut nine: Nine,
+    kept: SignedDescriptor,
+    leave: fn(&mut Nine) -> SignedDescriptor,
+) {
+    let batch = batch_of_a_liar(&nine, &[kept]);
+    send_as_liar(&mut nine, &[0, 4, 5, 6], &Message::Admit(batch.clone()));
     lose_disk(&mut nine, 0, &[1, 2, 3, 4, 7, 8]);
-    let farewell = farewell(&nine, 0);
-    assert!(gets_receipt(&mut nine, NEAR, &farewell));
-    give(
-        &mut nine,
-        &ALL[..7],
-        Message::Hold(rig.certify_signed(batch)),
-    );
+    nine.split(&[NEAR]);
+    let farewell = leave(&mut nine);
+    have_stamped(&mut nine, &ALL[..7], batch);
     nine.split(&[ALL]);
     for _ in 0..3 {
         nine.wait_for_document();
         assert!(is_shown(&nine, &farewell), "it is displaced");
     }
+}
+
+#[test]
+fn a_certificate_that_liars_keep_displaces_no_later_upload_after_a_lost_disk() {
+    let nine = after_a_document();
+    let kept = named(&nine, 0, "kept");
+    outlasts_a_kept_certificate(nine, kept, |nine| {
+        let farewell = farewell(nine, 0);
+        nine.receipt(1, &farewell).unwrap();
+        farewell
+    });
+}
+
+/// Its return got no receipt. It leaves again by restating the listed farewell, and signs above any conflict.
+#[test]
+fn nor_the_second_farewell_of_an_agent_that_counts() {
+    fn leaving(nine: &Nine, revision: u32) -> SignedDescriptor {
+        descriptor(nine, 0, |it| {
+            (it.revision, it.standing) = (revision, Standing::Leaving)
+        })
+    }
+    let mut nine = after_a_document();
+    nine.receipt(1, &leaving(&nine, 2)).unwrap();
+    nine.wait_for_document();
+    let kept = revision(&nine, 3);
+    outlasts_a_kept_certificate(nine, kept, |nine| {
+        nine.are_relays_up = false;
+        let mut farewell = leaving(nine, 2);
+        if let [Err(UploadError::Revision { known })] = nine.upload_to(&[1], &farewell)[..] {
+            farewell = leaving(nine, known + 1);
+        }
+        nine.receipt(1, &farewell).unwrap();
+        farewell
+    });
 }
 
 /// The next command may be told a time that is up to a skew earlier, and must not get a receipt for that.

@@ -1,34 +1,17 @@
 //! Two commands that overlap may sign the same revision, and both descriptors may get certificates.
 
-use lanternway_protocol::Input;
-
 use super::*;
 use crate::admission::{NEWCOMER_BYTES, set};
 
 #[test]
 fn twins_that_different_authorities_stamp_give_one_list_and_cost_no_other_upload() {
-    let (mut nine, rig) = (after_a_document(), Rig::new());
+    let mut nine = after_a_document();
     let twins = ["one", "other"].map(|it| named(&nine, 0, it));
     let others = [2, 3].map(|relay| named(&nine, relay, "beside"));
-    let newest = nine.newest(0);
-    for (place, hosts) in [&ALL[..7], &ALL[3..]].into_iter().enumerate() {
-        let mut batch = rig.batch(&[twins[place].clone(), others[place].clone()]);
-        (batch.header.period, batch.header.height) = (newest.period().next(), newest.body().height);
-        let (from, bytes) = (
-            rig.identity(1),
-            Message::Hold(rig.certify_signed(batch)).encode(),
-        );
-        for host in hosts {
-            nine.give(
-                *host,
-                Input::Message {
-                    from,
-                    bytes: bytes.clone(),
-                },
-            );
-        }
+    for (place, hosts) in [&ALL[..7], &[3, 4, 5, 6, 8]].into_iter().enumerate() {
+        let batch = batch_of_a_liar(&nine, &[twins[place].clone(), others[place].clone()]);
+        have_stamped(&mut nine, hosts, batch);
     }
-    nine.wait(RESEND);
     assert!(nine.hosts[3..7].iter().all(|it| it.stamps == 2));
     let preferred = twins.iter().min_by_key(|it| it.digest()).unwrap();
     for _ in 0..3 {
