@@ -62,5 +62,16 @@ Release 0.5.1 accepts nothing after a loss until peers have seconded it, and ref
 We could have kept enough memory to answer truthfully. But its protection of shared counters needs *every* honest authority to keep that memory through losses, so a truthful answer from some would promise nothing.
 An upgraded authority therefore seconds everything and says that it lacks nothing. All of that is in `uploads/previous_release`.
 
-An old agent that has its key alone writes each counter to its folder before it sends it, so its counters are in order without help.
+An old agent that has its key alone writes each counter to its folder before it sends it, so we took its counters to be in order without help.
+That was wrong in one case, which we found by reading that agent after the deletion. A second `--leave` restates the listed farewell, even if a return without a receipt came between, and relies on a 409 from whoever accepted the return.
+In virtual time, one lost disk and a certificate that liars had kept then undid the acknowledged farewell. A restated farewell now gets a 409 that names the present time, so the agent signs above all its counters.
+
 One that shares a key, or is restored from a backup, loses the old protection as authorities upgrade, and must be upgraded with them.
+
+A second thing leaned on counters. Waiting uploads shared the arrears for one policy only if their revisions were consecutive, so three timed ones paid for five newcomers in place of two. It is now enough that none waits between them.
+
+## Evidence
+
+- **Real processes.** Four of nine authorities were upgraded from 0.5.1, each with an unlisted receipt. Agents of both releases, ten minutes slow, got receipts from just six authorities after a lost disk on either side, and after a hand-over to either release.
+  With the answers to 0.5.1 switched off, the case of its lost disk failed: no upload found a quorum, and it still waited for dates. No late upload was in hand in those runs.
+- **The simulator.** Twelve seeds of `shared-keys` pass. Eleven of them fail if what waits at an authority bars nothing, and eight if the `left` lines and the floor bar nothing. Both edits are now mutants.
