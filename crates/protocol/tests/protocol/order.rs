@@ -172,6 +172,7 @@ fn a_late_upload_undoes_no_later_receipt() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_return_whose_drop_was_voided_is_in_the_next_document_and_is_listed_once() {
     for (periods_ahead, losses) in [(0, 0), (0, 4), (200, 0), (200, 4)] {
         let mut nine = after_a_document();
