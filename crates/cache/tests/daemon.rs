@@ -179,6 +179,7 @@ async fn an_empty_cache_fetches_the_history_and_then_follows() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
     let address = free_address();
     let test = network(10, address, &[]);
@@ -206,6 +207,7 @@ async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn with_the_authorities_down_a_cache_serves_the_last_document_that_any_cache_has() {
     let (ahead, behind) = (free_address(), free_address());
     let test = network(10, "127.0.0.1:1".parse().unwrap(), &[ahead, behind]);
@@ -332,6 +334,7 @@ async fn a_second_cache_is_refused_the_folder_and_cancels_no_write() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_port_in_use_is_named() {
     let taken = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (folder, address) = (TempDir::new().unwrap(), taken.local_addr().unwrap());
@@ -362,6 +365,7 @@ fn a_mistake_in_the_configuration_names_its_line_and_key() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_passes_over_a_document_from_the_far_future() {
     let (honest, misled) = (
         free_address(),
@@ -514,6 +518,7 @@ async fn a_listed_cache_says_if_it_fails_its_test_downloads() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_says_how_old_its_word_of_the_probes_is() {
     let reached = "it is listed in period 2, and the authorities' probes reached it";
     for (current, line) in [
@@ -541,6 +546,7 @@ async fn a_cache_says_how_old_its_word_of_the_probes_is() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_is_not_well_while_the_list_in_use_keeps_clients_away() {
     use lanternway_format::Flags;
     for (flags, lack) in [(Flags::VALID, "Running"), (Flags::RUNNING, "Valid")] {

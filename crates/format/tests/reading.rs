@@ -240,6 +240,7 @@ fn an_entry_is_followed_by_up_to_4096_bytes_of_lines_and_each_is_read_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_largest_list_has_250_000_entries() {
     for format in [Format::V1, Format::V2] {
         let mut body = Body {

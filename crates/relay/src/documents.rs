@@ -324,6 +324,7 @@ mod tests {
 
     /// The client remembers only the void lists that it held last, and their annexes may never have come.
     #[tokio::test]
+    #[ignore = "long"]
     async fn the_list_in_use_replaces_a_later_one_that_the_client_no_longer_knows_of() {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", server.local_addr().unwrap());

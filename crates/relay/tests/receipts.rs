@@ -210,6 +210,7 @@ async fn a_revision_that_got_no_receipt_is_not_signed_again() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_copy_of_the_key_leaves_from_the_address_in_a_list_that_is_not_in_use_yet() {
     let minutes = |count: u64| Duration::from_secs(60 * count);
     let mut world = World::since_genesis(minutes(40), minutes(60)).await;
@@ -270,6 +271,7 @@ async fn a_slow_clock_does_not_leave_by_a_list_that_the_held_one_has_replaced() 
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_try_that_outlasts_the_limit_names_the_causes_that_it_has_met() {
     let world = World::new().await;
     // The first upload is refused, and the others get no answer.

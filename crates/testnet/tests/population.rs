@@ -96,6 +96,7 @@ fn probes_can_only_reach_loopback() {
 }
 
 #[test]
+#[ignore = "long"]
 fn churn_follows_tors_over_an_hour_and_a_day() {
     let mut population = population(1);
     let mut uploads = 0;

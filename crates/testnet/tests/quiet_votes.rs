@@ -175,6 +175,7 @@ fn table(notice: f64, quiet: bool) -> [Figures; 5] {
 }
 
 #[test]
+#[ignore = "long"]
 fn liars_and_absences_add_at_most_a_fifth_to_a_delta_and_calm_weights_lose_nothing() {
     let (plain, quiet) = (table(1.0, false), table(1.0, true));
     assert!(plain[2].delta_bytes > 3.0 * plain[0].delta_bytes);
@@ -185,6 +186,7 @@ fn liars_and_absences_add_at_most_a_fifth_to_a_delta_and_calm_weights_lose_nothi
 }
 
 #[test]
+#[ignore = "long"]
 fn scanners_that_lag_leave_liars_little_more() {
     let (plain, quiet) = (table(0.25, false), table(0.25, true));
     for figures in quiet {

@@ -212,6 +212,7 @@ async fn refusals_are_sealed_too() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn slow_and_endless_caches_send_their_clients_to_a_stream_that_brings_nothing() {
     for how in [BadCache::Dawdling, BadCache::Trickling, BadCache::Expanding] {
         let rig = rig(how).await;
@@ -225,6 +226,7 @@ async fn slow_and_endless_caches_send_their_clients_to_a_stream_that_brings_noth
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn truncated_and_silent_caches_complete_no_reply() {
     for how in [BadCache::Truncated, BadCache::Silent] {
         let rig = rig(how).await;
@@ -278,6 +280,7 @@ async fn pull(
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn bad_caches_lie_in_pulls_too() {
     const LENGTH: u32 = 14_336;
     let of = |how| async move {

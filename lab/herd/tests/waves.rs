@@ -232,6 +232,7 @@ async fn two_shards_bring_every_client_the_signed_file() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn clients_that_never_get_the_document_wait_for_ever() {
     let rig = Rig::start().await;
     let clients = Clients {

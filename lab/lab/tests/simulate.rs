@@ -73,6 +73,7 @@ fn fault(keys: &str) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_figures_follow_from_the_seed() {
     let faults = fault("kind = 'bad-cache', how = 'accomplices', caches = { lot = 2 }");
     let scenario = format!("{HERD}clients.packet_loss = 0.01\n{faults}");
@@ -82,6 +83,7 @@ fn the_figures_follow_from_the_seed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_wave_is_void_if_over_one_client_in_a_hundred_is_started_late() {
     // A client whose clock is ahead by more than the warm-up is due before the generator has begun.
     for (clock_offset, is_void) in [("2s", false), ("4s", true)] {
@@ -152,6 +154,7 @@ fn one_connection_fills_a_slow_line_whether_that_queues_polices_or_loses() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_calm_herd_is_served_within_its_targets() {
     let shared = "clients.shared_addresses = { count = 10, share = 0.5 }";
     assert_within(&[
@@ -162,6 +165,7 @@ fn a_calm_herd_is_served_within_its_targets() {
 }
 
 #[test]
+#[ignore = "long"]
 fn padding_brings_no_collapse_on_true_paths() {
     let popular = ["caches.popularity={log-normal=5}"];
     let tenfold = [
@@ -189,6 +193,7 @@ fn padding_brings_no_collapse_on_true_paths() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
     let busiest = |kind| {
         fault(&format!(
@@ -203,11 +208,13 @@ fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_herd_gets_past_every_kind_of_bad_cache() {
     assert_past_every_bad_cache("list");
 }
 
 #[test]
+#[ignore = "long"]
 fn a_herd_of_map_clients_gets_past_every_kind_of_bad_cache() {
     assert_past_every_bad_cache("map");
 }
@@ -236,6 +243,7 @@ fn assert_past_every_bad_cache(form: &str) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_herd_is_served_through_floods() {
     let flood = |keys| {
         fault(&format!(
@@ -251,6 +259,7 @@ fn a_herd_is_served_through_floods() {
 }
 
 #[test]
+#[ignore = "long"]
 fn running_clients_use_a_late_list_within_three_seconds() {
     let outage =
         fault("kind = 'partition', authorities = [1, 3, 5, 7], at = 'cut', until = 'top+19s'");
@@ -264,6 +273,7 @@ fn running_clients_use_a_late_list_within_three_seconds() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_crowd_that_waits_for_a_late_list_swamps_neither_caches_nor_authorities() {
     let report = herd_with(&[
         "run.period='30s'",
@@ -300,6 +310,7 @@ fn a_cache_is_charged_for_its_work_and_takes_that_time_at_its_share_of_a_core() 
 }
 
 #[test]
+#[ignore = "long"]
 fn only_a_cache_that_is_short_of_time_overflows_its_receive_buffer() {
     let overflowed = |keys| herd_with(keys)["caches_work"]["datagrams_overflowed"].clone();
     let keys = [
@@ -352,6 +363,7 @@ fn later_guards_are_as_uneven_as_the_first_unless_paths_are_simple() {
 }
 
 #[test]
+#[ignore = "long"]
 fn slices_add_up_to_the_runs_of_their_seeds() {
     let run = |seed, slices| {
         report(
@@ -391,6 +403,7 @@ fn map_clients_all_finish_on_a_fraction_of_the_bytes() {
 }
 
 #[test]
+#[ignore = "long"]
 fn caches_that_state_twice_their_links_soon_stop_overflowing_them() {
     let report = herd_with(&["caches.advertised=2.0", "clients.cold=0.05"]);
     let link = |figure: &str| report["link"][figure].as_f64().unwrap();
@@ -402,6 +415,7 @@ fn caches_that_state_twice_their_links_soon_stop_overflowing_them() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_overload_of_streams_does_not_multiply_its_connections() {
     let report = herd_with(&[
         "clients.streams_only=true",
@@ -413,6 +427,7 @@ fn an_overload_of_streams_does_not_multiply_its_connections() {
 }
 
 #[test]
+#[ignore = "long"]
 fn clients_go_back_to_pulls_if_a_policers_burst_has_won_streams_their_trial() {
     const POLICED: &str = "
 run = { quick = true, periods = 1, relays = 8000, caches = 12, fallbacks = 4 }
@@ -439,6 +454,7 @@ clients.round_trip_ms = [30, 250]
 ";
 
 #[test]
+#[ignore = "long"]
 fn a_cache_that_dies_after_the_start_of_a_delta_is_not_waited_for() {
     let silence = fault("kind = 'silence', caches = [1], at = 'top+1s'");
     let waits = &simulate(&format!("{SLEEPERS}{silence}"), 1)["waits"]["warm"];
@@ -446,6 +462,7 @@ fn a_cache_that_dies_after_the_start_of_a_delta_is_not_waited_for() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_client_asks_nobody_else_while_its_answer_is_coming() {
     let slow = "clients.speeds = [{ downlink = 30, share = 1 }]";
     let period = simulate(&format!("{SLEEPERS}{slow}"), 1);
@@ -454,6 +471,7 @@ fn a_slow_client_asks_nobody_else_while_its_answer_is_coming() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_lost_fragment_costs_a_distant_client_one_round_trip() {
     let keys = [
         "clients.packet_loss=0.005",

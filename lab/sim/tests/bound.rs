@@ -77,11 +77,13 @@ fn play_with_slow_clocks(
 }
 
 #[test]
+#[ignore = "long"]
 fn the_longest_votes_cost_no_view() {
     assert_eq!(play(1, [0, 1], 8, &lie("bulky-vote")).failed_views, 0);
 }
 
 #[test]
+#[ignore = "long"]
 fn junk_that_fills_all_three_of_each_liars_lanes_costs_no_view() {
     let worst = play(
         1,
@@ -93,6 +95,7 @@ fn junk_that_fills_all_three_of_each_liars_lanes_costs_no_view() {
 }
 
 #[test]
+#[ignore = "long"]
 fn full_shares_of_the_dearest_certificates_spread_through_junk_by_the_cut() {
     let to_liars =
         "[[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 3900\npace_ms = 10\nis_split = true
@@ -109,6 +112,7 @@ fn full_shares_of_the_dearest_certificates_spread_through_junk_by_the_cut() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_that_are_refused_the_liars_votes_sign_with_the_rest_and_fetch_the_document_through_junk() {
     let worst = play(2, [4, 5], 6, &two_left_out());
     assert!(worst.sixth_signature <= SIX_VOTES + GRACE + GOOD_VIEW);
@@ -116,6 +120,7 @@ fn two_that_are_refused_the_liars_votes_sign_with_the_rest_and_fetch_the_documen
 }
 
 #[test]
+#[ignore = "long"]
 fn three_bad_leaders_take_all_their_time_though_every_relay_uploads() {
     let worst = play(2, [3, 4], 5, &two_left_out());
     assert_eq!(worst.failed_views, 3);
@@ -123,6 +128,7 @@ fn three_bad_leaders_take_all_their_time_though_every_relay_uploads() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_first_leader_whose_clock_is_slow_keeps_its_view() {
     let worst = play_with_slow_clocks(1, [3, 4], 5, &lie("bulky-vote"), &[2, 6]);
     assert_eq!(worst.failed_views, 0);

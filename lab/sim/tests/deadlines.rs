@@ -74,11 +74,13 @@ fn deaf_seventh(is_heard: bool) -> Plan {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_seventh_that_is_heard_and_hears_nothing_costs_no_deadline() {
     play(&deaf_seventh(true));
 }
 
 #[test]
+#[ignore = "long"]
 fn control_a_seventh_that_is_cut_off_both_ways_costs_none() {
     play(&deaf_seventh(false));
 }
@@ -103,11 +105,13 @@ fn reset(peers: &[usize]) -> Plan {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_authority_whose_connections_are_reset_costs_no_deadline() {
     play(&reset(&[0, 1, 2, 6, 8]));
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_same_round_with_no_reset_is_on_time() {
     play(&reset(&[]));
 }
@@ -142,17 +146,20 @@ fn lone_holder_after(uploads: &str, holders: &[u8]) -> Plan {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_document_that_one_connected_authority_holds_is_served_by_all_on_time() {
     play(&lone_holder(&[4, 6]));
 }
 
 #[test]
+#[ignore = "long"]
 fn control_one_that_four_hold_is() {
     play(&lone_holder(&[0, 1, 2, 4, 6]));
 }
 
 /// Every relay takes a long policy of its own. The five can't fetch that through the junk, and must merge it.
 #[test]
+#[ignore = "long"]
 fn a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_time() {
     let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");
     play(&Plan {

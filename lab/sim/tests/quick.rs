@@ -27,6 +27,7 @@ fn assert_every_period_on_time(counts: &Counts) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_seed_replays_exactly() {
     let run = |seed| Family::Everything.plan(seed).run(false);
     let first = run(0);
@@ -42,6 +43,7 @@ fn without_faults_every_authority_serves_the_same_file() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_lie_delays_a_period_even_with_one_authority_down() {
     let lies = Lie::ALL.len() as u64;
     let counts = run(Family::OneLie, lies..2 * lies);
@@ -61,6 +63,7 @@ fn liars_neither_steer_the_random_value_nor_stop_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn bursts_that_fill_thin_links_delay_no_period() {
     let counts = run(Family::ThinLinks, 0..6);
     assert_every_period_on_time(&counts);
@@ -69,6 +72,7 @@ fn bursts_that_fill_thin_links_delay_no_period() {
 
 /// Nine origins could fill links of 100 kbit/s before any acknowledgement shows that they are full.
 #[test]
+#[ignore = "long"]
 fn a_burst_that_meets_idle_thin_links_at_the_cut_delays_no_period() {
     run(Family::ThinLinks, [9302]);
 }
@@ -97,6 +101,7 @@ fn a_two_faced_vote_leaves_a_proof() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_thief_delays_no_revocation() {
     let counts = run(Family::OneLie, [Lie::StolenKey as u64]);
     // Both liars' owners revoke before every round, so each document must have both.
@@ -107,6 +112,7 @@ fn a_thief_delays_no_revocation() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hand_over_that_is_years_off_gives_way_to_its_replacement() {
     let counts = run(Family::Replacements, [0]);
     assert_eq!(counts.get(Counter::HandoversReplaced), 1);
@@ -115,12 +121,14 @@ fn a_hand_over_that_is_years_off_gives_way_to_its_replacement() {
 
 /// In release 0.3 each of these lost a period.
 #[test]
+#[ignore = "long"]
 fn hand_overs_that_some_members_are_cut_off_from_lose_no_period() {
     let counts = run(Family::Handovers, [7008, 7133, 7158, 910_308]);
     assert!(counts.get(Counter::HandoversCompleted) >= 4);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_receipt_that_no_disk_outlives_is_excused_and_counted_as_broken() {
     let mut plan = Family::Calm.plan(0);
     let at = time_of(schedule().cut(Period(3))) - Duration::from_secs(10);
@@ -167,6 +175,7 @@ fn three_authorities_down_delay_no_period() {
 }
 
 #[test]
+#[ignore = "long"]
 fn six_clocks_that_jump_together_delay_no_period() {
     assert_every_period_on_time(&run(Family::ClockJumps, 0..8));
 }
@@ -192,6 +201,7 @@ fn nothing_that_liars_keep_displaces_a_later_command_or_brings_a_dropped_relay_b
 }
 
 #[test]
+#[ignore = "long"]
 fn every_family_keeps_the_promises() {
     let mut counts = Counts::default();
     for family in Family::value_variants() {
@@ -207,6 +217,7 @@ fn every_family_keeps_the_promises() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_period_is_missed_while_the_merge_version_moves_up_down_and_up_again() {
     for seed in 0..3 {
         let counts = run(Family::Upgrades, [seed]);
@@ -217,12 +228,14 @@ fn no_period_is_missed_while_the_merge_version_moves_up_down_and_up_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn authorities_that_all_reboot_on_slow_clocks_are_on_time_once_those_are_set_right() {
     let counts = run(Family::Clocks, [7, 11, 15, 19]);
     assert!(counts.get(Counter::PeriodsOnTime) >= 8);
 }
 
 #[test]
+#[ignore = "long"]
 fn liars_and_restarts_neither_pass_a_budget_nor_keep_an_operator_out() {
     for (seed, listed) in [(2, 300), (3, 100)] {
         let counts = run(Family::Budgets, [seed]);

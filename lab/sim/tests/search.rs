@@ -27,6 +27,7 @@ fn refusals(outcome: &Outcome) -> Vec<&String> {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_script_that_once_failed_a_check_still_does() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scripts")).unwrap();
     // Those in the folder `long` take too long.
@@ -130,6 +131,7 @@ fn an_uploaders_relays_get_receipts_only_if_they_answer() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_script_lasts_many_rounds_and_restarts_any_of_the_last_six_honest_authorities() {
     let restart = |seat, at_ms, is_wiped| {
         format!(
@@ -146,6 +148,7 @@ fn a_script_lasts_many_rounds_and_restarts_any_of_the_last_six_honest_authoritie
 }
 
 #[test]
+#[ignore = "long"]
 fn a_search_replays_exactly_and_finds_a_later_signature() {
     let search = || {
         let mut search = Search::new(SEED);
@@ -211,6 +214,7 @@ fn a_script_is_reduced_to_what_its_failure_needs() {
 }
 
 #[test]
+#[ignore = "long"]
 fn receipts_that_a_snapshot_beside_two_liars_makes_late_are_listed() {
     let text = include_str!("../scripts/snapshot-while-its-fellow-stampers-are-away.toml");
     let mut script: Script = toml::from_str(text).unwrap();

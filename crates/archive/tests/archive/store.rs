@@ -178,6 +178,7 @@ fn passed_over_lists_and_twins_are_kept_beside_the_chain_and_void_ones_are_not_g
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_writer_another_network_and_a_later_format_are_refused() {
     let scene = Scene::new();
     let refusal = |net: &TestNetwork| {

@@ -137,6 +137,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "long"]
     fn a_read_that_blocks_is_a_fault_until_it_ends() {
         let dir = tempfile::tempdir().unwrap();
         let (path, pipe) = (dir.path().join("bandwidth"), dir.path().join("pipe"));

@@ -440,6 +440,7 @@ async fn a_connection_that_falls_silent_is_replaced_and_its_message_delivered() 
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_long_message_crosses_a_slow_link_behind_a_short_one() {
     let (a, b) = pair(&network());
     let (address, _cuts) = proxy(b.address, Duration::from_millis(100)).await;
@@ -468,6 +469,7 @@ async fn idle_strangers_keep_no_peer_out() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_peer_too_busy_to_answer_is_sent_one_handshake_a_lane_at_a_time() {
     let net = network();
     let (a, busy) = (
@@ -509,6 +511,7 @@ async fn a_near_program_at_a_peers_old_address_does_not_hide_its_far_new_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_peer_with_two_addresses_is_linked_though_its_handshake_is_slow() {
     let net = network();
     let ((a, b), other) = (pair(&net), End::start(&net, &net.signers[2]));

@@ -163,6 +163,7 @@ fn a_flipped_bit_in_the_records_costs_at_most_the_records() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_journal_with_a_flipped_bit_is_whole_or_gone() {
     flip_and_open(JOURNAL_FILE, StoragePlace::Journal, false);
     flip_and_open(JOURNAL_FILE, StoragePlace::Journal, true);

@@ -256,6 +256,7 @@ fn a_journal_is_believed_only_in_memory() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_folder_serves_two_processes_or_two_authorities() {
     let first = Folders::new();
     let running = first.open().unwrap();

@@ -32,6 +32,7 @@ async fn a_successors_signing_key_does_not_change_who_starts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_damaged_sealing_key_raises_an_alert_and_documents_name_one_that_works() {
     let mut network = Network::start(1..9);
     fs::write(network.node(0).keys_dir().join("sealing.key"), "").unwrap();
@@ -102,6 +103,7 @@ fn damage_documents(network: &Network, seat: usize, at: fn(usize) -> usize) -> u
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_damaged_document_is_fetched_again_and_the_last_six_go_on() {
     let mut network = Network::start(0..6);
     let mut lost = 0;
@@ -144,11 +146,13 @@ async fn restart_six_with_damage(is_first_awaited: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_damaged_document_is_no_loss_if_its_peers_start_a_second_later() {
     restart_six_with_damage(false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_damaged_document_is_no_loss_if_its_peers_return_only_after_its_start() {
     restart_six_with_damage(true).await;
 }

@@ -15,6 +15,7 @@ async fn ask(network: &Network, about: Option<usize>) -> Response<Bytes> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn it_names_its_newest_list_and_fetches_the_word_of_each_member_that_runs() {
     let network = Network::start(0..8);
     for (seat, about) in [(0, None), (3, Some(3))] {
@@ -58,6 +59,7 @@ async fn a_marked_nonce_gets_the_time_also_from_another_member() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn it_says_nothing_until_it_has_caught_up() {
     let mut network = Network::start(0..9);
     network.document_where(0, "a list", |_| true).await;

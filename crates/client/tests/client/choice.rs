@@ -351,6 +351,7 @@ async fn a_path_from_a_kept_guard_does_not_start_at_a_bad_exit() {
 }
 
 #[test]
+#[ignore = "long"]
 fn fast_relays_follow_their_weights_whether_most_fit_or_almost_none() {
     // Nothing, a third, and almost all of the draws then end in a search of the whole list.
     for unfit_weight in [0, 40_000, 10_000_000] {

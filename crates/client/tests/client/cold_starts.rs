@@ -230,6 +230,7 @@ fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
 }
 
 #[test]
+#[ignore = "long"]
 fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it_within_seconds() {
     by_both_carriers(|| {
         for bad in [

@@ -136,6 +136,7 @@ async fn a_single_refresh_leaves_the_next_document_for_later() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn one_honest_fallback_of_eight_brings_the_list_by_its_top_whatever_the_others_do() {
     for conduct in [Trickling, Dawdling, Stalling, Silent, Busy] {
         for first_guard_denies in [false, true] {

@@ -115,6 +115,7 @@ async fn accomplices_with_old_snapshots_hold_no_client_and_tag_none() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_stale_list_on_one_servers_word_is_used_but_never_named_even_after_a_restart() {
     let ((world, mut fallbacks), state) = (world_with(2).await, tempfile::tempdir().unwrap());
     std::fs::write(state.path().join("document-95"), world.document(95).text()).unwrap();

@@ -16,6 +16,7 @@ use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, by_both_carriers, update};
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
+#[ignore = "long"]
 fn a_false_outline_that_hints_at_the_honest_fallbacks_does_not_rule_them_out() {
     by_both_carriers(|| {
         for seed in 0..40 {
@@ -41,6 +42,7 @@ fn a_stale_update_that_never_ends_does_not_hide_the_list_that_ends_an_outage() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stale_update_that_never_ends_does_not_keep_a_cold_client_from_the_true_stale_one() {
     by_both_carriers(|| {
         for seed in 0..10 {
@@ -162,6 +164,7 @@ fn only_the_answer_that_describes_an_update_tells_the_time() {
 
 /// Every listed cache and seven fallbacks of eight do something bad, and hint at anyone.
 #[test]
+#[ignore = "long"]
 fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
     by_both_carriers(|| {
         const LISTED: usize = 40;

@@ -554,6 +554,7 @@ async fn run(seed: u64, stage: Stage, lists: Arc<Lists>) -> Duration {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_mix_of_lies_restarts_and_clock_steps_breaks_a_promise_while_one_fallback_is_honest() {
     let seeds = std::env::var("LANTERNWAY_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").unwrap();

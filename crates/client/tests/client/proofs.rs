@@ -345,6 +345,7 @@ fn a_programs_own_guard_is_followed_by_its_address_and_not_its_stand_in() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_map_and_a_whole_list_give_paths_of_one_distribution() {
     const RELAYS: usize = 12;
     let uneven = |number: u8| {

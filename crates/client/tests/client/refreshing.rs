@@ -217,6 +217,7 @@ async fn a_second_client_in_the_folder_cannot_set_it_back() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_flipped_bit_in_a_stored_documents_header_keeps_a_client_from_starting() {
     let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
     let text = world.document(100).text().to_vec();

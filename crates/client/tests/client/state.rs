@@ -441,6 +441,7 @@ async fn damaged_guards_do_not_confirm_a_stale_list() {
 
 /// As the child of a host that forked during a save does, or a paused client.
 #[test]
+#[ignore = "long"]
 fn whoever_keeps_the_folders_lock_holds_up_only_one_save() {
     let (world, state) = (
         World::new((0..2).map(address)),

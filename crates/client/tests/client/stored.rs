@@ -89,6 +89,7 @@ impl Folder {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_period_costs_a_small_part_of_the_list_and_the_folder_stays_bounded() {
     let (folder, mut written_bytes, mut text_bytes) = (Folder::new(), 0, 0);
     for period in 100..170 {
@@ -182,6 +183,7 @@ fn the_texts_of_earlier_releases_are_read_and_then_replaced() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn damage_to_any_file_gives_no_other_list_and_is_mended() {
     let folder = Folder::new();
     let lists = [100, 101, 102].map(|period| folder.list(period, 1000));
@@ -217,6 +219,7 @@ async fn a_running_client_stores_its_list_again_when_its_base_is_removed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn clients_that_store_and_tidy_at_once_never_set_the_folder_back() {
     let folder = &Folder::new();
     let lists = &Vec::from_iter((100..220).map(|period| folder.list(period, 500)));

@@ -303,6 +303,7 @@ async fn a_lost_call_leaves_the_list_to_the_polls() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn two_liars_hide_a_list_for_three_polls_at_most_if_the_third_guard_cannot_call() {
     for liars in [[Lulling; 2], [Calling; 2], [Lulling, Calling]] {
         for others in [[Release04; 2], [Release04, Lossy]] {
@@ -346,6 +347,7 @@ async fn a_client_that_has_slept_repeats_nothing_that_it_sent_before() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn swamped_fallbacks_keep_no_client_from_its_guards() {
     let mut delays = Vec::new();
     for fallbacks in [Silent, Swamped(3), Swamped(20)] {

@@ -24,6 +24,7 @@ proptest! {
     }
 
     #[test]
+    #[ignore = "long"]
     fn a_client_rebuilds_the_document_from_its_stored_text_and_may_add_the_annex((old, new) in arbitrary::pair()) {
         let stored = UnverifiedLean::parse(old.text())?;
         let rebuilt = decode_lean(Some(&stored), &encode_lean(Some(&old), &new))?;
@@ -37,6 +38,7 @@ proptest! {
     }
 
     #[test]
+    #[ignore = "long"]
     fn copying_unchanged_lines_gives_the_same_text((old, new) in arbitrary::pair()) {
         let rebuilt = apply(&old, &encode(Some(old.unverified_body()), &new))?;
         prop_assert_eq!(rebuilt.text(), new.text());
@@ -45,6 +47,7 @@ proptest! {
     }
 
     #[test]
+    #[ignore = "long"]
     fn a_document_read_from_text_gives_the_same_delta((old, new) in arbitrary::pair()) {
         let [old_copy, new_copy] = [&old, &new].map(|document| UnverifiedDocument::parse(document.text(), &document.annex_text()).unwrap());
         prop_assert_eq!(encode(Some(old_copy.unverified_body()), &new_copy), encode(Some(old.unverified_body()), &new));

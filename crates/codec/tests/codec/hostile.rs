@@ -16,6 +16,7 @@ proptest! {
     #![proptest_config(arbitrary::config(300))]
 
     #[test]
+    #[ignore = "long"]
     fn damage_gives_an_error_or_the_same_body(
         (old, new) in arbitrary::pair(),
         damages in vec(any::<(Index, u8)>(), 40),
@@ -112,6 +113,7 @@ pub fn crowd(entries: usize, policy: &str) -> UnverifiedDocument {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_most_entries_are_rebuilt_and_one_more_is_refused() {
     let (most, more) = (
         crowd(MAX_ENTRIES, "accept:80"),

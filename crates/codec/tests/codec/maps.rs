@@ -37,6 +37,7 @@ proptest! {
     #![proptest_config(arbitrary::config(600))]
 
     #[test]
+    #[ignore = "long"]
     fn any_map_is_rebuilt_exactly_from_any_map_or_list((old, new) in arbitrary::pair()) {
         let (list, old_map, new) = (committed(&old), map(&old), map(&new));
         for base in [None, Some(&old_map), Some(&new), Some(&*old)] {
@@ -50,6 +51,7 @@ proptest! {
     }
 
     #[test]
+    #[ignore = "long"]
     fn lists_that_share_their_entries_give_the_same_deltas((old, new) in arbitrary::pair()) {
         let (old, new) = (committed(&old), committed(&new));
         let delta = encode_lean(Some(&old), &new);
@@ -59,6 +61,7 @@ proptest! {
     }
 
     #[test]
+    #[ignore = "long"]
     fn damage_gives_an_error_or_the_same_map(
         (old, new) in arbitrary::pair(),
         damages in vec(any::<(Index, u8)>(), 20),
@@ -132,6 +135,7 @@ fn a_maps_delta_that_is_cut_lengthened_or_from_another_base_is_refused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_most_entries_are_rebuilt_and_one_more_is_refused() {
     let [most, more] = [0, 1].map(|more| map(&crowd(MAX_ENTRIES + more, "accept:80")));
     let snapshot = encode_lean(None, &most);

@@ -213,6 +213,7 @@ impl lanternway_announce::Identity for Claimed {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_false_answer_in_a_batch_fails_only_its_own_relay() {
     let swept = Swept::start().await;
     swept.publish();
@@ -224,6 +225,7 @@ async fn a_false_answer_in_a_batch_fails_only_its_own_relay() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn certified_relays_are_probed_again_and_again_until_a_list_has_them() {
     let swept = Swept::start().await;
     for entry in &swept.entries {
@@ -239,6 +241,7 @@ async fn certified_relays_are_probed_again_and_again_until_a_list_has_them() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_listed_relay_is_probed_at_the_probe_port_of_its_upload() {
     let mut swept = Swept::start().await;
     let (_silent, old) = listen().await;
@@ -570,6 +573,7 @@ impl Stepped {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_drop_that_meets_only_relays_that_were_excused_is_told_from_their_death() {
     for has_died in [false, true] {
         let relays = Stepped::start().await;

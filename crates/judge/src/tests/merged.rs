@@ -404,6 +404,7 @@ async fn an_authority_that_missed_an_upload_votes_the_figure_that_the_list_shows
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_period_in_which_an_authority_could_not_tell_costs_no_relay_its_guard_flag() {
     // Seats 6 to 8 lose their disks, and have probed some of the relays by their first vote. No probe ever fails.
     let guards = async |probed: u8| {

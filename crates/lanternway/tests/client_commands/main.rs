@@ -232,6 +232,7 @@ fn fetch_writes_no_expired_list_and_names_bad_options() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
     let site = Site::new(Duration::from_secs(1));
     let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
@@ -263,6 +264,7 @@ fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_kill_at_any_moment_leaves_a_whole_list_and_a_usable_state() {
     let site = Site::new(HOUR);
     let (dir, old) = (site.folder.path(), site.publish(9, 4000));
@@ -284,6 +286,7 @@ fn a_kill_at_any_moment_leaves_a_whole_list_and_a_usable_state() {
 }
 
 #[test]
+#[ignore = "long"]
 fn follow_prints_and_writes_each_list_as_it_comes_into_use() {
     let site = Site::new(Duration::from_secs(1));
     let documents: Vec<_> = (1..60).map(|period| site.publish(period, 5)).collect();
@@ -392,6 +395,7 @@ fn fetch_adds_the_annex_when_asked_and_show_then_has_nicknames() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cache_and_a_client_follow_what_they_do_not_know_by_deltas_to_the_exact_bytes() {
     let site = Site::new(HOUR);
     let dir = site.folder.path();

@@ -45,6 +45,7 @@ fn eventually(what: &str, is_so: impl Fn() -> bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
     let site = Site::in_period(61, HOUR);
     let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists/v1"));

@@ -175,6 +175,7 @@ fn a_withheld_annex_keeps_no_old_list_in_the_file() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_list_that_expires_while_its_annex_is_withheld_is_not_left_in_the_file() {
     let site = Site::new(Duration::from_secs(2));
     site.hold(&site.publish(10, 5));

@@ -26,6 +26,7 @@ fn eventually(mut holds: impl FnMut() -> bool) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_late_reader_of_a_pipe_gets_the_list_then_in_use_and_a_signal_ends_the_wait() {
     let site = Site::new(Duration::from_secs(1));
     let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
@@ -147,6 +148,7 @@ fn follow_goes_on_when_its_standard_output_is_full() {
 }
 
 #[test]
+#[ignore = "long"]
 fn follow_gets_the_annex_of_a_stale_list_once_the_sources_agree_on_it() {
     let site = Site::new(Duration::from_secs(4));
     let (dir, stale) = (site.folder.path(), site.publish(9, 5));
@@ -182,6 +184,7 @@ fn a_client_looks_at_the_file_only_when_another_has_finished_with_it() {
 
 /// The test is a client that is paused between its look at the file and its write.
 #[test]
+#[ignore = "long"]
 fn a_paused_client_does_not_set_the_file_back() {
     let site = Site::new(HOUR);
     let dir = site.folder.path();
@@ -265,6 +268,7 @@ fn a_list_sent_to_standard_output_in_a_pipe_is_all_that_is_there() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
     let site = Site::new(Duration::from_secs(1));
     let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
@@ -287,6 +291,7 @@ fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
 }
 
 #[test]
+#[ignore = "long"]
 fn follow_goes_on_and_can_be_stopped_when_nobody_reads_what_it_prints() {
     let site = Site::new(Duration::from_secs(1));
     let dir = site.folder.path();

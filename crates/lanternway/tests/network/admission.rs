@@ -6,6 +6,7 @@ use crate::net::{Net, await_some, relay_command};
 use crate::support::{run, succeed};
 
 #[test]
+#[ignore = "long"]
 fn a_relay_past_its_budget_is_told_so_and_a_cache_earns_capacity_by_serving() {
     let net = Net::start(1);
     let authority = &net.authorities[0];

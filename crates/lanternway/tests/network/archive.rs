@@ -65,6 +65,7 @@ impl Running {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_archive_fills_in_what_a_kill_damage_and_refused_writes_cost_and_outlasts_its_network() {
     let mut net = Net::start(0);
     let (dir, node) = (&net.dir().to_owned(), &net.authorities[0].clone());

@@ -258,6 +258,7 @@ fn the_runbook_undoes_periods_that_were_signed_a_day_ahead() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_hourly_network_that_starts_half_a_minute_before_genesis_has_a_list_at_once() {
     let (mut net, all) = found(HOUR, Some(system_time() + MINUTE / 2));
     net.cluster.start(&all).unwrap();

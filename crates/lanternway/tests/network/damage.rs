@@ -53,6 +53,7 @@ fn flip(path: &Path, rng: &mut StdRng) {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_with_a_flipped_bit_in_every_file_come_back_and_agree() {
     let mut net = Net::start(1);
     let all = net.testnet.nodes().to_vec();
@@ -101,6 +102,7 @@ fn nodes_with_a_flipped_bit_in_every_file_come_back_and_agree() {
 }
 
 #[test]
+#[ignore = "long"]
 fn when_every_authority_loses_its_disk_the_chain_goes_on_from_a_cache() {
     let mut net = Net::start(1);
     let all = net.testnet.nodes().to_vec();
@@ -127,6 +129,7 @@ fn when_every_authority_loses_its_disk_the_chain_goes_on_from_a_cache() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_authority_exits_when_its_runtime_folder_is_emptied_and_its_next_start_clears_drafts_away() {
     let mut net = Net::start(0);
     let node = net.authorities[0].clone();

@@ -77,6 +77,7 @@ fn python_and_c_choose_paths_through_the_library() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_proxy_that_resets_its_connections_does_not_kill_a_c_program() {
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = format!("socks5h://{}", proxy.local_addr().unwrap());

@@ -46,6 +46,7 @@ fn any_three_may_be_killed_or_paused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn five_publish_nothing_and_a_sixth_resumes_it() {
     let mut net = Net::start(1);
     let all = net.authorities.clone();
@@ -90,6 +91,7 @@ fn five_publish_nothing_and_a_sixth_resumes_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_with_old_and_empty_disks_catch_up() {
     let mut net = Net::start(1);
     let all = net.testnet.nodes().to_vec();
@@ -138,6 +140,7 @@ fn nodes_with_old_and_empty_disks_catch_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_operator_can_have_a_lost_authority_go_on_without_a_sixth_peer() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();

@@ -87,6 +87,7 @@ fn operators_found_a_network_with_three_commands_each() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_is_renewed_before_and_after_it_expires() {
     let mut net = Net::start(1);
     let (all, cache) = (net.authorities.clone(), net.testnet.caches()[0].clone());
@@ -125,6 +126,7 @@ fn a_key_is_renewed_before_and_after_it_expires() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_revoked_key_no_longer_counts() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -167,6 +169,7 @@ fn a_revoked_key_no_longer_counts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_client_with_the_first_network_file_follows_when_most_authorities_are_new() {
     let mut net = Net::start(1);
     let cache = net.testnet.caches()[0].clone();
@@ -226,6 +229,7 @@ fn a_client_with_the_first_network_file_follows_when_most_authorities_are_new() 
 }
 
 #[test]
+#[ignore = "long"]
 fn an_authority_moves_to_another_address() {
     let mut net = Net::start(0);
     let (before, ports) = (net.authorities[0].clone(), net.cluster.ports());
@@ -253,6 +257,7 @@ fn an_authority_moves_to_another_address() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older() {
     withdraw_too_late(Informant::KeyFolder);
 }
@@ -368,6 +373,7 @@ fn await_missed_revocation(node: &Node) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();

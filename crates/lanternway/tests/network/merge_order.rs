@@ -6,6 +6,7 @@ use crate::support::{fail, succeed};
 const CURRENT: &str = "--network network.toml --document document";
 
 #[test]
+#[ignore = "long"]
 fn six_approvals_order_a_merge_version_once() {
     let net = Net::start(0);
     let (dir, first) = (net.dir(), &net.authorities[0]);

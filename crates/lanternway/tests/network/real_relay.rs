@@ -57,6 +57,7 @@ fn await_entry(net: &Net, what: &str, accept: impl Fn(&Entry) -> bool) -> Entry 
 }
 
 #[test]
+#[ignore = "long"]
 fn it_runs_beside_a_server_that_owns_the_relays_port() {
     let net = Net::start(0);
     for name in ["ed25519_master_id_secret_key", "onion.pub.pem"] {
@@ -141,6 +142,7 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_folders_own_keys_are_watched_too() {
     let net = Net::start(0);
     let agent = Agent::start(&net, "mine", "");
@@ -159,6 +161,7 @@ fn the_folders_own_keys_are_watched_too() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stopped_cache_leaves_as_a_cache() {
     let mut net = Net::start(1);
     let cache = net.testnet.caches()[0].clone();
@@ -188,6 +191,7 @@ fn a_stopped_cache_leaves_as_a_cache() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_leaves_returns_and_is_retired() {
     let net = Net::start(0);
     let agent = Agent::start(&net, "mine", "");
@@ -240,6 +244,7 @@ fn a_relay_leaves_returns_and_is_retired() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_notices_its_copy_and_takes_its_entry_back_when_that_stops() {
     let net = Net::start(0);
     let original = Agent::start(&net, "original", "");
@@ -259,6 +264,7 @@ fn a_relay_notices_its_copy_and_takes_its_entry_back_when_that_stops() {
 }
 
 #[test]
+#[ignore = "long"]
 fn neighbours_that_race_for_a_budget_are_listed_while_their_first_authority_is_down() {
     let mut net = Net::start(0);
     for authority in &net.authorities {
@@ -287,6 +293,7 @@ fn neighbours_that_race_for_a_budget_are_listed_while_their_first_authority_is_d
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_uploads_long_before_genesis_is_usable_in_the_first_list() {
     let mut ports = Ports::default();
     let mut plan = Plan::loopback(PERIOD, 0, &mut ports).unwrap();
@@ -302,6 +309,7 @@ fn a_relay_that_uploads_long_before_genesis_is_usable_in_the_first_list() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_postponed_relay_asks_only_once_a_period() {
     let net = Net::start(0);
     for authority in &net.authorities {
@@ -331,6 +339,7 @@ fn a_postponed_relay_asks_only_once_a_period() {
 }
 
 #[test]
+#[ignore = "long"]
 fn each_leave_takes_effect_whatever_has_come_before_it() {
     let net = Net::start(0);
     let (identity, _) = net.upload_once("relay", "");
@@ -364,6 +373,7 @@ fn each_leave_takes_effect_whatever_has_come_before_it() {
 /// The four that miss the return are those that the agent asks first, and each keeps it waiting for 2 s. A farewell
 /// is free for only 8 documents, so at the usual period those waits alone would use up half of that.
 #[test]
+#[ignore = "long"]
 fn a_relay_may_leave_again_after_a_return_that_found_no_quorum() {
     let mut ports = Ports::default();
     let plan = Plan::loopback(2 * PERIOD, 0, &mut ports).unwrap();

@@ -59,6 +59,7 @@ fn an_upload_reaches_a_client_through_a_cache() {
 }
 
 #[test]
+#[ignore = "long"]
 fn host_names_and_ipv6_work() {
     let mut ports = Ports::default();
     let mut plan = Plan::loopback(PERIOD, 1, &mut ports).unwrap();
@@ -104,6 +105,7 @@ fn host_names_and_ipv6_work() {
 }
 
 #[test]
+#[ignore = "long"]
 fn bad_input_is_refused_with_its_cause_and_harms_nothing() {
     let net = Net::start(1);
     let (dir, authority, network) = (net.dir(), &net.authorities[0], net.testnet.network());

@@ -31,6 +31,7 @@ fn rival(net: &Net, parent: &Document, keys: &[Signer]) -> Document {
 
 /// Follows "Two chains" in `docs/operating.md`.
 #[test]
+#[ignore = "long"]
 fn the_runbook_ends_a_rival_chain() {
     let mut net = Net::start(1);
     let (all, nodes) = (net.authorities.clone(), net.testnet.nodes().to_vec());

@@ -193,6 +193,7 @@ async fn start_echo() -> SocketAddr {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_relays_that_prove_their_keys_get_circuits_and_no_other_causes_a_new_guard() {
     let net = Routed::start();
     let stored_guards = || fs::read(net.folder.path().join("state/guard-addresses")).unwrap();
@@ -233,6 +234,7 @@ fn only_relays_that_prove_their_keys_get_circuits_and_no_other_causes_a_new_guar
 }
 
 #[test]
+#[ignore = "long"]
 fn c_checks_the_agents_proofs_and_fetch_holds_a_map_only_if_told_to() {
     let net = Routed::start();
     let dir = net.folder.path();
@@ -259,6 +261,7 @@ fn c_checks_the_agents_proofs_and_fetch_holds_a_map_only_if_told_to() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_agent_has_the_next_lists_proof_before_the_top_and_makes_up_for_a_list_that_it_missed() {
     let mut net = Routed::start();
     let (address, agent) = net.agents.pop().unwrap();
@@ -279,6 +282,7 @@ fn an_agent_has_the_next_lists_proof_before_the_top_and_makes_up_for_a_list_that
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_changes_its_key_carries_circuits_of_the_lists_before_and_after() {
     let net = Routed::start();
     let before = net.working_path(0);

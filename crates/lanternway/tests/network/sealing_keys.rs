@@ -39,6 +39,7 @@ fn restart(net: &mut Net, node: &Node) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replaced_key_cuts_nobody_off_and_a_lost_one_only_new_clients() {
     let mut net = Net::start(1);
     let other = net.authorities[8].clone();

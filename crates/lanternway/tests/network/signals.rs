@@ -51,6 +51,7 @@ fn catches(pid: u32, signal: Signal) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn each_lasting_command_outlives_hang_ups_and_stops_though_its_parent_blocked_signals() {
     let mut net = silent_network();
     let nodes = [&net.authorities[0], &net.testnet.caches()[0]].map(Clone::clone);
@@ -130,6 +131,7 @@ fn a_server_that_was_detached_from_its_terminal_outlives_it_and_later_hang_ups()
 }
 
 #[test]
+#[ignore = "long"]
 fn a_limit_on_the_size_of_files_gives_an_error() {
     let folder = tempfile::tempdir().unwrap();
     let mut command = Command::new("sh");

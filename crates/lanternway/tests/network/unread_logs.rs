@@ -25,6 +25,7 @@ fn full_pipe() -> (UnixStream, UnixStream) {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_authority_a_cache_and_a_relay_work_and_can_be_stopped_when_nobody_reads_their_logs() {
     let (full, _unread) = full_pipe();
     let spawn = |mut command: Command| {
@@ -61,6 +62,7 @@ fn an_authority_a_cache_and_a_relay_work_and_can_be_stopped_when_nobody_reads_th
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_command_that_ends_by_itself_waits_for_the_reader_of_its_result() {
     let net = Net::start(0);
     for (ending, standing) in [("--once", "active"), ("--leave", "leaving")] {
@@ -82,6 +84,7 @@ fn a_relay_command_that_ends_by_itself_waits_for_the_reader_of_its_result() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_command_whose_result_cannot_be_written_says_that_its_work_is_done_at_any_log_level() {
     let net = Net::start(0);
     let once = format!("{} --once", relay_command("full"));

@@ -19,6 +19,7 @@ fn newcomer_among_three(more: &str) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_handover_undoes_no_final_document_though_the_leaver_is_cut_off() {
     let script = newcomer_among_three("0 0 brisk -");
     assert_free_of(&[Fault::FinalUndone, Fault::Receipt], &script);

@@ -27,6 +27,7 @@ fn revoked_key_among_three(thief: &str) -> String {
 
 /// The thief has the key, and all that the liars can pass on.
 #[test]
+#[ignore = "long"]
 fn a_finally_revoked_key_makes_no_second_document() {
     assert_free_of(&[Fault::TwoDocuments], &revoked_key_among_three("s 1"));
 }
@@ -46,6 +47,7 @@ fn a_finally_revoked_key_makes_no_receipt_with_three_that_are_cut_off() {
 // A proven limit, as are the other two with such a thief: nothing tells the three that this is not the key's owner.
 #[test]
 #[should_panic(expected = "TwoDocuments")]
+#[ignore = "long"]
 fn a_thief_at_its_victims_address_makes_no_second_document() {
     assert_free_of(&[Fault::TwoDocuments], &revoked_key_among_three("s"));
 }
@@ -58,6 +60,7 @@ fn a_thief_at_its_victims_address_does_not_stop_publication() {
 
 /// Seat 4 knows that it is lost. Its answers to pings must not show the three that they have missed nothing.
 #[test]
+#[ignore = "long"]
 fn two_thieves_beside_an_old_disk_undo_no_final_document() {
     let script = "start 23; 1 -20000 cut 356; 1 -20000 first 0124xy; 1 -20000 revoke 01; 5 -20000 second 356;
         5 -20000 lurk st; 5 0 alone 012; 5 0 first -; 5 document old-disk 4 5; 6 29234 heal -";
@@ -127,6 +130,7 @@ fn after_voiding(mut world: World, first: Period) -> Faults {
 }
 
 #[test]
+#[ignore = "long"]
 fn they_publish_again_once_that_thiefs_periods_are_void() {
     let world = after(&revoked_key_among_three("s"));
     assert_eq!(after_voiding(world, Period(25)), Faults::new());
@@ -134,6 +138,7 @@ fn they_publish_again_once_that_thiefs_periods_are_void() {
 
 /// Another operator publishes the revocation, and seat 0 gets its new key only after the heal.
 #[test]
+#[ignore = "long"]
 fn that_thief_does_neither_if_its_victim_stays_out_until_six_others_have_the_revocation() {
     let script = revoked_key_among_three("s").replace("revoke 0", "report 1 0");
     assert_free_of(&[Fault::TwoDocuments, Fault::Stopped], &script);

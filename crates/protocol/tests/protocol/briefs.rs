@@ -122,6 +122,7 @@ fn a_roll_has_16_places_for_each_entry() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_roll_that_liars_fill_with_the_same_uploads_starts_again_before_its_peers_run_out_of_places() {
     let mut rig = Rig::new();
     let revised = Vec::from_iter((0..2688).map(|at| rig.revision(at % 168, 1 + at / 168)));

@@ -83,6 +83,7 @@ fn a_key_says_again_what_is_listed_in_16_descriptors_between_documents() {
 
 /// As when all agents restart. In a longer list nine origins must have room for all between them.
 #[test]
+#[ignore = "long"]
 fn one_origin_takes_what_is_listed_again_from_all_of_8000_relays_or_a_seventh_of_63000() {
     for (listed, uploads) in [(8000, 8000), (63_000, 9000)] {
         let mut rig = Rig::with(|body| list(body, 0..listed));

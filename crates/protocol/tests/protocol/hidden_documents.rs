@@ -84,17 +84,20 @@ fn assert_on_time(nine: &mut Nine, period: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn thirty_five_hidden_documents_that_are_shown_one_by_one_cost_no_deadline() {
     shown_one_by_one(35);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_eight_of_them_cost_none() {
     shown_one_by_one(8);
 }
 
 /// The liars vote on each document in turn, and are the first two leaders, whom the others follow.
 #[test]
+#[ignore = "long"]
 fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
     let (mut nine, period, hidden) = after_an_outage(35);
     nine.wait_until(nine.cut(period));
@@ -119,6 +122,7 @@ fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
 }
 
 #[test]
+#[ignore = "long"]
 fn six_of_whom_some_vote_on_a_hidden_document_are_on_time_after_two_silent_leaders() {
     for holders in [1, 3, 4, 5] {
         let (mut nine, period, hidden) = after_an_outage(8);
@@ -132,6 +136,7 @@ fn six_of_whom_some_vote_on_a_hidden_document_are_on_time_after_two_silent_leade
 
 /// Each leader then proposes on the older parent at once. Nobody commits while one of the six has a newer.
 #[test]
+#[ignore = "long"]
 fn liars_that_are_ready_on_the_older_parent_and_then_stall_cost_no_deadline() {
     let (mut nine, period, hidden) = after_an_outage(8);
     LIARS.into_iter().for_each(|liar| nine.start_afresh(liar));

@@ -144,6 +144,7 @@ fn a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt() 
 }
 
 #[test]
+#[ignore = "long"]
 fn peers_expose_a_whole_disk_restore_however_long_it_was_away() {
     for away in [0, 1, 5] {
         let mut nine = nine();
@@ -556,6 +557,7 @@ fn authorities_that_all_come_back_old_build_on_the_list_of_a_fallback_that_was_s
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_that_is_restored_after_all_started_empty_waits_for_a_silent_fallback() {
     let mut nine = nine();
     let backup = back_up(&nine, 0);

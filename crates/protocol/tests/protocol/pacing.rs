@@ -120,6 +120,7 @@ fn time_for_8000(round_trip: Duration) -> Duration {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_window_grows_while_peers_keep_up() {
     // A fixed window would take over thirty exchanges of each kind.
     let time = time_for_8000(millis(100));

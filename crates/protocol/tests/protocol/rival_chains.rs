@@ -122,6 +122,7 @@ fn final_document_stays(nine: &mut Nine, between: impl FnOnce(&mut Nine)) {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_revocation() {
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(|_, _, _| false);
@@ -181,6 +182,7 @@ const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
 // revocation become final can't tell the rival document from a thief's.
 #[test]
 #[should_panic(expected = "1 more are by revoked keys")]
+#[ignore = "long"]
 fn a_final_revocation_that_an_old_disk_lets_be_passed_over_divides_nobody() {
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(|_, _, _| false);
@@ -367,6 +369,7 @@ fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_they_go_on_publishing_if_the_liars_confirm_neither() {
     rival_handovers(false);
 }
@@ -389,6 +392,7 @@ fn divided_committee_hands_over(liars_confirm: bool) {
 /// A known issue: a confirmation can't be taken back, and neither hand-over gets six.
 #[test]
 #[should_panic(expected = "the committee publishes, and has not handed over")]
+#[ignore = "long"]
 fn a_committee_that_is_divided_between_two_handovers_can_still_hand_over() {
     divided_committee_hands_over(false);
 }

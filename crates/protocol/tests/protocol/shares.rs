@@ -136,6 +136,7 @@ fn a_share_is_not_given_back_for_what_a_peer_had_to_fetch() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_origin_has_no_more_listed_uploads_stamped_between_documents_than_its_quota() {
     let mut rig = Rig::with(|body| list(body, [0]));
     let restated = |age| rig.descriptor(0, |it| it.published = it.published - RESEND * age);

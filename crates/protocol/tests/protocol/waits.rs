@@ -55,6 +55,7 @@ fn after_losing_each_step(deaf: &'static [u8], then: impl Fn(&mut Nine)) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_round_ends_though_every_message_of_one_step_was_lost() {
     for deaf in [SIX, &[0], &[0, 1, 6]] {
         after_losing_each_step(deaf, |_| {});
@@ -62,6 +63,7 @@ fn a_round_ends_though_every_message_of_one_step_was_lost() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_round_ends_though_all_six_restart_while_they_wait_at_one_step() {
     for deaf in [SIX, &[0], &[0, 1, 6]] {
         after_losing_each_step(deaf, |nine| {

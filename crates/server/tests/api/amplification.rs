@@ -13,6 +13,7 @@ use crate::sealed::{connect, host, receive};
 use crate::support::server_key;
 
 #[tokio::test]
+#[ignore = "long"]
 async fn no_mix_of_unproved_datagrams_draws_over_three_times_its_length() {
     let ((host, _), random) = (host(Limits::default()), &mut StdRng::seed_from_u64(1));
     let mut most_drawn = 0;

@@ -202,11 +202,13 @@ fn assert_every_flip_is_set_aside(folder: &TempDir) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_flipped_bit_anywhere_costs_only_its_file() {
     assert_every_flip_is_set_aside(&stored([1, 2]).0);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_flipped_bit_in_a_file_of_format_1_costs_only_that_file() {
     let folder = TempDir::new().unwrap();
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1");

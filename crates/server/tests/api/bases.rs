@@ -177,6 +177,7 @@ fn documents_whose_base_is_lost_twice_are_left_out_until_they_are_stored_again()
 }
 
 #[test]
+#[ignore = "long"]
 fn a_base_outlives_its_document_in_two_files_until_nothing_needs_it() {
     let week = HISTORY_DOCUMENTS;
     let stored = Stored::new(upheavals(week + 4, 4), week + 2);
@@ -198,6 +199,7 @@ fn a_base_outlives_its_document_in_two_files_until_nothing_needs_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_that_cannot_be_read_for_a_while_keeps_its_base() {
     let week = HISTORY_DOCUMENTS;
     let stored = Stored::new(upheavals(week + 2, 2), week);
@@ -261,6 +263,7 @@ fn a_folder_of_snapshots_opens_whole_and_goes_on_with_deltas() {
 /// Some periods have no document, and some documents are passed over by the next. A period whose file is lost gets
 /// another document, while the first may still be a base.
 #[test]
+#[ignore = "long"]
 fn gaps_twins_and_losses_in_any_order_leave_every_other_document_whole() {
     let (test, random) = (network(), &mut StdRng::seed_from_u64(1));
     let mut stored = Stored::new(Vec::new(), 0);

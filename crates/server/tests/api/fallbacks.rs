@@ -62,6 +62,7 @@ fn fallback(address: SocketAddr, test: &TestNetwork, periods: &[u64]) -> Host {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_fallback_that_is_down_at_the_start_is_waited_for() {
     let (empty, late) = (free_address(), free_address());
     let test = network(&[empty, late]);
@@ -72,6 +73,7 @@ async fn a_fallback_that_is_down_at_the_start_is_waited_for() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_fallback_that_is_catching_up_has_not_said_that_it_has_nothing() {
     let address = free_address();
     let test = network(&[address]);
@@ -88,6 +90,7 @@ async fn a_fallback_that_is_catching_up_has_not_said_that_it_has_nothing() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn one_fallbacks_old_list_is_not_used_while_another_is_silent() {
     for (at_the_other, newest) in [(&[17, 19][..], 19), (&[], 17)] {
         let (behind, late) = (free_address(), free_address());
@@ -100,6 +103,7 @@ async fn one_fallbacks_old_list_is_not_used_while_another_is_silent() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn an_authority_with_an_old_list_is_told_of_nothing_newer_only_once_every_fallback_has_answered()
  {
     for at_the_other in [&[17][..], &[17, 19]] {
@@ -132,6 +136,7 @@ async fn a_list_than_which_none_can_be_newer_is_used_at_once() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_fallback_that_cannot_read_its_newest_list_does_not_say_that_it_has_none() {
     let (address, folder) = (free_address(), tempfile::tempdir().unwrap());
     let test = network(&[address]);

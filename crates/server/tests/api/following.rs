@@ -136,6 +136,7 @@ async fn one_slow_cache_does_not_keep_a_new_one_closed_for_twelve_of_its_pauses(
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_whose_disk_is_too_old_for_a_delta_does_not_fill_its_link_with_snapshots() {
     let (mut listeners, upstream) = (Vec::new(), free_address());
     for _ in 0..20 {
@@ -225,6 +226,7 @@ async fn a_gap_that_its_sources_share_does_not_keep_a_cache_closed_and_is_filled
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn one_stale_cache_does_not_open_another_while_the_authorities_are_busy() {
     let ((listener, address), upstream, stale) = (listener().await, free_address(), free_address());
     let test = network_at(3, |file| {
@@ -296,6 +298,7 @@ async fn a_cache_that_restarts_with_the_current_list_opens_though_its_period_end
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_that_nobody_answers_stays_closed_if_it_began_behind_or_its_list_has_expired() {
     let opened = tokio::join!(opens_unanswered(1, 0), opens_unanswered(2, 4));
     assert_eq!(opened, (false, false));

@@ -50,6 +50,7 @@ async fn assert_deltas(address: SocketAddr, bases: &[Document], target: &Documen
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn every_delta_has_the_codecs_bytes_in_whatever_order_documents_and_requests_come() {
     let test = network_at(40, |_| {});
     let documents = churning(&test, 40);

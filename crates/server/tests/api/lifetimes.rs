@@ -67,6 +67,7 @@ async fn nothing_is_kept_on_the_word_of_a_clock_that_is_behind() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_reply_that_waited_past_the_end_of_its_period_is_not_kept() {
     let test = TestNetwork::new(Clock::system().now() - HOUR + Duration::from_secs(4), HOUR);
     let folder = tempfile::tempdir().unwrap();

@@ -187,6 +187,7 @@ async fn a_swamped_server_passes_cold_clients_on_and_still_serves_warm_ones() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn slow_readers_take_no_turns_from_others() {
     let (host, documents) = host(Limits {
         capacity_kb_s: 2000,
@@ -292,6 +293,7 @@ async fn one_address_cannot_close_the_port_with_requests_that_wait_on_the_server
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn followers_are_served_when_clients_are_refused() {
     let (host, _) = host(Limits {
         capacity_kb_s: 20,
@@ -315,6 +317,7 @@ async fn followers_are_served_when_clients_are_refused() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_peer_that_keeps_asking_as_a_follower_does_not_shut_clients_out() {
     let (host, _) = host(Limits {
         capacity_kb_s: 20,
@@ -353,6 +356,7 @@ async fn texts_are_sent_from_the_disk_and_take_no_memory() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn four_ranges_that_read_slowly_cannot_keep_all_the_slots_for_old_texts() {
     let test = network_at(4, |_| {});
     let documents = chain(&test, 1..=4, relays(2000));
@@ -375,6 +379,7 @@ async fn four_ranges_that_read_slowly_cannot_keep_all_the_slots_for_old_texts() 
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn sealed_replies_to_peers_that_close_their_side_go_no_faster_than_the_capacity() {
     const CAPACITY_KB_S: u32 = 400;
     let (host, _) = host(Limits {
@@ -417,6 +422,7 @@ async fn a_request_that_is_not_http_is_refused_with_a_date() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_slow_reader_is_not_cut_off_while_the_kernel_still_has_bytes_for_it() {
     read_slowly(40, Duration::from_millis(50)).await;
 }

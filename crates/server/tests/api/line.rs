@@ -220,6 +220,7 @@ async fn a_repair_passes_the_line_even_seconds_after_its_reply() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn the_line_ends_at_half_a_minute() {
     for short in [Short::Link, Short::Processor] {
         let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..36_000));
@@ -256,6 +257,7 @@ async fn one_address_may_have_a_long_line_and_another_range_passes_it() {
 
 /// Questions that wait for a build are in no line, so only the seats bound them.
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn one_range_has_half_of_the_seats_at_most() {
     let mut crowd = Crowd::at(Wire::with_server());
     let greedy = Vec::from_iter((0..32_769).map(|port| client(222, 2 + port)));

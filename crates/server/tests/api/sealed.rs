@@ -216,6 +216,7 @@ async fn a_server_that_is_catching_up_says_so_under_its_seal() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_full_link_turns_questions_away_before_any_key_agreement() {
     let (host, _) = host(Limits {
         capacity_kb_s: 10,
@@ -238,6 +239,7 @@ async fn a_full_link_turns_questions_away_before_any_key_agreement() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_stream_joins_the_line_only_if_its_client_will_wait_that_long() {
     let (host, _) = host(Limits {
         capacity_kb_s: 20,

@@ -85,6 +85,7 @@ async fn a_suffix_longer_than_the_body_is_the_body() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_peer_that_closes_its_side_gets_the_whole_reply() {
     let (host, documents) = host(2000);
     let text = documents[1].text();

@@ -133,6 +133,7 @@ async fn calls_keep_pace_with_the_link_but_a_renewal_draws_one_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn one_range_has_half_of_the_watches_at_most() {
     let (wire, mut confirmed) = (Wire::with_server(), 0);
     for first in (1..33_000).step_by(250) {

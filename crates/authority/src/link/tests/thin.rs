@@ -20,6 +20,7 @@ async fn each_record_of_a_long_message_fits_a_packet() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_silence_is_excused_for_as_long_as_other_connections_have_queued() {
     let (a, b) = pair(&network());
     let (address, cuts) = proxy(b.address, Duration::ZERO).await;

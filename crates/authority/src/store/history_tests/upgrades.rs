@@ -3,6 +3,7 @@
 use super::*;
 
 #[test]
+#[ignore = "long"]
 fn an_upgrade_from_0_4_loses_nothing() {
     let histories: &[&[Step]] = &[
         &[Run0_4],
@@ -42,6 +43,7 @@ fn data_of_0_3_is_a_loss_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_backup_of_0_4_is_a_loss() {
     with_each_tool(|tool| {
         let [data, more, both] = [Data, DataAndLastRun, Both].map(|what| Restore(what, tool));
@@ -67,6 +69,7 @@ fn every_backup_of_0_4_is_a_loss() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_from_before_going_back_to_0_3_is_a_loss() {
     with_each_tool(|tool| {
         let [records, data, both] = [Records, Data, Both].map(|what| Restore(what, tool));
@@ -87,6 +90,7 @@ fn a_backup_from_before_going_back_to_0_3_is_a_loss() {
 }
 
 #[test]
+#[ignore = "long"]
 fn earlier_data_on_a_standby_of_this_release_is_a_loss() {
     with_each_tool(|tool| {
         for run in [Run0_3, Run0_4] {

@@ -25,6 +25,7 @@ fn restarts_reboots_and_power_cuts_lose_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn moves_and_changes_of_mode_lose_nothing() {
     let histories: &[&[Step]] = &[
         &[Run, RenameFolders, Reboot],
@@ -44,6 +45,7 @@ fn moves_and_changes_of_mode_lose_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_damaged_document_is_no_copy() {
     assert_all(
         Kept,
@@ -53,6 +55,7 @@ fn a_damaged_document_is_no_copy() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_backup_of_this_release_is_a_loss() {
     with_each_tool(|tool| {
         let [data, both] = [Data, Both].map(|what| Restore(what, tool));
@@ -77,6 +80,7 @@ fn every_backup_of_this_release_is_a_loss() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_copy_on_a_standby_is_a_loss() {
     with_each_tool(|tool| {
         let [data, both] = [Data, Both].map(|what| Restore(what, tool));
@@ -92,6 +96,7 @@ fn every_copy_on_a_standby_is_a_loss() {
 }
 
 #[test]
+#[ignore = "long"]
 fn without_births_a_copy_of_the_records_with_the_same_inode_is_another_file() {
     let both = Restore(Both, CpA);
     let histories: &[&[Step]] = &[

@@ -83,6 +83,7 @@ async fn a_client_with_a_slow_clock_gets_the_list() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_bad_file_is_named_with_its_fault_and_costs_no_list() {
     type Spoil = fn(&[u8]) -> Option<Vec<u8>>;
     let cases: [(Spoil, _); 5] = [

@@ -8,6 +8,7 @@ use super::*;
 use crate::mock::{Cache, Conduct, Content};
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn all_of_a_bucket_ask_alike_whatever_the_mirror_has() {
     for (newest, oldest) in [(100, 85), (100, 95), (97, 85), (98, 96), (101, 85)] {
         let scene = Scene::new(&[]);

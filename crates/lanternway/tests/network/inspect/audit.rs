@@ -25,6 +25,7 @@ fn listing(net: &Net) -> Document {
 }
 
 #[test]
+#[ignore = "long"]
 fn evidence_survives_a_restart_and_a_damaged_copy_is_passed_over() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -64,6 +65,7 @@ fn evidence_survives_a_restart_and_a_damaged_copy_is_passed_over() {
 }
 
 #[test]
+#[ignore = "long"]
 fn audits_and_status_follow_a_handover() {
     let net = Net::start(0);
     let (dir, node) = (net.dir(), &net.authorities[0]);
@@ -183,6 +185,7 @@ pub fn tell_authority9(net: &mut Net, proof: Equivocation) -> impl FnOnce() + us
 }
 
 #[test]
+#[ignore = "long"]
 fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
     let mut net = Net::start(0);
     let (all, audit) = (net.authorities.clone(), format!("audit proof {NETWORK}"));

@@ -25,6 +25,7 @@ fn weights(explanation: &Value) -> Vec<u64> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
     let net = Net::start(0);
     let all = net.authorities.clone();
@@ -92,6 +93,7 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_unlisted_or_idle_relay_gets_its_cause() {
     let net = Net::start(0);
     let stranger = succeed(

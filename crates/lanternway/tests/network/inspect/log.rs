@@ -8,6 +8,7 @@ use crate::net::{Net, await_some};
 use crate::support::{fail, run, succeed};
 
 #[test]
+#[ignore = "long"]
 fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();

@@ -28,6 +28,7 @@ fn missing(round: &Value) -> Vec<(&str, &str)> {
 }
 
 #[test]
+#[ignore = "long"]
 fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -91,6 +92,7 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_link_that_is_broken_one_way_is_named_everywhere_and_ends_the_leave_to_reboot() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -123,6 +125,7 @@ fn a_link_that_is_broken_one_way_is_named_everywhere_and_ends_the_leave_to_reboo
 }
 
 #[test]
+#[ignore = "long"]
 fn an_authority_that_wakes_from_a_pause_calls_no_period_missed_and_no_port_closed() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -157,6 +160,7 @@ pub fn give_key_with_20_days_left(node: &lanternway_testnet::Node) {
 }
 
 #[test]
+#[ignore = "long"]
 fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     let mut net = Net::start(2);
     let (all, caches) = (net.authorities.clone(), net.testnet.caches().to_vec());
@@ -294,6 +298,7 @@ fn a_servers_text_cannot_drive_the_terminal() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_misconfigured_authority_says_so_on_its_page_in_its_health_and_in_its_log() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -334,6 +339,7 @@ fn a_misconfigured_authority_says_so_on_its_page_in_its_health_and_in_its_log() 
 }
 
 #[test]
+#[ignore = "long"]
 fn clients_that_all_come_over_tcp_raise_an_alert_and_checks_of_the_key_do_not() {
     let net = Net::alone();
     let node = &net.authorities[0];

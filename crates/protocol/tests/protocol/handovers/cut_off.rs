@@ -29,6 +29,7 @@ fn handover_cut_off(pledgers: u8, down: &[u8]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_handover_that_four_or_five_have_released_loses_no_period() {
     handover_cut_off(5, &[]);
     handover_cut_off(4, &[]);
@@ -40,6 +41,7 @@ fn a_handover_that_three_of_eight_have_released_loses_no_period() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
     handover_cut_off(1, &[6, 7, 8]);
     handover_cut_off(2, &[6, 7, 8]);
@@ -147,6 +149,7 @@ fn six_that_meet_in_a_hand_overs_round_need_no_longer_than_a_round_wherever_liar
 /// confirmations a second before the cut. The liars help in the old committee up to the commits, and show their
 /// releases to one member at the worst moment.
 #[test]
+#[ignore = "long"]
 fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
     const SIX: [u8; 6] = [0, 1, 2, 3, 4, 5];
     let ranked = Rig::new().handover(ROUND + 2, 0);

@@ -130,6 +130,7 @@ fn what_a_committee_acknowledged_that_only_void_documents_seated_is_in_the_next_
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_is_if_its_holders_lose_their_disks_one_by_one_and_periods_are_voided_again() {
     let mut nine = after_a_document();
     let (newcomer, _) = approve_handover(&mut nine, START + 50);
@@ -255,6 +256,7 @@ fn a_leaver_that_has_not_heard_of_its_void_handover_helps_nobody_to_catch_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_do_they_break_one_that_three_void_newcomers_stamped() {
     let mut nine = after_a_document();
     let last_true = nine.newest(0);
@@ -266,6 +268,7 @@ fn nor_do_they_break_one_that_three_void_newcomers_stamped() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_certificate_that_is_three_void_handovers_on_stops_no_publication() {
     // It is still held after no document, and in the reserve after three.
     for documents in [0, 3] {

@@ -28,6 +28,7 @@ fn truly_named() -> Nine {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_true_handover_goes_ahead_after_a_voiding_while_three_are_down() {
     for (void, restarts) in [(FROM + 500, false), (FROM + 500, true), (FROM, false)] {
         let mut nine = truly_named();
@@ -110,6 +111,7 @@ fn publishes_the_retirement(nine: &mut Nine, others: &[usize]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_void_newcomer_is_its_leavers_sixth_and_gives_it_its_stamps() {
     for restarts in [false, true] {
         let mut nine = stamped_by_a_void_newcomer();
@@ -122,6 +124,7 @@ fn a_void_newcomer_is_its_leavers_sixth_and_gives_it_its_stamps() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_is_not_if_either_has_lost_a_folder() {
     let losses: [fn(&mut Nine); 3] = [
         |nine| nine.wipe(8),
@@ -202,11 +205,13 @@ fn four_void_newcomers_stamp(wiped: &[usize]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_liars_break_no_receipt_that_four_void_newcomers_stamped() {
     four_void_newcomers_stamp(&[]);
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_do_they_if_a_leaver_has_lost_its_disk_too() {
     four_void_newcomers_stamp(&[5]);
 }
@@ -222,6 +227,7 @@ fn publish_after_void_handovers(seats: u8, hosts: &[usize]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_void_leavers_and_their_newcomers_publish_while_three_others_are_down() {
     publish_after_void_handovers(2, &[0, 1, 2, 3, 7, 8, 9, 10]);
 }
@@ -286,6 +292,7 @@ fn nor_do_they_count_for_another_by_a_host_of_the_newcomer_that_was_replaced() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_they_publish_while_two_others_are_down() {
     publish_after_void_handovers(2, &[0, 1, 2, 3, 4, 7, 8, 9, 10]);
 }

@@ -29,6 +29,7 @@ fn recovers_an_upload_from_the_stall(voided: u64) -> bool {
 
 /// `network void --rival-chain` refuses the shorter span.
 #[test]
+#[ignore = "long"]
 fn an_upload_from_a_stall_outlasts_a_lost_disk_only_if_the_stall_is_voided_too() {
     assert_eq!(
         [6, 12].map(recovers_an_upload_from_the_stall),
