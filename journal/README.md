@@ -121,6 +121,21 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Simulating the herd](design/simulating-the-herd.md). The real client and server run in virtual time, over simulated sockets.
 - [A lab that tells the truth](design/a-lab-that-tells-the-truth.md).
 
+### Decided for release 0.6
+
+- [A revision is the authorities' time](design/a-revision-is-the-time.md).
+- [Asking the authorities for the time](design/asking-the-authorities-for-the-time.md).
+- [Dropping peer versions 4 and 5](design/dropping-peer-versions-4-and-5.md).
+- [How a map names a guard](design/how-a-map-names-a-guard.md).
+- ["Not checked" is a third answer](design/not-checked-is-a-third-answer.md).
+- [One Python rig, and one previous release](design/one-rig-and-one-previous-release.md).
+- [How relays' offline keys rank under timed revisions](design/ranking-offline-keys.md).
+- [The judge and the monitor are crates](design/the-judge-and-the-monitor-are-crates.md).
+- [The list remembers who left](design/the-list-remembers-who-left.md).
+- [The proofs of the remaining losses, attacked](design/the-proofs-of-the-losses-attacked.md).
+- [Votes are kept as long as their lists](design/votes-are-kept-as-long-as-their-lists.md).
+- [Who may found the network](design/who-may-found.md).
+
 ## Speed
 
 ### Agreeing on a list
@@ -1034,3 +1049,13 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [With key proofs, the map undid a cut download](bugs/the-map-undid-a-cut-download.md).
 - [Witnesses see slow or far clients, though nothing fails](bugs/witnesses-see-slow-clients.md).
 - [Wrong clocks at a mirror, as one kind](bugs/two-clocks-at-a-mirror.md).
+
+### Found in and after release 0.5.1
+
+- [A client's own link was blamed on servers](bugs/a-clients-own-link-was-blamed-on-servers.md).
+- [A new state folder was not synced](bugs/a-new-state-folder-was-not-synced.md).
+- [A relay moved while operators agreed](bugs/a-relay-moved-while-operators-agreed.md).
+- [A round that was only opened outlasted its voiding](bugs/an-opened-round-outlasted-its-voiding.md).
+- [An order back dropped capabilities](bugs/an-order-back-dropped-capabilities.md).
+- [Anybody could approve for an identity key of small order](bugs/anybody-could-approve-for-a-key-of-small-order.md).
+- [Two proofs about a client's time failed](bugs/two-proofs-about-a-clients-time-failed.md).

@@ -26,7 +26,7 @@ A model tested the fix on real processes, with two machines whose clocks agreed 
   The cost falls on a late upload that is dated no later than its predecessor. Authorities that have since lost their disks, or been shown the predecessor again, refused to renew it. [A later fix](a-recovery-barred-a-late-upload.md) narrowed that.
 - Posting a kept copy again still works on such clocks. I reasoned through two cures, and built neither. Signing a millisecond past the least date lets liars raise it with each try. Comparing only the relay's own dates would shut out an agent of 0.5 whose fast clock was corrected.
 - A slow machine that only restates what is listed isn't refused, so it keeps its slow date, and bars nothing that has the least date.
-- An authority that still waits for dates shuts a slow relay out while it is one of the last six. [Time must give way there](../../docs/promises.md#a-slow-relay-beside-a-lost-disk).
+- An authority that still waits for dates shuts a slow relay out while it is one of the last six. Time must give way there.
 
 ## Two more attempts
 
