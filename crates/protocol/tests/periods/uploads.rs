@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternway_agents::{Relay, last_entry};
 use lanternway_format::{
-    Document, Period, PublicKey, SignedDescriptor, Standing, Timestamp, revision,
+    Document, Period, Profile, PublicKey, SignedDescriptor, Standing, Timestamp, revision,
 };
 
 use crate::check::{Fault, Faults, Record, describe};
@@ -35,14 +35,31 @@ impl Record {
     pub fn judge_uploads(&self, document: &Document, is_last: bool) -> Faults {
         let (body, mut faults) = (document.body(), Faults::new());
         let chain = || self.chain(document).map(|it| &**it.body());
+        let may_forget = |it: &Profile| {
+            revision::time_of(it.revision).is_none()
+                && chain().any(|it| it.merge_version < REMEMBERS_DROPS)
+        };
         let owed = (self.uploads.receipts.iter()).filter(|(_, from)| *from <= body.period);
         for (upload, from) in owed {
             let (own, identity) = (upload.profile(), &upload.profile().identity);
+            let relay = &self.uploads.relays[identity];
+            // Its promise has ended if the list has dropped it, and then forgotten that.
+            let mut drops = (chain().zip(chain().skip(1))).filter_map(|(it, parent)| {
+                parent
+                    .entry(identity)
+                    .filter(|_| it.entry(identity).is_none())
+            });
+            if may_forget(own)
+                && drops.any(|it| relay.is_honoured(own, &it.profile))
+                && own.standing != Standing::Retired
+            {
+                continue;
+            }
             let listed = last_entry(chain(), identity).map(|it| &it.profile);
             let listed = listed.filter(|_| own.standing != Standing::Retired);
             let fault = match listed {
                 _ if body.retired.contains_key(&identity.id()) => continue,
-                Some(it) if self.uploads.relays[identity].is_honoured(own, it) => continue,
+                Some(it) if relay.is_honoured(own, it) => continue,
                 Some(it) if it.revision >= own.revision => Fault::Displaced,
                 _ if is_last => Fault::Lost,
                 _ => Fault::Receipt,
@@ -65,9 +82,7 @@ impl Record {
                 continue;
             };
             let (own, dropped) = (&entry.profile, &dropped.profile);
-            let may_forget = revision::time_of(own.revision).is_none()
-                && chain().any(|it| it.merge_version < REMEMBERS_DROPS);
-            if relay.is_revived(dropped, own) && !may_forget {
+            if relay.is_revived(dropped, own) && !may_forget(own) {
                 let (name, revisions) = (&own.nickname, [own.revision, dropped.revision]);
                 let text = format!("{name} {revisions:?} in {}", describe(document));
                 faults.entry(Fault::Revived).or_insert(text);
