@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use lanternway_judge::BandwidthFile;
 use lanternway_fuzz::GENESIS;
+use lanternway_judge::BandwidthFile;
 
 fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);

@@ -4,10 +4,10 @@
 
 use std::{fs, sync::LazyLock};
 
-use lanternway_judge::History;
 use lanternway_client::Client;
 use lanternway_format::{Digest, Document, Period, PublicKey, testing::TestNetwork};
 use lanternway_fuzz::{CLOSED, DOCUMENTS, GENESIS, OPEN, scratch_file};
+use lanternway_judge::History;
 use lanternway_net::Clock;
 use lanternway_server::Archive;
 
