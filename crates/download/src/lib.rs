@@ -45,7 +45,7 @@ pub struct Job<'a> {
     /// The period that requests name, and that deltas start from.
     pub base: Option<Period>,
     /// What to ask for. One who asks for the map may still be sent the list's snapshot: the document may have no
-    /// map, or the server may be of release 0.4. The [`Receiver`] must pass the codec's errors on as they are.
+    /// map, or the server may keep none. The [`Receiver`] must pass the codec's errors on as they are.
     pub form: Form,
     /// Whether a request that names no period is for the map all the same. Its form would otherwise tell of the base.
     pub starts_with_map: bool,

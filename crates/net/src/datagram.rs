@@ -27,7 +27,7 @@ pub const DATAGRAM_BYTES: usize = 1216;
 pub const MAX_PARTS: u8 = 5;
 /// The longest line that a server offers a place in.
 pub const MAX_LINE_WAIT: Duration = Duration::from_secs(30);
-/// The same for a client of release 0.4, which [proves](prove) its address with a padded question.
+/// The longest that a proved address waits without having [joined](Exchange::join) a line.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
 /// The longest that a server keeps a [watch](Exchange::watch).
 pub const WATCH_LEASE: Duration = Duration::from_secs(60);
@@ -65,19 +65,18 @@ const BUSY: u8 = 0x83;
 const UNREADABLE: u8 = 0x84;
 pub(crate) const PIECE: u8 = 0x85;
 pub(crate) const STATUS: u8 = 0x86;
-const PROVE: u8 = 0x87;
+// Releases up to 0.5 send 0x87 to clients that read no offers.
 const OFFER: u8 = 0x88;
 const PLACED: u8 = 0x89;
 const CALL: u8 = 0x8a;
 /// The first bytes of the requests that follow an answer, and don't begin a visit.
 pub const CONTINUING_KINDS: [u8; 2] = [JOIN, PULL];
 
-/// Follows the token in the question of a client that reads an [`offer`].
+/// Follows the token in a question. Without it, release 0.5 makes no [`offer`].
 const READS_LINES: u8 = 1;
 /// Where a question then says how many fragments its last part doesn't pay for.
 const SPARE_OFFSET: usize = 2 + QUESTION_BYTES + size_of::<Token>() + 1;
-// What can follow a probe's id.
-const BESIDE_A_PULL: u8 = 1;
+/// Follows the id of a probe that asks for an offer.
 const KNOCK: u8 = 2;
 
 /// Ties a reply to its request: random bytes that someone off the path can't guess.
@@ -90,7 +89,7 @@ pub fn parts_for(body_bytes: usize) -> u8 {
 }
 
 /// How many fragments of the last of those parts such a delta leaves unused. The first part is always
-/// paid for in full, as release 0.4 ignores a short one.
+/// paid for in full, as servers ignore a short one.
 fn spare_fragments(body_bytes: usize) -> usize {
     let fragments = (body_bytes.saturating_add(SEALING_BYTES)).div_ceil(FRAGMENT_BYTES);
     let fragments = fragments.clamp(FRAGMENTS_PER_PART, MAX_FRAGMENTS);
@@ -127,7 +126,7 @@ pub const NEVER: Duration = Duration::from_millis(u16::MAX as u64);
 pub struct Exchange {
     question: Question,
     token: Token,
-    /// Whether the server has made an [`offer`], which release 0.4 never does.
+    /// Whether the server has made an [`offer`].
     has_line: bool,
     /// Tells apart two replies to one question, whose fragments don't fit together.
     edition: u8,
@@ -278,22 +277,12 @@ impl Exchange {
         let wait = |high, low| Duration::from_millis(u16::from_be_bytes([high, low]).into());
         match (kind, knock, rest) {
             (BUSY, _, []) => Progress::Busy,
-            (OFFER | PROVE, _, &[high, low, ref token @ ..]) if token.len() == self.token.len() => {
+            (OFFER, _, &[high, low, ref token @ ..]) if token.len() == self.token.len() => {
                 self.token.copy_from_slice(token);
-                self.has_line = kind == OFFER;
-                let longest = if self.has_line {
-                    MAX_LINE_WAIT
-                } else {
-                    MAX_PROVED_WAIT
-                };
-                let wait = wait(high, low).min(longest);
+                self.has_line = true;
+                let wait = wait(high, low).min(MAX_LINE_WAIT);
                 Progress::Offered { wait, knock }
             }
-            // Release 0.4 takes a knock for a probe. That shows only that a question is worth sending.
-            (WAIT, _, [_, _]) => Progress::Offered {
-                wait: Duration::ZERO,
-                knock,
-            },
             (PLACED, 0, &[high, low]) => Progress::Placed(wait(high, low).min(MAX_LINE_WAIT)),
             (CALL, 0, token) => token.try_into().map_or(Progress::Ignored, Progress::Called),
             (UNREADABLE, 0, []) => Progress::Unreadable,
@@ -344,10 +333,8 @@ pub enum Incoming<'a> {
         question: &'a [u8; QUESTION_BYTES],
         /// Below [`MAX_PARTS`].
         part: u8,
-        /// What may prove its address. `None` from a client that can't read [`prove`].
+        /// What may prove its address. `None` from a client that takes no token.
         token: Option<Token>,
-        /// Whether its client reads an [`offer`].
-        reads_lines: bool,
         /// How much of the sealed reply's last part its client doesn't pay for.
         spare_bytes: usize,
     },
@@ -387,7 +374,6 @@ impl<'a> Incoming<'a> {
                     question,
                     part: *part,
                     token: Some(*rest.first_chunk()?).filter(|token| *token != Token::default()),
-                    reads_lines: rest[size_of::<Token>()] == READS_LINES,
                     spare_bytes: spare * FRAGMENT_BYTES,
                 })
             }
@@ -406,8 +392,6 @@ impl<'a> Incoming<'a> {
                 Some(Self::Watch { question, token })
             }
             ([PROBE, rest @ ..], PROBE_BYTES) => match datagram[REPLY_HEAD_BYTES] {
-                // Release 0.4 sends this one, and gives up pulling if it is answered.
-                BESIDE_A_PULL => None,
                 KNOCK => Some(Self::Knock(*rest.first_chunk()?)),
                 _ => Some(Self::Probe(*rest.first_chunk()?)),
             },
@@ -473,12 +457,6 @@ pub fn call(id: Id, token: Token) -> Vec<u8> {
 /// The datagram that says that a question was not read, and is better sent over a stream.
 pub fn unreadable(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
     reply_head(UNREADABLE, question_id(question)).to_vec()
-}
-
-/// The datagram that turns a question away, and offers it this `wait` if it comes back with `token`.
-pub fn prove(question: &[u8; QUESTION_BYTES], wait: Duration, token: Token) -> Vec<u8> {
-    let (head, wait_ms) = (reply_head(PROVE, question_id(question)), millis(wait));
-    [&head[..], &wait_ms, &token].concat()
 }
 
 /// The answer to a probe.

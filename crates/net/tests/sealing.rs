@@ -156,11 +156,15 @@ fn the_parts_reckoned_for_a_delta_carry_it() {
 #[test]
 fn a_refusal_gives_a_token_that_later_requests_carry() {
     let (_, question) = ask();
-    let refusal = datagram::prove(question.bytes(), datagram::NEVER, [5; 8]);
+    let refusal = datagram::offer(
+        datagram::question_id(question.bytes()),
+        datagram::NEVER,
+        [5; 8],
+    );
     let mut exchange = Exchange::new(question);
     // No server can keep a client waiting for longer than an honest one would.
     let longest = Progress::Offered {
-        wait: datagram::MAX_PROVED_WAIT,
+        wait: datagram::MAX_LINE_WAIT,
         knock: 0,
     };
     assert_eq!(exchange.handle(&refusal), longest);

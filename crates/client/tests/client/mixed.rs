@@ -304,7 +304,21 @@ impl Server {
             }
         };
         while let Some(bytes) = incoming.recv().await {
-            match (Incoming::parse(&bytes), Pull::parse(&bytes)) {
+            // A join draws its first part, and repairs draw the rest.
+            let request = Incoming::parse(&bytes).map(|it| match it {
+                Incoming::Join {
+                    question,
+                    parts: parts @ 1..,
+                    ..
+                } => Incoming::Question {
+                    question,
+                    part: parts.trailing_zeros() as u8,
+                    token: None,
+                    spare_bytes: 0,
+                },
+                other => other,
+            });
+            match (request, Pull::parse(&bytes)) {
                 (Some(Incoming::Question { question, part, .. }), _) => {
                     let Ok(opened) = key(self.number).open(question) else {
                         send(datagram::unreadable(question));
@@ -316,15 +330,18 @@ impl Server {
                     match self.instead(0, &[0, 0, 1, 2, 3, 4, 5]) {
                         1 => send(datagram::busy(question)),
                         2 => send(datagram::unreadable(question)),
-                        3 => send(datagram::prove(question, self.pause(), TOKEN)),
+                        3 => send(datagram::offer(
+                            datagram::question_id(question),
+                            self.pause(),
+                            TOKEN,
+                        )),
                         4 => continue,
                         _ => {}
                     }
                     send(datagram::reply_part(question, reply, part));
                 }
-                (Some(Incoming::Probe(id) | Incoming::Knock(id)), _) => {
-                    send(datagram::wait(id, self.pause()))
-                }
+                (Some(Incoming::Knock(id)), _) => send(datagram::offer(id, self.pause(), TOKEN)),
+                (Some(Incoming::Probe(id)), _) => send(datagram::wait(id, self.pause())),
                 (_, Some(pull)) => {
                     let (period, body) = self.body(held);
                     let piece_key = reply.as_ref().and_then(|(_, key)| key.as_ref());

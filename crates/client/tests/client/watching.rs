@@ -23,7 +23,7 @@ const FALLBACK: u16 = 10;
 enum Conduct {
     Honest,
     /// Ignores watches.
-    Release04,
+    Mute,
     /// Its first call is lost.
     Lossy,
     /// Denies the list for ever, and confirms every watch.
@@ -134,9 +134,6 @@ impl Socket {
                     ..
                 },
             ) => self.answer(question, has_list),
-            Some(Incoming::Knock(id)) if conduct == Release04 => {
-                self.reply(now, datagram::wait(id, Duration::ZERO))
-            }
             Some(Incoming::Knock(id)) => {
                 self.reply(now, datagram::offer(id, Duration::ZERO, [1; 8]))
             }
@@ -144,7 +141,7 @@ impl Socket {
                 servers.watched.lock().unwrap().insert(self.number);
                 let call = datagram::call(question_id(question), [1; 8]);
                 match conduct {
-                    Release04 => return,
+                    Mute => return,
                     _ if has_list || conduct == Calling => return self.reply(now, call),
                     Honest => self.reply(servers.published, call),
                     _ => {}
@@ -306,7 +303,7 @@ async fn a_lost_call_leaves_the_list_to_the_polls() {
 #[ignore = "long"]
 async fn two_liars_hide_a_list_for_three_polls_at_most_if_the_third_guard_cannot_call() {
     for liars in [[Lulling; 2], [Calling; 2], [Lulling, Calling]] {
-        for others in [[Release04; 2], [Release04, Lossy]] {
+        for others in [[Mute; 2], [Mute, Lossy]] {
             let worst = wait_at([liars[0], liars[1], others[0], others[1]]).await;
             assert!(
                 worst.delay < 3 * POLL + SECOND && worst.questions < 32,
@@ -318,7 +315,7 @@ async fn two_liars_hide_a_list_for_three_polls_at_most_if_the_third_guard_cannot
 
 #[tokio::test(start_paused = true)]
 async fn a_guard_that_dies_beside_two_liars_is_replaced_within_four_polls() {
-    let worst = wait_at([Lulling, Lulling, Dying, Release04]).await;
+    let worst = wait_at([Lulling, Lulling, Dying, Mute]).await;
     assert!(worst.delay < 4 * POLL, "{worst:?}");
 }
 
@@ -383,8 +380,6 @@ async fn a_long_line_at_the_only_fallback_is_waited_out_if_no_guard_has_the_list
 
 #[tokio::test(start_paused = true)]
 async fn a_false_line_at_a_guard_keeps_no_client_from_the_others() {
-    let delay = wait_at([Swamped(30), Lulling, Release04, Release04])
-        .await
-        .delay;
+    let delay = wait_at([Swamped(30), Lulling, Mute, Mute]).await.delay;
     assert!(delay < 4 * POLL + SECOND, "{delay:?}");
 }

@@ -34,8 +34,7 @@ pub(super) struct Asker<'a> {
     parts: u8,
     /// When the first datagram left, and then each knock.
     sent: Vec<Duration>,
-    /// The wait last offered, and how long the first offer took to come.
-    offered: Duration,
+    /// How long the first offer took to come.
     round_trip: Option<Duration>,
     /// A question for a range joins by itself, since the machine has chosen its server already.
     joins: bool,
@@ -67,7 +66,6 @@ impl<'a> Asker<'a> {
             outbox,
             parts: ask.extent.as_ref().map_or(1, |extent| extent.parts),
             sent: Vec::new(),
-            offered: Duration::ZERO,
             round_trip: None,
             joins: !super::is_for_all(ask),
             fragments_to_tell: if ask.held > 0 {
@@ -173,7 +171,7 @@ impl<'a> Asker<'a> {
             self.sent.push(self.outbox.mailbox.now());
             return send(self.socket, &self.exchange.knock(number)).await;
         }
-        // Release 0.4 would give the question a second place, and send the reply twice.
+        // A question for a range that has had no offer could be repeated only with its padding.
         if self.exchange.confirms_places() {
             self.ask_for(0..self.parts).await?;
         }
@@ -182,9 +180,6 @@ impl<'a> Asker<'a> {
 
     async fn join(&mut self) -> Result<(), Offence> {
         (self.joins, self.has_place) = (true, true);
-        if !self.exchange.confirms_places() && !self.offered.is_zero() {
-            self.outbox.tell(Event::Queue(self.offered));
-        }
         self.ask_for(0..self.parts).await
     }
 
@@ -246,7 +241,6 @@ impl<'a> Asker<'a> {
             return Ok(());
         };
         let round_trip = *(self.round_trip).get_or_insert(self.outbox.mailbox.now() - *sent);
-        self.offered = wait;
         if !self.joins {
             self.outbox.tell(Event::Offered { wait, round_trip });
         } else if knock == 0 && self.rejoins < MAX_REJOINS {

@@ -288,7 +288,7 @@ impl<'a> Download<'a> {
                     false => self.refuse(&delivery, Offence::Outsized, receiver),
                 };
             }
-            // Release 0.4 knows no maps. As a busy server is, it is asked again only after the others.
+            // A stock web server may keep no maps. As a busy server is, it is asked again only after the others.
             Err(rejection)
                 if rejection.downcast_ref() == Some(&DecodeError::BaseIsMap)
                     && session.period_to_name(source) > 0 =>

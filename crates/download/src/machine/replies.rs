@@ -271,7 +271,7 @@ impl Offer {
     /// absence. If a period has begun since the outline was given, its source is asked for a new one.
     fn handle_lack(&mut self, source: SourceId, newest: Option<Period>, session: &mut Session) {
         let is_behind = newest.is_some() && newest < self.period;
-        // A hinted cache of release 0.4 has the list, though not its map.
+        // A hinted cache may have the list, though not its map.
         let is_map = (self.blocks.as_ref()).is_some_and(|(_, it)| it.outline.form == Form::Map);
         if !is_behind && self.is_voucher(source) {
             session.roster[source].state = SourceState::Busy;

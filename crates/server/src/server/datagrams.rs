@@ -144,14 +144,9 @@ impl<'a> Datagrams<'a> {
                 question,
                 part,
                 token,
-                reads_lines,
                 spare_bytes,
             } => {
-                let kind = match token {
-                    _ if reads_lines => Kind::Padded,
-                    Some(_) => Kind::Impatient,
-                    None => Kind::Tokenless,
-                };
+                let kind = token.map_or(Kind::Tokenless, |_| Kind::Padded);
                 (question, 1 << part, token, kind, spare_bytes)
             }
             Incoming::Watch { .. } => return None,

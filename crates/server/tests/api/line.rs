@@ -45,9 +45,9 @@ fn padded(exchange: &Exchange) -> Vec<u8> {
     exchange.request(0).into()
 }
 
-fn as_release_0_4(exchange: &Exchange) -> Vec<u8> {
+fn tokenless(exchange: &Exchange) -> Vec<u8> {
     let mut datagram = padded(exchange);
-    datagram[2 + QUESTION_BYTES + 8] = 0;
+    datagram[2 + QUESTION_BYTES..].fill(0);
     datagram
 }
 
@@ -279,7 +279,7 @@ async fn a_server_that_has_just_started_holds_questions_for_two_seconds() {
         let (wire, gate) = Wire::with_closed_server(Limits::default());
         let (mut crowd, clients) = (Crowd::at(wire), strangers(0..3));
         crowd.send(&[clients[0], clients[2]], padded).await;
-        crowd.send(&clients[1..2], as_release_0_4).await;
+        crowd.send(&clients[1..2], tokenless).await;
         crowd.listen(1.0).await;
         let is_busy = |it: &Progress| matches!(it, Progress::Done(answer, _) if matches!(answer.kind, AnswerKind::Busy { .. }));
         assert!(matches!(crowd.last(clients[0]), Progress::Offered { .. }));
@@ -297,13 +297,12 @@ async fn a_server_that_has_just_started_holds_questions_for_two_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_client_of_release_0_4_gets_a_place_only_within_two_seconds() {
+async fn a_proved_question_that_does_not_join_gets_a_place_only_within_two_seconds() {
     for (ahead, served) in [(800, 1), (3000, 0)] {
         let (mut crowd, old) = (Crowd::new(Short::Link).await, strangers(9000..9001));
         crowd.queue(&strangers(0..300)).await;
-        crowd.send(&old, as_release_0_4).await;
+        crowd.send(&old, padded).await;
         assert!(matches!(crowd.last(old[0]), Progress::Offered { .. }));
-        assert!(!crowd.clients[&old[0]].0.confirms_places());
         crowd.queue(&strangers(300..300 + ahead)).await;
         crowd.listen(0.5).await;
         let new = strangers(9001..9002);
@@ -312,7 +311,7 @@ async fn a_client_of_release_0_4_gets_a_place_only_within_two_seconds() {
             panic!("no offer");
         };
         assert_eq!((0.5..2.0).contains(&wait.as_secs_f64()), served == 1);
-        crowd.send(&old, as_release_0_4).await;
+        crowd.send(&old, padded).await;
         crowd.listen(10.0).await;
         assert_eq!(crowd.served(&old), served);
     }

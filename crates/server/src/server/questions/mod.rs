@@ -82,8 +82,6 @@ pub(super) enum Kind {
     Join,
     /// A padded question whose client reads offers.
     Padded,
-    /// One whose client would only send it again with a token, as release 0.4 does.
-    Impatient,
     /// One whose client takes no token.
     Tokenless,
 }
@@ -249,9 +247,6 @@ impl<'a> Questions<'a> {
                 datagram::offer(request.id(), Duration::ZERO, token())
             }
             Kind::Join | Kind::Padded => self.offer(peer, request.id()),
-            Kind::Impatient if let Some(wait) = self.offered_wait(peer, MAX_PROVED_WAIT) => {
-                datagram::prove(&question, wait, token())
-            }
             _ if refusal == Refusal::UseStream => datagram::unreadable(&question),
             _ => datagram::busy(&question),
         };
@@ -263,18 +258,14 @@ impl<'a> Questions<'a> {
         self.advise(peer, kind, &datagram);
     }
 
+    /// The line may grow while the client comes back, so an offer leaves a margin.
     fn offer(&self, peer: Peer, id: Id) -> Vec<u8> {
-        match self.offered_wait(peer, MAX_LINE_WAIT) {
+        match self.wait(peer, MAX_LINE_WAIT * 4 / 5) {
             Some(wait) => {
                 datagram::offer(id, wait.max(self.start_up_left()), self.pulls.token(peer))
             }
             None => datagram::full(id),
         }
-    }
-
-    /// The line may grow while the client comes back, so an offer leaves a margin.
-    fn offered_wait(&self, peer: Peer, longest: Duration) -> Option<Duration> {
-        self.wait(peer, longest * 4 / 5)
     }
 
     /// What a proved question would wait, if it can have a place within `longest`.
