@@ -79,7 +79,8 @@ impl Link {
             true => shape.against_streams,
             false => shape.against_datagrams,
         };
-        outage.map(|it| it.1).or(cut.map(|it| it.1)).or(lasting)
+        // The nearest to the client comes first.
+        outage.map(|it| it.1).or(lasting).or(cut.map(|it| it.1))
     }
 
     /// Waits as TCP does, with doubling pauses, until a packet isn't dropped.

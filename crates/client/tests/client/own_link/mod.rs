@@ -183,7 +183,12 @@ async fn a_second_outage_at_any_moment_gives_a_client_no_new_guard() {
 async fn guards_that_are_out_of_reach_while_the_link_works_earn_one_more() {
     let scene = Scene::new();
     for barrier in BARRIERS {
-        for (round_trip_ms, against_datagrams) in [(50, None), (50, Some(Drops)), (1200, None)] {
+        for (round_trip_ms, against_datagrams) in [
+            (50, None),
+            (50, Some(Drops)),
+            (50, Some(Rejects)),
+            (1200, None),
+        ] {
             let phone = scene.phone(round_trip_ms, Shape::default());
             let before = phone.guards().await;
             phone.set(Shape {

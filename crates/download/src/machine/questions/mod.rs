@@ -457,7 +457,9 @@ impl Questions {
     fn abandon(&mut self, index: usize, session: &mut Session) {
         let question = self.open.remove(index);
         session.links.close(question.id);
-        let is_last = self.open.iter().all(|it| it.source != question.source);
+        // One whose datagrams are rejected blames nobody when it ends, so it must not stand in for this one.
+        let is_last =
+            (self.open.iter()).all(|it| it.source != question.source || it.state == State::Down);
         if let State::Offered(_) = question.state {
             session.roster[question.source].state = SourceState::Busy;
         } else if is_last && question.is_awaited() {
