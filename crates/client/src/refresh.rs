@@ -76,7 +76,14 @@ impl Client {
             let (later_via, later) = self.download_from_any(second, None).await;
             (via, report) = (via.max(later_via), joined(report, later));
         }
-        self.conclude(via, report, began).await
+        let newest = self.newest_period();
+        let refresh = self.conclude(via, report, began).await;
+        // A list that has only now been given up kept the true one from being asked for.
+        if refresh.is_err() && self.newest_period() < newest {
+            let (via, report) = self.download_from_any(present(), None).await;
+            return self.conclude(via, report, began).await;
+        }
+        refresh
     }
 
     /// Also returns what the download found out about the wanted list.

@@ -71,7 +71,6 @@ async fn one_refresh_from_one_server_gives_up_a_list_of_the_far_future() {
     publish(&stage, 100);
     let client = stage.client().only(url(10).parse().unwrap());
     let client = client.holding(stage.list(112, &[], 0..9)).build().unwrap();
-    refresh(&client).await;
     assert_eq!(refresh(&client).await.0, Some(100));
     assert_eq!(client.now(), stage.now());
 }
