@@ -11,6 +11,7 @@ import pytest
 
 from rig.network import lines
 from rig.nodes import Node
+from rig.product import lanternway
 from rig.waiting import wait_for
 from rig.web import free_address
 
@@ -63,7 +64,10 @@ def test_outside_tools_follow_the_log_through_a_lost_disk(bare: Testnet) -> None
     held = net.fetch("client")
 
     def listed_key() -> str | None:
-        found = net.run("audit log")["checkpoints"]
+        # It is not checked until six checkpoints agree.
+        report = json.loads(lanternway("audit", "log", "--network", net.network_file, "--json").stdout)
+        assert report["check"] != "failed", report
+        found = report["checkpoints"]
         return next((it["key"] for it in found if it["authority"] == authority.name), None)
 
     wait_for("three final lists", lambda: size_at(authority) >= 3)

@@ -125,12 +125,13 @@ def test_all_nine_are_lost_on_a_copy_of_an_older_releases_data_and_nothing_else_
     assert net.run("audit receipt", net.folder / "relay0")["verdict"] == "honoured"
     assert net.upload("relay0", net.authorities[2])["id"] == promised[0]
     audits = [
-        net.run("audit merge", "--period", each)
+        net.run("audit merge", "--period", each, expect=0 if earlier >= "0.3" else 1)
         for each in range(1, period + 1)
         if net.caches[0].document(each)
     ]
     assert sum(audit["uploads"] for audit in audits) >= 20, "the old evidence opens"
-    assert all(audit["repeated"] == (earlier >= "0.3") for audit in audits)
+    answer = (True, "passed") if earlier >= "0.3" else (False, "not-checked")
+    assert all((audit["repeated"], audit["check"]) == answer for audit in audits)
     assert net.run("audit merge", "--period", period_of(first))["repeated"]
     succeed("audit", "chain", *network)
 
