@@ -37,21 +37,47 @@ def relays(body: str) -> dict[tuple[str, str], tuple[bool, int | None]]:
     return found
 
 
+def vacated(annex: str) -> dict[tuple[str, str], int | None]:
+    """The last word of each relay that has left an address, by its id and that address."""
+    lines = re.findall(r"(?m)^vacated (.*)$", annex)
+    words = (word.split(",") for line in lines for word in line.split(" "))
+    return {(name, address): int(since) or None for name, address, since, *_ in words}
+
+
+def addresses_in_use(listed: dict[tuple[str, str], tuple[bool, int | None]]) -> set[str]:
+    return {address for (_, address), (is_in_use, _) in listed.items() if is_in_use}
+
+
+def words_before(parent: str, parent_annex: str) -> dict[tuple[str, str], int | None]:
+    return vacated(parent_annex) | {place: since for place, (_, since) in relays(parent).items()}
+
+
+def check_vacated(body: str, annex: str, parent: str, parent_annex: str) -> None:
+    """Any may be forgotten, but none made up, or kept once a relay is in use at its address."""
+    if not (claimed := vacated(annex)):
+        return
+    before, now = words_before(parent, parent_annex), relays(body)
+    in_use = addresses_in_use(now)
+    for place, since in claimed.items():
+        if place in now or place[1] in in_use or place not in before or before[place] != since:
+            raise ValueError(f"false word on a line `vacated` for relay {place[0]}")
+
+
 def check_tenure(body: str, parent: str, parent_annex: str) -> None:
     period = number("period", body) or 0
     last_map = number("period", parent) if proves_keys(parent) else number("last-map", parent_annex)
     is_needed = proves_keys(body) or (last_map is not None and period < last_map + PERIODS)
     if (number("merge", body) or 0) < 7 or not is_needed:
         return
-    now, before = relays(body), relays(parent)
-    in_use = {address for (_, address), (is_in_use, _) in now.items() if is_in_use}
+    now, before = relays(body), words_before(parent, parent_annex)
+    in_use = addresses_in_use(now)
     for (name, address), (is_in_use, since) in now.items():
         if not is_in_use and address in in_use:
             is_true = (since or 0) > period
         elif (name, address) not in before:
             is_true = (since or 0) >= period
         else:
-            _, had = before[name, address]
+            had = before[name, address]
             is_true = since == (had if had and period < had + PERIODS else None)
         if not is_true:
             raise ValueError(f"false word `since` for relay {name}")

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from commitments import check_frontier, check_log, check_parts, final_leaves, held_verdict, values
 from maps import FIRST_WORD, check_spelling, read_map
-from tenure import check_tenure
+from tenure import check_tenure, check_vacated
 
 UNITS = {
     "nanos nsec ns": Fraction(1, 10**9),
@@ -245,13 +245,9 @@ if __name__ == "__main__":
             # Nothing else needs libsodium.
             from randomness import check_random
 
-            is_drawn = check_random(
-                document.decode(),
-                options.annex.read_text(),
-                parent.decode(),
-                parent_annex.decode(),
-                trusted["liars"],
-            )
+            texts = document.decode(), options.annex.read_text(), parent.decode(), parent_annex.decode()
+            check_vacated(*texts)
+            is_drawn = check_random(*texts, trusted["liars"])
         if options.log:
             leaves = final_leaves(document.decode(), options.log.read_text("utf-8-sig"))
         proved: tuple[str, ...] = ()

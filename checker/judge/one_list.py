@@ -6,8 +6,8 @@ from itertools import chain
 from .catalogue import Catalogue
 from .events import Refreshes, Served, Signature
 from .findings import Finding
-from .history import History
-from .tenure import check_tenure
+from .history import History, HistoryError
+from .tenure import check_tenure, check_vacated
 
 
 def check(history: History, catalogue: Catalogue) -> Finding:
@@ -64,9 +64,13 @@ def check_chain(history: History, catalogue: Catalogue) -> Finding:
                 finding.violate(f"period {header.period} doesn't follow from its parent, period {period}")
                 continue
             try:
-                # Without the parent's annex, that checks the lists with key proofs, and the first after them.
-                body, earlier = (history.body(it.digest).decode("ascii") for it in (header, parent))
-                check_tenure(body, earlier, "")
+                digests = header.digest, header.annex, parent.digest, parent.annex
+                body, annex, earlier, earlier_annex = (history.body(it).decode("ascii") for it in digests)
+                check_tenure(body, earlier, earlier_annex)
+                check_vacated(body, annex, earlier, earlier_annex)
+            except HistoryError:
+                # A node may have gone before it gave an annex.
+                finding.count("tenures not checked")
             except ValueError as error:
                 finding.violate(f"period {header.period} has a {error}")
     return finding

@@ -40,7 +40,6 @@ It goes in a fourth file, since release 0.5.1 would take a longer record for dam
 
 ## What remains
 
-A guard that was never contacted, and is off the list for 24 lists, returns with a new word. The client can't tell it from a stranger, so it loses that spare for the rest of its lifetime, and draws no other in its place.
-If all relays were dropped at once, a client that had contacted no guard would have no path until its guards expired. Freeing such places would let whoever can keep a guard down for a day cause new draws.
+A guard that was never contacted, and left its address, first returned with a new word, and was lost to its clients. [The annex now gives it its word back](../bugs/a-guard-that-returned-looked-like-a-stranger.md), unless another relay was in use there.
 
-Two relays that both ran at one address and port in the list of the draw can't be told apart. Nor can anything that happened under merge version 6, also after an order back.
+Two relays that both ran at one address and port in the list of the draw can't be told apart. Nor can anything that happened under merge version 6, or before an order back to it, which drops every word.

@@ -15,7 +15,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lanternway_format::parts::TENURE_PERIODS;
-use lanternway_format::{Fingerprint, Form, LeanBody, LeanDocument, LeanEntry, Period};
+use lanternway_format::{
+    Fingerprint, Form, LeanBody, LeanDocument, LeanEntry, Period, STALE_PERIODS,
+};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -142,15 +144,16 @@ impl PathGuards {
     }
 
     /// Counts the aliases that have no period as drawn from this list. Release 0.5 stored none, and could draw a
-    /// relay that had only just come, so such a one is left until a later list.
+    /// relay that had only just come, so such a one gets the period on its word.
     pub fn date(&mut self, list: &LeanDocument) {
-        let is_undated = |guard: &Guard| is_alias(guard.id) && guard.drawn_in.is_none();
-        if self.0.iter().any(is_undated) {
-            let taken = list.entries().taken_after(list.period());
-            for guard in self.0.iter_mut().filter(|it| is_undated(it)) {
-                let is_taken = guard.addresses.first().is_some_and(|it| taken.contains(it));
-                guard.drawn_in = (!is_taken).then_some(list.period());
-            }
+        let is_undated = |guard: &&mut Guard| is_alias(guard.id) && guard.drawn_in.is_none();
+        for guard in self.0.iter_mut().filter(is_undated) {
+            let held = |address: &SocketAddr| list.entries().first_held(*address, list.period());
+            guard.drawn_in = guard
+                .addresses
+                .first()
+                .and_then(held)
+                .or(Some(list.period()));
         }
     }
 
@@ -177,11 +180,13 @@ impl PathGuards {
         let period = directory.period().0;
         let after = |periods| period.saturating_add(periods);
         let lifetimes = MIN_LIFETIME_PERIODS..2 * MIN_LIFETIME_PERIODS;
-        self.date(&directory.document);
+        // Another client of the folder, or this one before a crash, can be this far ahead of a usable list.
         // A later period is that of a list which has been given up.
-        for drawn_in in self.0.iter_mut().flat_map(|it| &mut it.drawn_in) {
-            *drawn_in = directory.period().min(*drawn_in);
+        let latest = Period(after(u64::from(STALE_PERIODS) + 1));
+        for guard in &mut self.0 {
+            guard.drawn_in.take_if(|it| *it > latest);
         }
+        self.date(&directory.document);
         let were_first: Vec<_> = self.usable(directory).take(FIRST_GUARDS).collect();
         // An alias without an address names nothing.
         let is_lost = |guard: &Guard| is_alias(guard.id) && guard.addresses.is_empty();

@@ -20,7 +20,7 @@ pub use self::{
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
     map::{Map, MapBuilder, MapError},
     midstate::Midstate,
-    tenure::{TENURE_PERIODS, stated_since},
+    tenure::{TENURE_PERIODS, Vacated, stated_since},
 };
 use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};
 

@@ -19,6 +19,9 @@ const RECENT_PERIODS: u64 = 168;
 /// No more are ever kept.
 const MAX_ENTRIES: usize = MAX_RETIRED;
 
+/// The most that they take of the annex.
+pub(crate) const MAX_BYTES: usize = MAX_ENTRIES * Left::MAX_ENTRY_BYTES;
+
 /// Adds the parent's lines and the entries that `body` has dropped. The annex's other lines must be there already.
 pub(crate) fn merge(old: &Body, body: &mut Body) {
     let mut since = old.left_since().unwrap_or(old.period);

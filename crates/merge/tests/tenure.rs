@@ -7,7 +7,7 @@ use std::net::SocketAddrV4;
 
 use lanternway_format::{
     Body, Digest, Entry, Flags, Height, Period, Role, SignedDescriptor, UnverifiedDocument,
-    parts::{TENURE_PERIODS, stated_since},
+    parts::{TENURE_PERIODS, Vacated, stated_since},
     testing,
 };
 use lanternway_merge::{Newcomer, Opinion, Settings, Version, merge_by};
@@ -162,6 +162,62 @@ fn earlier_versions_and_networks_without_maps_have_no_such_word() {
             world.only.is_some()
         );
     }
+}
+
+/// These relays are listed and stop, until the list has dropped them. Returns the next period.
+fn drop_all(world: &mut World, relays: u32) -> u64 {
+    let uploads = Vec::from_iter((1..relays).map(|it| world.claim(it, it)));
+    world.publish(2, &uploads, |_| true);
+    let mut period = 3;
+    while !world.entries().is_empty() {
+        world.publish(period, &[], |_| false);
+        period += 1;
+    }
+    period
+}
+
+#[test]
+fn relays_that_were_all_dropped_return_with_their_words() {
+    let mut world = World::with_maps();
+    let period = drop_all(&mut world, 100) + 1000;
+    world.publish(period, &[], |_| true);
+    let uploads = Vec::from_iter((0..100).map(|it| world.claim(it, it)));
+    world.publish(period + 1, &uploads, |_| true);
+    assert_eq!(world.since(0), None);
+    assert!((1..100).all(|it| world.since(it) == Some(192)));
+    assert_eq!(world.parent.unverified_body().vacated().count(), 0);
+}
+
+#[test]
+fn a_relay_gets_its_word_back_unless_another_was_in_use_at_its_address() {
+    for (other_runs, since) in [(false, Some(192)), (true, Some(384))] {
+        let mut world = World::with_maps();
+        world.publish(2, &[world.claim(1, 1)], |_| true);
+        world.publish(200, &[world.claim(1, 5), world.claim(2, 1)], |_| other_runs);
+        assert_eq!([1, 2].map(|it| world.since(it)), [Some(384); 2]);
+        world.publish(201, &[world.claim(2, 6)], |_| false);
+        world.publish(202, &[world.claim(1, 1)], |_| true);
+        assert_eq!(world.since(1), since);
+    }
+}
+
+#[test]
+fn vacated_addresses_take_a_quarter_of_the_annexs_lines_and_the_oldest_are_forgotten() {
+    let mut world = World::with_maps();
+    let line = |number| {
+        vec![Vacated {
+            relay: testing::entry(number).id(),
+            address: address(number).unwrap().into(),
+            since: Period(1),
+        }]
+    };
+    world.edit(|body| body.add_vacated(&Vec::from_iter((1..=1100).map(line))));
+    world.publish(2, &[], |_| true);
+    let kept = world.parent.unverified_body().vacated().count();
+    assert!((1000..=1024).contains(&kept), "{kept}");
+    let uploads = [1, 1100].map(|it| world.claim(it, it));
+    world.publish(3, &uploads, |_| true);
+    assert_eq!([1, 1100].map(|it| world.since(it)), [Some(192), Some(1)]);
 }
 
 /// Five relays move between three addresses, claim each other's, stop, run, are dropped and return.

@@ -3,10 +3,14 @@
 
 use std::net::SocketAddr;
 
-use crate::{Body, Entries, Entry, Extension, LeanEntry, Listed, Period, entry::addresses};
+use crate::{
+    Body, Entries, Entry, Extension, Fingerprint, LeanEntry, Listed, Period, entry::addresses,
+    limits::MAX_LINE_BYTES,
+};
 
 const WORD: &str = "since=";
 const LAST_MAP: &str = "last-map ";
+const VACATED: &str = "vacated ";
 
 /// For how many periods a list goes on showing that a relay has come to its address. No client keeps a guard for
 /// longer without seeing it. That is six months of hours.
@@ -37,12 +41,38 @@ impl LeanEntry {
 }
 
 impl Entries<'_> {
-    /// The first addresses of the relays that [haven't held them](LeanEntry::has_held_since) since this period.
-    pub fn taken_after(self, period: Period) -> Vec<SocketAddr> {
-        let later = self
-            .relays()
-            .filter(|it| since(it.extension) > Some(period));
-        Vec::from_iter(later.filter_map(|it| addresses(it.ipv4, it.ipv6).next()))
+    /// The earliest period from this one on, since which a relay with this first address
+    /// [has held it](LeanEntry::has_held_since), if there is any such relay.
+    pub fn first_held(self, address: SocketAddr, from: Period) -> Option<Period> {
+        let there =
+            (self.relays()).filter(|it| addresses(it.ipv4, it.ipv6).next() == Some(address));
+        let held = there.map(|it| since(it.extension).unwrap_or(from).max(from));
+        held.min()
+    }
+}
+
+/// An address that a relay has left, and at which no relay has been in use since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vacated {
+    /// The relay's id.
+    pub relay: Fingerprint,
+    /// Its first address.
+    pub address: SocketAddr,
+    /// The period on its last word `since=`, or 0.
+    pub since: Period,
+}
+
+impl Vacated {
+    /// The most that a line of the annex has. An IPv6 address with its port takes up to 47 bytes.
+    pub const MAX_PER_LINE: usize = (MAX_LINE_BYTES - VACATED.len()) / (1 + 22 + 1 + 47 + 1 + 20);
+
+    fn parse(word: &str) -> Option<Self> {
+        let mut fields = word.split(',');
+        Some(Self {
+            relay: fields.next()?.parse().ok()?,
+            address: fields.next()?.parse().ok()?,
+            since: Period(fields.next()?.parse().ok()?),
+        })
     }
 }
 
@@ -58,5 +88,20 @@ impl Body {
     pub fn set_last_map(&mut self, period: Period) {
         let at = (self.unknown_annex_lines).partition_point(|line| line.as_str() < LAST_MAP);
         (self.unknown_annex_lines).insert(at, format!("{LAST_MAP}{period}"));
+    }
+
+    /// Its annex's lines `vacated`, oldest first.
+    pub fn vacated(&self) -> impl Iterator<Item = Vec<Vacated>> {
+        let lines = (self.unknown_annex_lines.iter()).filter_map(|it| it.strip_prefix(VACATED));
+        lines.map(|line| line.split(' ').filter_map(Vacated::parse).collect())
+    }
+
+    /// Records those in an annex that has none.
+    pub fn add_vacated(&mut self, lines: &[Vec<Vacated>]) {
+        let word = |it: &Vacated| format!("{},{},{}", it.relay, it.address, it.since);
+        let line =
+            |it: &Vec<_>| VACATED.to_owned() + &Vec::from_iter(it.iter().map(word)).join(" ");
+        let at = (self.unknown_annex_lines).partition_point(|line| line.as_str() < VACATED);
+        (self.unknown_annex_lines).splice(at..at, lines.iter().map(line));
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use curve25519_dalek::MontgomeryPoint;
-use lanternway_client::{ChoiceError, Client, Network, ProofError, Target};
+use lanternway_client::{ChoiceError, Client, Directory, Network, ProofError, Target};
 use lanternway_files::config;
 use lanternway_format::{Flags, Form};
 use lanternway_router::{BrokenHop, Relay};
@@ -324,4 +324,33 @@ fn a_stranger_who_takes_the_address_of_a_guard_that_was_never_contacted_gets_no_
     });
     assert_eq!(guards()[..2], drawn[1..]);
     assert_ne!(net.carry(), drawn[0]);
+}
+
+#[test]
+#[ignore = "long"]
+fn guards_that_were_never_contacted_are_used_again_after_the_list_has_dropped_every_relay() {
+    let mut net = Routed::start();
+    let client = net.client.clone();
+    let guards = || {
+        let directory = client.directory().ok()?;
+        let guards = directory.guards().ok()?;
+        Some(Vec::from_iter(guards.flat_map(|it| it.address())))
+    };
+    let drawn = await_some("its first guards", || guards().filter(|it| it.len() == 3));
+    for (_, agent) in &mut net.agents {
+        agent.terminate();
+        await_some("the agent to stop", || agent.exit_status());
+    }
+    let mut period = client.newest_period();
+    let has_relays = |it: Directory| it.document().unwrap().entries().relays().next().is_some();
+    while has_relays(await_some("a map", || client.directory().ok())) {
+        period = await_some("a later map", || {
+            Some(client.newest_period()).filter(|it| *it > period)
+        });
+    }
+    for (address, agent) in &mut net.agents {
+        *agent = start_agent(net.folder.path(), *address);
+    }
+    await_some("the same guards", || guards().filter(|it| *it == drawn));
+    assert_eq!(net.carry(), drawn[0]);
 }

@@ -57,7 +57,7 @@ fn a_relay_is_drawn_only_from_the_period_that_its_word_names_and_is_then_kept() 
 }
 
 #[test]
-fn a_guard_that_was_off_the_list_returns_only_if_it_had_proved_its_id() {
+fn a_guard_that_returns_with_a_new_word_is_taken_only_if_it_had_proved_its_id() {
     let (folder, first) = (tempfile::tempdir().unwrap(), list(10, relays(), true));
     let (client, directory) = start(&first, folder.path());
     let (guard, mut drawn) = (first_hop(&directory), guards(&directory));
@@ -120,4 +120,40 @@ fn guards_from_a_void_list_count_as_drawn_from_the_first_true_one() {
     assert_eq!(drawn_in(folder.path()), drawn);
     let later = list(11, taken(drawn[0], 11), true);
     assert_eq!(guards(&start(&later, folder.path()).1), drawn[1..]);
+}
+
+#[test]
+fn a_guard_of_release_0_5_is_dated_though_a_stranger_waits_at_its_address() {
+    let folder = tempfile::tempdir().unwrap();
+    let (drawn, mut relays) = (drawn_in(folder.path()), relays());
+    let mut waiting = at(&mut taken(drawn[0], 192), drawn[0]).clone();
+    waiting.flags -= Flags::RUNNING;
+    relays.push(waiting);
+    start(&list(11, relays, true), folder.path());
+    fs::remove_file(folder.path().join("guard-periods")).unwrap();
+    let later = list(400, taken(drawn[0], 192), true);
+    assert_eq!(guards(&start(&later, folder.path()).1), drawn[1..]);
+}
+
+#[test]
+fn a_guard_that_release_0_5_drew_just_after_it_came_is_told_from_a_stranger_after_a_sleep() {
+    let folder = tempfile::tempdir().unwrap();
+    let (drawn, mut relays) = (drawn_in(folder.path()), relays());
+    at(&mut relays, drawn[0]).state_since(Period(192));
+    start(&list(11, relays, true), folder.path());
+    fs::remove_file(folder.path().join("guard-periods")).unwrap();
+    let later = list(2000, taken(drawn[0], 384), true);
+    assert_eq!(guards(&start(&later, folder.path()).1), drawn[1..]);
+}
+
+/// A save stores the guards before their list.
+#[test]
+fn a_client_that_has_only_an_earlier_list_than_its_guards_were_drawn_from_keeps_them() {
+    let (folder, mut founders) = (tempfile::tempdir().unwrap(), relays());
+    (founders.iter_mut()).for_each(|it| it.state_since(Period(10)));
+    let drawn = guards(&start(&list(10, founders.clone(), true), folder.path()).1);
+    fs::remove_file(folder.path().join("document-10.map")).unwrap();
+    start(&list(9, Vec::new(), true), folder.path());
+    let later = guards(&start(&list(11, founders, true), folder.path()).1);
+    assert_eq!((later.len(), later), (16, drawn));
 }
