@@ -1055,6 +1055,7 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A client's own link was blamed on servers](bugs/a-clients-own-link-was-blamed-on-servers.md).
 - [A new state folder was not synced](bugs/a-new-state-folder-was-not-synced.md).
 - [A relay moved while operators agreed](bugs/a-relay-moved-while-operators-agreed.md).
+- [A guard that returned looked like a stranger](bugs/a-guard-that-returned-looked-like-a-stranger.md).
 - [A round that was only opened outlasted its voiding](bugs/an-opened-round-outlasted-its-voiding.md).
 - [An order back dropped capabilities](bugs/an-order-back-dropped-capabilities.md).
 - [Anybody could approve for an identity key of small order](bugs/anybody-could-approve-for-a-key-of-small-order.md).
