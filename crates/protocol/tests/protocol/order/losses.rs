@@ -147,6 +147,30 @@ fn nor_the_second_farewell_of_an_agent_that_counts() {
     });
 }
 
+/// Nobody lies. Only its origin has the certificate, and is back before the cut, so the votes name both uploads.
+#[test]
+fn a_certificate_that_its_origin_keeps_displaces_no_later_upload_after_three_lost_disks() {
+    let mut nine = after_a_document();
+    let (height, refused) = (nine.newest(0).body().height, named(&nine, 0, "refused"));
+    nine.split(&[&ALL[..6]]);
+    nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
+    assert_eq!(nine.receipt(0, &refused), None);
+    let has_it = |(_, key): &(StoragePlace, String)| key.starts_with("certificate-");
+    let holders = (nine.hosts.iter()).map(|it| it.stored.keys().any(has_it));
+    assert!(holders.eq((0..9).map(|host| host == 0)));
+    nine.is_lost = |_, _, it| it.round_claim().is_some();
+    (1..=3).for_each(|host| lose_disk(&mut nine, host, &ALL[1..]));
+    let farewell = farewell(&nine, 0);
+    assert!(gets_receipt(&mut nine, &[1, 2, 3, 6, 7, 8], &farewell));
+    assert_eq!(nine.newest(1).body().height, height);
+    nine.is_lost = |_, _, _| false;
+    nine.split(&[ALL]);
+    for _ in 0..3 {
+        nine.wait_for_document();
+        assert!(is_shown(&nine, &farewell), "it is displaced");
+    }
+}
+
 /// The next command may be told a time that is up to a skew earlier, and must not get a receipt for that.
 #[track_caller]
 fn assert_only_a_higher_revision_follows(nine: &mut Nine, side: &[usize], known: u32) {
