@@ -81,7 +81,14 @@ def unlisted() -> list[str]:
 
 
 operators.assemble()
-start(*FOUNDERS)
+# A new network has its founders' newest merge version, so an older program can't join it.
+with release(options.older or options.upgrade or options.upgrade_all or options.program):
+    operators.start(*FOUNDERS)
+if options.older or options.upgrade:
+    operators.documents()
+    upgraded = [name for name in FOUNDERS if name not in programs]
+    processes.stop(*upgraded)
+    start(*upgraded)
 listed_relay("leaver", 9601)
 stolen = listed_relay("stolen", 9602)
 operators.documents(3)
