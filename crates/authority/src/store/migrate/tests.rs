@@ -9,7 +9,7 @@ use lanternway_protocol::{COPIED_KEY, MARKER_KEY, StoragePlace, Stored};
 use redb::{ReadableDatabase as _, ReadableTable as _, TableDefinition};
 
 use super::*;
-use crate::store::{DISK_FILE, Store, tests::Folders};
+use crate::store::{DISK_FILE, Store, VERSION_KEY, tests::Folders};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const RELEASES: [&str; 5] = ["0.1", "0.2", "0.3", "0.4", "0.5"];
@@ -67,6 +67,8 @@ fn every_record_of_every_release_opens_and_stays() {
         let folders = unpack(release);
         let mut expected = raw_records(&folders);
         assert!(expected.keys().any(|it| it.starts_with("certificate-")));
+        // The store keeps its own version to itself.
+        expected.remove(VERSION_KEY);
         expected.insert(COPIED_KEY.into(), Bytes::new());
         let first = open(&folders);
         assert_eq!(at(StoragePlace::Disk, &first), expected, "{release}");
