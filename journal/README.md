@@ -135,6 +135,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The proofs of the remaining losses, attacked](design/the-proofs-of-the-losses-attacked.md).
 - [Votes are kept as long as their lists](design/votes-are-kept-as-long-as-their-lists.md).
 - [Who may found the network](design/who-may-found.md).
+- [Timed revisions, attacked](design/timed-revisions-attacked.md).
 
 ## Speed
 
@@ -1060,3 +1061,5 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [An order back dropped capabilities](bugs/an-order-back-dropped-capabilities.md).
 - [Anybody could approve for an identity key of small order](bugs/anybody-could-approve-for-a-key-of-small-order.md).
 - [Two proofs about a client's time failed](bugs/two-proofs-about-a-clients-time-failed.md).
+- [A fetch gave up a false list, and ended without the true one](bugs/a-fetch-gave-up-a-false-list-and-ended.md).
+- [Silent guards stayed behind a firewall that rejects datagrams](bugs/silent-guards-stayed-behind-a-firewall.md).

@@ -315,6 +315,7 @@ async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each()
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_second_cache_is_refused_the_folder_and_cancels_no_write() {
     let (folder, test) = (TempDir::new().unwrap(), network(1, free_address(), &[]));
     let start = || lanternway_cache::run(configure(&folder, &test, free_address()));

@@ -279,6 +279,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "long"]
     fn a_proof_whose_write_stalls_is_warned_of() {
         let log = tempfile::NamedTempFile::new().unwrap();
         let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap());

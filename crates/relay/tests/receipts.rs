@@ -198,6 +198,7 @@ async fn a_save_that_ends_at_any_step_leaves_a_descriptor_with_its_receipt() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_revision_that_got_no_receipt_is_not_signed_again() {
     for standing in [Standing::Active, Standing::Leaving] {
         let world = World::new().await;

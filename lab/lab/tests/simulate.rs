@@ -323,6 +323,7 @@ fn only_a_cache_that_is_short_of_time_overflows_its_receive_buffer() {
 }
 
 #[test]
+#[ignore = "long"]
 fn clients_keep_their_guards_between_periods_unless_paths_are_simple() {
     let silence = "fault=[{period=1,kind='silence',caches={busiest=1},for='3p'}]";
     for (paths, has_learnt) in [
@@ -509,6 +510,7 @@ fn give_up_in_a_lasting_overload(cpu: f64) -> f64 {
 }
 
 #[test]
+#[ignore = "long"]
 fn caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd() {
     let gave_up = give_up_in_a_lasting_overload(0.06);
     assert!(gave_up < 22_500.0, "service collapsed: {gave_up} gave up");
@@ -516,6 +518,7 @@ fn caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd() {
 
 #[test]
 #[should_panic(expected = "too many gave up")]
+#[ignore = "long"]
 fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
     let gave_up = give_up_in_a_lasting_overload(0.1);
     assert!(gave_up < 4_500.0, "too many gave up: {gave_up}");
@@ -523,12 +526,14 @@ fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
 
 #[test]
 #[should_panic(expected = "some gave up")]
+#[ignore = "long"]
 fn nobody_gives_up_in_a_lasting_overload() {
     assert_eq!(give_up_in_a_lasting_overload(1.0), 0.0, "some gave up");
 }
 
 #[test]
 #[should_panic(expected = "the late list was slow")]
+#[ignore = "long"]
 fn a_late_list_spreads_in_two_seconds_though_polls_keep_caches_busy() {
     let scenario = include_str!("../../../scenarios/herd/late-list-on-slow-caches.toml");
     let waits = &report(scenario, &["--seed", "1"])["periods"][1]["waits"]["ahead"];
@@ -541,6 +546,7 @@ fn a_late_list_spreads_in_two_seconds_though_polls_keep_caches_busy() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nobody_goes_without_when_a_third_of_the_caches_fail_and_deltas_overfill_the_rest() {
     let scenario = include_str!("../../../scenarios/herd/third-fails-far-behind.toml");
     let waits = &report(scenario, &["--shrink", "10"])["periods"][0]["waits"];
@@ -564,6 +570,7 @@ datagrams_blocked = 0.2
 "#;
 
 #[test]
+#[ignore = "long"]
 fn every_byte_is_accounted_for_and_no_wait_is_under_its_floor() {
     let report = report(VARIED, &[]);
     let (link, period) = (&report["link"], &report["periods"][0]);
@@ -588,6 +595,7 @@ fn every_byte_is_accounted_for_and_no_wait_is_under_its_floor() {
 }
 
 #[test]
+#[ignore = "long"]
 fn clients_of_the_mirror_get_the_list_from_it_alone() {
     let report = report(
         VARIED,

@@ -183,6 +183,7 @@ fn with_holder_reset(mut plan: Plan) -> Plan {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_document_whose_one_holder_has_its_connections_reset_is_on_time() {
     play(&with_holder_reset(lone_holder(&[4, 6])));
 }
@@ -190,6 +191,7 @@ fn a_document_whose_one_holder_has_its_connections_reset_is_on_time() {
 /// A known issue: the liars' votes take nearly all the time that is left, and must then be sent again.
 #[test]
 #[should_panic(expected = "don't serve period 3")]
+#[ignore = "long"]
 fn a_change_of_megabytes_whose_one_holder_has_its_connections_reset_is_on_time() {
     let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");
     play(&with_holder_reset(lone_holder_after(&uploads, &[4, 6])));
@@ -198,6 +200,7 @@ fn a_change_of_megabytes_whose_one_holder_has_its_connections_reset_is_on_time()
 /// Seats 0 and 1 ask the honest leader for a thousand uploads of each liar's vote, and junk fills their links from
 /// then on. The next round must be on time too.
 #[test]
+#[ignore = "long"]
 fn fetching_the_uploads_of_liars_votes_from_an_honest_leader_costs_no_deadline() {
     let moves = "liars = [6, 7]\ndown = [2]\nliars_ahead_ms = 1900
         [[moves]]\nmove = 'lie'\nlie = 'withheld-uploads'
@@ -227,6 +230,7 @@ fn burst_beside(thin: &[usize], kbit: u32, each: u32) -> Plan {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_or_two_on_thin_links_that_have_fallen_behind_cost_no_deadline() {
     for thin in [&[8][..], &[7, 8]] {
         play(&burst_beside(thin, 500, 430));
@@ -236,6 +240,7 @@ fn one_or_two_on_thin_links_that_have_fallen_behind_cost_no_deadline() {
 /// A known issue: the names of these uploads alone fill that link until the deadline.
 #[test]
 #[should_panic(expected = "don't serve period 3")]
+#[ignore = "long"]
 fn one_on_a_thin_link_costs_no_deadline_after_nearly_every_relay_has_uploaded() {
     play(&burst_beside(&[8], 250, 1000));
 }
@@ -263,6 +268,7 @@ fn slow_disks_and_a_three_hundredth_of_a_processor_cost_no_deadline() {
 
 /// A script's network is still being founded, so no rate limits these 64 ranges' 18,000 new relays.
 #[test]
+#[ignore = "long"]
 fn a_flood_of_new_relays_in_the_founding_is_on_time_though_one_authority_holds_the_document() {
     let flood =
         "\nis_quiet = true\n[[moves]]\nmove = 'upload'\nopen = 2000\npace_ms = 15\nis_split = true

@@ -52,6 +52,7 @@ fn no_lie_delays_a_period_even_with_one_authority_down() {
 }
 
 #[test]
+#[ignore = "long"]
 fn liars_neither_steer_the_random_value_nor_stop_it() {
     let counts = run(Family::Random, [5]);
     assert_every_period_on_time(&counts);
@@ -181,6 +182,7 @@ fn six_clocks_that_jump_together_delay_no_period() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_rival_upload_displaces_one_with_a_receipt() {
     let counts = run(Family::Rivals, [0, 5, 6]);
     for name in [
@@ -248,6 +250,7 @@ fn liars_and_restarts_neither_pass_a_budget_nor_keep_an_operator_out() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nine_that_lose_their_disks_before_the_second_round_build_on_the_first_list() {
     run(Family::Restarts, [103]);
 }

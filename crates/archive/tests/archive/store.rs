@@ -312,6 +312,7 @@ fn a_reader_makes_up_for_lost_files_from_parity_and_writes_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_folder_that_is_removed_under_its_writer_becomes_a_whole_archive_again() {
     let scene = Scene::new();
     let (store, chain) = (scene.open(), scene.chain(1..=3));

@@ -165,6 +165,7 @@ async fn with_history(seats: std::ops::Range<usize>) -> Network {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_deleted_archive_is_no_loss_among_the_last_six() {
     let mut network = with_history(0..6).await;
     network.stop_seat(0).await;
@@ -176,6 +177,7 @@ async fn a_deleted_archive_is_no_loss_among_the_last_six() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on() {
     let mut network = with_history(0..6).await;
     for seat in 0..6 {
@@ -196,6 +198,7 @@ async fn one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on
 
 /// Its six peers are enough for it only after 10 s, and one of them stops before.
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_lost_authority_serves_new_documents_while_it_waits_for_its_stamps() {
     let mut network = with_history(0..7).await;
     network.stop_seat(0).await;

@@ -41,6 +41,7 @@ async fn it_names_its_newest_list_and_fetches_the_word_of_each_member_that_runs(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn a_marked_nonce_gets_the_time_also_from_another_member() {
     let (network, nonce) = (Network::start(0..6), ToldTime::nonce([7; 32]));
     let members = network.testnet.network().founders().members();

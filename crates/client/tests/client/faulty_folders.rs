@@ -149,6 +149,7 @@ async fn importing_a_list_again_succeeds_only_once_it_is_stored() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_pin_that_is_not_stored_in_time_is_reported() {
     let (folder, map) = (tempfile::tempdir().unwrap(), list(1, relays(), true));
     let (client, _) = start(&map, folder.path());

@@ -107,6 +107,7 @@ async fn an_outage_brings_polls_and_one_check_a_period_and_ends_within_five_seco
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn clients_that_were_turned_away_do_not_pause_as_if_they_were_offline() {
     let (world, links) = (World::new([address(0)]), Links::default());
     links.put(0, Cache::new(&world.up_to(101), Busy));

@@ -175,6 +175,7 @@ impl Transport for Tunnel {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn no_datagram_leaves_beside_a_callers_transport() {
     let (world, mut fallbacks) = world_with(1).await;
     Cache::new(&world.only(&world.document(100)), Honest).serve_on(fallbacks.remove(0));

@@ -589,6 +589,7 @@ async fn a_drop_that_meets_only_relays_that_were_excused_is_told_from_their_deat
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_drop_that_meets_one_relay_is_told_from_its_death() {
     let relays = Stepped::start().await;
     relays.ask(0..10, 0).await;

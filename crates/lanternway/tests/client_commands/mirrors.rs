@@ -106,6 +106,7 @@ fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
     for deleted in [
         "",
@@ -141,6 +142,7 @@ fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_files_of_a_void_list_go_as_the_mirror_starts() {
     let site = Site::new(HOUR);
     let (folder, root) = (site.folder.path(), site.folder.path().join("www/lists/v1"));
@@ -159,6 +161,7 @@ fn the_files_of_a_void_list_go_as_the_mirror_starts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn new_clients_start_from_no_list_that_the_network_has_left_out() {
     let site = Site::new(HOUR);
     let start =

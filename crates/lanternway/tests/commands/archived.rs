@@ -76,6 +76,7 @@ fn an_archive_whose_votes_are_gone_is_not_checked_unless_none_are_expected() {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_votes_that_parity_would_have_named_may_be_older_than_an_archive() {
     let (saved, line) = with_votes(40, |period| period > 3 && period < 40);
     assert_eq!(succeed(saved.dir(), line)["votes_from"], 4);

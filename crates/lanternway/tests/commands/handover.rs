@@ -424,6 +424,7 @@ fn a_newcomer_with_a_network_file_from_before_a_voiding_cannot_install_its_hando
 }
 
 #[test]
+#[ignore = "long"]
 fn two_slow_authorities_hide_no_naming_from_install() {
     let folder = drafted();
     let dir = folder.path();

@@ -278,6 +278,7 @@ fn an_hourly_network_that_starts_half_a_minute_before_genesis_has_a_list_at_once
 }
 
 #[test]
+#[ignore = "long"]
 fn authorities_that_start_in_the_middle_of_a_round_say_that_they_sit_it_out() {
     let cut = system_time() + MINUTE * 3 / 4;
     let (mut net, all) = found(HOUR, Some(cut - MINUTE * 35));

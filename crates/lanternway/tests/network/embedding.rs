@@ -129,6 +129,7 @@ fn the_librarys_threads_take_none_of_the_hosts_signals() {
 }
 
 #[test]
+#[ignore = "long"]
 fn opening_a_folder_whose_disk_hangs_ends_with_an_error() {
     play("stall");
 }

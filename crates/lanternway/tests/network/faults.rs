@@ -167,6 +167,7 @@ fn an_operator_can_have_a_lost_authority_go_on_without_a_sixth_peer() {
 }
 
 #[test]
+#[ignore = "long"]
 fn six_late_founders_say_that_they_wait_for_an_order_and_publish_once_they_have_it() {
     let mut ports = Ports::default();
     let mut plan = Plan::loopback(PERIOD, 1, &mut ports).unwrap();

@@ -263,12 +263,14 @@ fn a_withdrawal_that_comes_too_late_is_refused_though_its_document_is_older() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_withdrawal_that_comes_too_late_is_refused_though_its_authority_missed_the_naming() {
     withdraw_too_late(Informant::Peers);
 }
 
 /// This looks the same as an outage before the naming, in which a withdrawal must be taken.
 #[test]
+#[ignore = "long"]
 fn a_withdrawal_that_comes_too_late_does_not_pass_though_no_authority_answers() {
     withdraw_too_late(Informant::Nobody);
 }

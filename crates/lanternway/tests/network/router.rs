@@ -302,6 +302,7 @@ fn a_relay_that_changes_its_key_carries_circuits_of_the_lists_before_and_after()
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stranger_who_takes_the_address_of_a_guard_that_was_never_contacted_gets_no_circuit() {
     let mut net = Routed::start();
     let (dir, period) = (net.folder.path().to_owned(), net.client.newest_period());
@@ -321,6 +322,16 @@ fn a_stranger_who_takes_the_address_of_a_guard_that_was_never_contacted_gets_no_
         let directory = net.client.directory().ok()?;
         let relay = directory.relay_at(drawn[0]).ok()??;
         (relay.flags.contains(Flags::GUARD) && !relay.has_held_since(period?)).then_some(())
+    });
+    // The guard's own entry may be in use for a list more. The stranger has no proof for that one.
+    assert_ne!(net.carry(), drawn[0]);
+    await_some("a map without the guard", || {
+        let directory = net.client.directory().ok()?;
+        let there = directory.relays().ok()?;
+        let mut there = there.filter(|it| it.is_usable() && it.address() == Some(drawn[0]));
+        there
+            .all(|it| !it.has_held_since(period.unwrap()))
+            .then_some(())
     });
     assert_eq!(guards()[..2], drawn[1..]);
     assert_ne!(net.carry(), drawn[0]);

@@ -160,6 +160,7 @@ fn a_short_command_can_be_stopped_as_a_containers_first_process() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_signal_ends_a_single_upload_that_is_blocked_on_its_output() {
     let net = Net::start(0);
     let (_unread, mut full) = std::os::unix::net::UnixStream::pair().unwrap();

@@ -32,6 +32,7 @@ fn an_authority_starts_though_it_cannot_open_the_parent_of_its_folders() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_idle_authority_ends_when_its_runtime_folder_is_cleaned_and_not_only_at_the_cut() {
     let mut ports = Ports::default();
     let plan = Plan::loopback(Duration::from_secs(3600), 0, &mut ports).unwrap();

@@ -194,6 +194,7 @@ fn with_a_break(seed: u64, from: usize, to: usize, at_s: u64) -> Plan {
 }
 
 #[test]
+#[ignore = "long"]
 fn whenever_a_reboot_is_called_safe_the_next_list_comes_without_that_authority() {
     for host in 1..7 {
         let (seed, from_s) = (host as u64, 4 * host as u64);

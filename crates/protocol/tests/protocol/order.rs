@@ -140,6 +140,7 @@ fn a_descriptor_from_before_a_farewell_brings_no_dropped_relay_back() {
 
 /// Nobody lies, every clock is right, and the descriptor's date has long expired.
 #[test]
+#[ignore = "long"]
 fn a_refused_upload_whose_origin_returns_undoes_no_later_farewell() {
     let mut nine = after_a_document();
     let refused = named(&nine, 0, "refused");

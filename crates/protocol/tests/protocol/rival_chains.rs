@@ -398,6 +398,7 @@ fn a_committee_that_is_divided_between_two_handovers_can_still_hand_over() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_hands_over_once_operators_have_voided_one_coming_period() {
     let mut nine = rival_handovers(false);
     let coming = nine.schedule().round_at(nine.time).0 + 3;

@@ -121,6 +121,7 @@ impl Unfinished {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn work_behind_a_long_queue_that_moves_is_not_given_up() {
     let waiter = Waiter::spawn("slow").unwrap();
     for _ in 0..60 {

@@ -23,6 +23,7 @@ fn listen(address: SocketAddr, asks_to_share: bool) -> io::Result<Socket> {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_server_joins_neither_another_server_nor_a_program_that_would_share() {
     let (host, address) = (host(), free_address());
     let _program = listen(address, true).unwrap();

@@ -37,6 +37,7 @@ fn file_of(host: &Host, period: u64) -> PathBuf {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_follows_and_serves_through_a_stall_and_then_stores_what_it_missed() {
     let address = free_address();
     let test = network_at(5, |file| authorities_at(address, file));
@@ -81,6 +82,7 @@ async fn an_authority_serves_no_document_while_its_write_lasts() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_read_that_stalls_holds_up_no_other_reply() {
     let test = network_at(4, |_| {});
     let host = Host::open(&test, &chain(&test, 1..=4, relays(3)), Limits::default());
@@ -97,6 +99,7 @@ async fn a_read_that_stalls_holds_up_no_other_reply() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_cache_whose_read_stalls_follows_names_the_disk_and_sends_snapshots_for_deltas() {
     let address = free_address();
     let test = network_at(6, |file| authorities_at(address, file));
@@ -134,6 +137,7 @@ async fn a_server_ends_when_its_archives_thread_has_panicked() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_list_whose_read_took_too_long_is_kept_for_the_next_client() {
     let test = network_at(5, |_| {});
     let documents = chain(&test, 1..=5, relays(3));

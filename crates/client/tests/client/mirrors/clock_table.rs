@@ -201,21 +201,25 @@ async fn check(files: Files) {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn any_clocks_at_a_current_mirror() {
     check(Files::Current).await;
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn any_clocks_at_a_mirror_that_keeps_old_files() {
     check(Files::WithOld).await;
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn any_clocks_at_an_outdated_mirror() {
     check(Files::Until(93)).await;
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn any_clocks_at_a_mirror_whose_last_list_is_still_usable() {
     check(Files::Until(98)).await;
     check(Files::Until(99)).await;

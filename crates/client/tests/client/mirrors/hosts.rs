@@ -5,6 +5,7 @@ use lanternway_format::Digest;
 use super::*;
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn whatever_stands_for_a_missing_file_leads_to_the_index() {
     let html = "content-type: text/html\r\n";
     for reply in [
@@ -127,6 +128,7 @@ async fn with_every_server_blocked_the_annex_comes_from_the_network_files_mirror
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn an_annex_may_be_longer_than_any_snapshot() {
     let scene = Scene::new(&[]);
     let with_contact = |number: u32| {

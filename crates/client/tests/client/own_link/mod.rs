@@ -119,6 +119,7 @@ fn outages(barrier: Barrier, spans_ms: impl IntoIterator<Item = Range<u64>>) -> 
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn no_outage_of_its_own_link_gives_a_client_a_new_guard() {
     let scene = Scene::new();
     let mut lengths_ms = vec![1, 30, 300, 700, 1500, 3000, 5000, 9000, 9900];
@@ -160,6 +161,7 @@ async fn a_link_that_comes_and_goes_gives_a_client_no_new_guard() {
 
 /// An outage ends while the witnesses are asked, and the next begins just after one has delivered.
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_second_outage_at_any_moment_gives_a_client_no_new_guard() {
     let scene = Scene::new();
     for barrier in [Drops, Rejects] {

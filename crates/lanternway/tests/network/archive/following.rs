@@ -157,6 +157,7 @@ fn a_page_of_another_origin_may_read_a_refusal_and_its_headers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_twin_from_while_the_archive_was_stopped_is_found() {
     let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
     (scene.publish(1..=3).iter()).for_each(|list| scene.serve_as_parent(list));

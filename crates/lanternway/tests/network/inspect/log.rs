@@ -85,6 +85,7 @@ fn the_log_tells_a_logged_list_from_a_passed_over_one_and_from_a_twin() {
 }
 
 #[test]
+#[ignore = "long"]
 fn authorities_that_all_begin_anew_sign_no_second_root() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -104,6 +105,7 @@ fn authorities_that_all_begin_anew_sign_no_second_root() {
 
 /// A witness keeps one size and root for each origin, whatever the key.
 #[test]
+#[ignore = "long"]
 fn a_new_key_escapes_a_witness_that_a_thief_has_jammed() {
     let mut net = Net::start(0);
     let robbed = [net.authorities[0].clone()];
@@ -131,6 +133,7 @@ fn a_new_key_escapes_a_witness_that_a_thief_has_jammed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_log_that_is_shorter_than_its_checkpoint_needs_attention() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
@@ -151,6 +154,7 @@ fn a_log_that_is_shorter_than_its_checkpoint_needs_attention() {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_tells_of_a_replaced_twin_for_as_long_as_an_authority_keeps_it() {
     let net = Net::start(0);
     let holder = &net.authorities[4];

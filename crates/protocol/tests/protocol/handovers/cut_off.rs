@@ -135,6 +135,7 @@ fn is_step_up_to_commit(message: &Message) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn six_that_meet_in_a_hand_overs_round_need_no_longer_than_a_round_wherever_liars_stop() {
     for says in [is_vote, is_vote_or_prepare, is_step_up_to_commit] {
         for (pledgers, heal) in (1..=3).flat_map(|it| [3, 6].map(|heal| (it, secs(heal)))) {

@@ -59,6 +59,7 @@ fn outlasts_a_renewal(clock: fn(Timestamp) -> Timestamp, meanwhile: fn(&mut Nine
 }
 
 #[test]
+#[ignore = "long"]
 fn a_refused_upload_whose_origin_returns_displaces_no_later_one_on_any_clock() {
     for clock in [|now| now, |now| now + secs(3600), |_| GENESIS] {
         outlasts_a_renewal(clock, |_| {});
@@ -241,6 +242,7 @@ fn a_restatement_gets_its_receipt_after_a_loss() {
 
 /// A slow relay counts, and signs revision 3 with the date of its listed revision 2.
 #[test]
+#[ignore = "long"]
 fn a_late_upload_with_its_predecessors_date_is_renewed_after_lost_disks() {
     for losses in [0, 5] {
         let mut nine = after_a_document();

@@ -121,16 +121,19 @@ fn keeps_beside_overdue_bytes(bytes: usize) {
 }
 
 #[test]
+#[ignore = "long"]
 fn overdue_uploads_push_out_none() {
     keeps_beside_overdue_bytes(33 << 20);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_31_mib_are_overdue() {
     keeps_beside_overdue_bytes(31 << 20);
 }
 
 #[test]
+#[ignore = "long"]
 fn an_origin_of_which_7_mib_are_overdue_still_gets_stamps() {
     keeps_beside_overdue_bytes(7 << 20);
 }

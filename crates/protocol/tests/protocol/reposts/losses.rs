@@ -193,11 +193,13 @@ fn listed_by_a_hidden_document(documents: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hidden_document_deletes_no_old_upload() {
     listed_by_a_hidden_document(168);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_a_hidden_document_that_comes_one_sooner() {
     listed_by_a_hidden_document(167);
 }

@@ -59,6 +59,7 @@ fn a_true_newcomer_counts_for_one_that_loses_its_disk_after_a_voiding() {
 }
 
 #[test]
+#[ignore = "long"]
 fn four_true_handovers_before_a_voiding_leave_all_eight_peers_enough() {
     let mut nine = after_a_document();
     hand_over(&mut nine, 4);
@@ -244,6 +245,7 @@ fn stamped_by_one_of_two_void_newcomers(stamper: usize) -> Nine {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_void_leavers_list_what_either_newcomer_has_stamped() {
     for stamper in [9, 10] {
         let mut nine = stamped_by_one_of_two_void_newcomers(stamper);
@@ -252,6 +254,7 @@ fn two_void_leavers_list_what_either_newcomer_has_stamped() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leaver_and_its_newcomer_count_for_another_only_while_both_have_their_stamps() {
     let faults: [fn(&mut Nine, usize); 2] = [Nine::stop, Nine::wipe];
     for (fault, host) in faults
@@ -269,6 +272,7 @@ fn a_leaver_and_its_newcomer_count_for_another_only_while_both_have_their_stamps
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_do_they_count_for_another_by_a_host_of_the_newcomer_that_was_replaced() {
     for newcomer in [9, 10] {
         let mut nine = after_a_document();

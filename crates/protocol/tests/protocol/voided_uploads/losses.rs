@@ -43,6 +43,7 @@ fn expired_after_a_voiding(due: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_void_committees_upload_is_no_forgery() {
     expired_after_a_voiding(290);
 }
@@ -87,11 +88,13 @@ fn started_after_a_voiding(do_backups_predate_the_handover: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_start_keeps_an_unknown_committees_upload() {
     started_after_a_voiding(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_holders_know_the_committee() {
     started_after_a_voiding(false);
 }

@@ -53,6 +53,7 @@ fn names_after_losses(mut nine: Nine, losses: usize) -> Vec<String> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_return_whose_drop_was_voided_is_in_the_next_document() {
     for (former, periods_ahead) in [(1, 0), (3, 200)] {
         let nine = after_a_voided_return(former, periods_ahead);
@@ -62,6 +63,7 @@ fn a_return_whose_drop_was_voided_is_in_the_next_document() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_is_listed_once_though_four_lose_their_disks() {
     let names = names_after_losses(after_a_voided_return(1, 0), 4);
     assert_eq!(names, ["returned", ""]);

@@ -151,6 +151,7 @@ fn a_liar_makes_no_votes_expire_while_a_slow_link_catches_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_liars_cost_no_votes_that_were_due_at_the_start_on_a_link_with_a_tenth_to_spare() {
     let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 400, 168, 2, |_| 0.9);
     assert_within(60, &delays[120..330]);

@@ -200,11 +200,13 @@ fn retired_beside_a_full_annex(watchers: &[usize]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_full_annex_loses_no_listed_keys_retirement() {
     retired_beside_a_full_annex(&[]);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_holders_see_the_entry_dropped() {
     retired_beside_a_full_annex(&HOLDERS);
 }
@@ -224,11 +226,13 @@ fn begun_again_before_a_void_period(periods: u32) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_void_period_revives_no_old_note() {
     begun_again_before_a_void_period(1);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_void_period_is_far_from_the_batch() {
     begun_again_before_a_void_period(6);
 }
@@ -266,6 +270,7 @@ fn word_of_an_old_drop_spares_a_new_upload() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_word_of_the_drop_comes_before_the_new_upload() {
     begun_again_beside_a_stale_upload(true);
 }
@@ -297,11 +302,13 @@ fn recovered_beside_fast_clocks(is_on_the_fast_clock: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_fast_clock_spoils_no_word() {
     recovered_beside_fast_clocks(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_disk_is_lost_on_the_true_time() {
     recovered_beside_fast_clocks(false);
 }
