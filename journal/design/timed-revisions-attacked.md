@@ -47,7 +47,7 @@ The searches also found an older fault. An authority that opened a round on wron
 
 | Limit | It takes |
 |---|---|
-| A failed command's upload outranks another folder's later one, until true time passes it | Four honest clocks that were ahead together, with no voiding or by over a year. Or two liars and a revoked key that the agent hasn't heard of. Or forged conflicts on its path, for two hours |
+| A failed command's upload outranks another folder's later one, until true time passes it | Three honest clocks that are wrong together beside two liars. Or most clocks ahead, with no voiding or by over a year. Or two liars and a revoked key that the agent hasn't heard of. Or forged conflicts on its path, for two hours |
 | A key whose revision is far ahead counts on from there, and its folders are ordered only by what got a stamp | The same, or a holder of the key |
 | A late upload of an unlisted key is lost | A snapshot beside two liars, and then 100,000 drops, or 4,000 and 168 periods |
 | A stranger posts a dropped counter's descriptor again | The annex forgets its line within four hours of its signing, and its relay still answers probes |
@@ -56,5 +56,28 @@ The searches also found an older fault. An authority that opened a round on wron
 ## The searches
 
 `lab/agents` gives both searches their commands and their verdicts. The old checks excused any entry that was missing once its relay had stopped, and ordered descriptors by when they were signed. They now follow each entry to its drop, and order commands as promise 3 does.
-Four mutants show that the checks bite. Each is caught within the first five seeds of its family.
+Four mutants that I tried were each caught within the first five seeds of their family: an authority that tells its own clock, stamps that bar nothing, and `left` lines that bar no new upload or no late one.
 
+All runs had the hash in the place of signatures. These were on 14eaaaa4, with new seeds:
+
+| Search | Seeds | Runs | Failures |
+|---|---|---|---|
+| The simulator's 12 families that bear most on uploads | 60000 to 60015 | 192, with 6,187 receipts | 0 |
+| Its other 13 | 60000 to 60003 | 52 | 0 |
+| The search for lies | 61000 to 61002 | 1,021 scripts | 0 |
+| Periods, with shared keys, voidings and orders | 6004000 to 6004149 | 150 | 0 |
+| The same with snapshots, where only a loss, a displacement or a revival counts | 7002000 to 7002149 | 150 | 0 |
+| Periods, 30 seeds each from 1100000, 2100000, 4100000 and 5100000 | | 120 | 0 |
+
+Five of those ended in a lost authority's wait for its sixth peer, which is by design. A larger run of the simulator was cut off by its time limit on a busy machine, and isn't counted.
+
+Neither search floods the annex with thousands of drops. For that I cut its memory to two periods, and played seeds 6002000 to 6002249 after the last fix. No timed revision failed. Seven seeds brought a counter back, which is the limit above.
+
+Earlier runs, on earlier commits, found these failures that aren't fixed. None loses data.
+
+| Run | Failure | On release 0.5.1 |
+|---|---|---|
+| `thin-links` 30003 and 40019 | The first list is late | The same |
+| `thin-links` 50043, one of 150 | A burst that begins a second before the cut makes a list late. It still does on b1760e5d | None of the 150. I didn't find out whether longer revisions or chance made the difference |
+| The search for lies, 31000 | Eight origins certify the same long descriptors, and an authority stores 101% of the simulator's bound | 141% |
+| The test of a change of megabytes, with timed relays | One of three seeds is late, when a view changes before the five have asked for the votes | Not run. With counters, none of the three is |
