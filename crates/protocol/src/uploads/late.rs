@@ -53,15 +53,18 @@ pub(super) fn edition(cx: &Context, descriptor: &SignedDescriptor, certified: Da
 pub(super) fn is_unlisted(
     cx: &Context,
     drops: &Drops,
-    edition: Edition,
+    (edition, certified): (Edition, Date),
     standing: Standing,
 ) -> bool {
     !(cx.newest_body()).is_some_and(|it| it.shows_rank(edition.relay, u64::MAX))
         && (standing == Standing::Retired
             || match cx.bar(edition) {
+                Some(Bar::Listed(_)) => false,
+                // The annex can't tell the entries from before and after its counter began again.
+                _ if drops.has_voided(edition.relay) => drops.rule_out(cx, edition, certified),
+                Some(Bar::Floor) => drops.rule_out(cx, edition, certified),
+                Some(Bar::Left(_)) => false,
                 None => true,
-                Some(Bar::Floor) => drops.rule_out(cx, edition),
-                Some(Bar::Listed(_) | Bar::Left(_)) => false,
             })
 }
 
@@ -100,7 +103,8 @@ pub(super) fn admissible(
         let descriptor = descriptor.ok_or(CertificateError::Shape)?;
         let standing = descriptor.profile().standing;
         let is_true = old.proves(cx, *digest);
-        if is_unlisted(cx, drops, edition(cx, descriptor, old.date), standing)
+        let place = (edition(cx, descriptor, old.date), old.date);
+        if is_unlisted(cx, drops, place, standing)
             && (signed.iter().any(|it| it.bit == bit)
                 || may_stand_in && (is_true || words.prove(cx, &old, descriptor, holder)))
         {

@@ -190,7 +190,8 @@ impl Reserve {
         let were_owed = Vec::from_iter(self.lots.iter().map(Lot::is_owed));
         for lot in &mut self.lots {
             for upload in &mut lot.uploads {
-                let is_shown = !late::is_unlisted(cx, &self.drops, upload.edition, upload.standing);
+                let place = (upload.edition, lot.date);
+                let is_shown = !late::is_unlisted(cx, &self.drops, place, upload.standing);
                 upload.shown_since = is_shown.then(|| upload.shown_since.unwrap_or(body.height));
             }
             let is_sure = |it: &Upload| it.is_signed || self.words.has(&it.descriptor);

@@ -51,18 +51,12 @@ fn just_now(cx: &Context) -> u32 {
 }
 
 /// Refuses what may bring back an entry that has been dropped.
-fn check_departures(
-    cx: &Context,
-    descriptor: &SignedDescriptor,
-    is_late: bool,
-) -> Result<(), UploadError> {
+fn check_departures(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
     let edition = cx.edition(descriptor);
     let known = match cx.bar(edition) {
         Some(Bar::Left(known)) => known,
-        // A counter's date may be two hours out, and is all that bars it. A late upload [has been judged](super::late).
-        Some(Bar::Floor) if !is_late && revision::time_of(edition.revision).is_some() => {
-            just_now(cx)
-        }
+        // A counter's date may be two hours out, and is all that bars it.
+        Some(Bar::Floor) if revision::time_of(edition.revision).is_some() => just_now(cx),
         Some(Bar::Floor | Bar::Listed(_)) | None => return Ok(()),
     };
     Err(UploadError::Revision { known })
@@ -86,7 +80,10 @@ impl Revisions {
     ) -> Result<Place, UploadError> {
         let (id, revision, digest) = key(descriptor);
         let entry = listed(cx, descriptor.profile());
-        check_departures(cx, descriptor, is_late)?;
+        // A late upload has been held against those already.
+        if !is_late {
+            check_departures(cx, descriptor)?;
+        }
         let waiting = self.of(id, 0, u32::MAX).next_back().filter(|_| !is_late);
         let known = (waiting.map(|(key, _)| key.1)).max(entry.map(|it| it.profile.revision));
         let Some(known) = known.filter(|known| *known >= revision) else {

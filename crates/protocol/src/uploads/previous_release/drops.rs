@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Stored,
+    certified::Date,
     context::Context,
     effects::Effects,
     records::{self, Record, StartError},
@@ -33,6 +34,8 @@ const MAX_NOTES: usize = 100_000;
 #[derive(Default)]
 pub(crate) struct Drops {
     notes: BTreeSet<Note>,
+    /// Those of void documents. Their entries are back in the list, and will be dropped a second time.
+    voided: BTreeSet<Note>,
     /// Since which document our seat has lost none, unless we take none.
     since: Option<Place>,
     /// The newest document that we have notes of.
@@ -59,7 +62,7 @@ struct Place {
 }
 
 impl Drops {
-    /// Forgets what void documents have shown.
+    /// Sets aside what void documents have shown.
     pub fn restore(
         cx: &Context,
         effects: &mut Effects,
@@ -70,6 +73,9 @@ impl Drops {
         for (record, note) in records::read_all::<Note>(stored, NOTE)? {
             match is_true(&note.by) {
                 true => drop(drops.notes.insert(note)),
+                false if cx.height() <= note.by.height.after(DOCUMENTS_KEPT) => {
+                    drops.voided.insert(note);
+                }
                 false => effects.forget(record),
             }
         }
@@ -92,9 +98,9 @@ impl Drops {
         let Some(body) = cx.newest_body() else { return };
         let suffices = |since: Period| since.0 == 0 || since.0 + DOCUMENTS_KEPT <= body.period.0;
         if body.left_since().is_some_and(suffices) {
-            let Self { notes, since, .. } = std::mem::take(self);
-            let records = since.map(|_| SINCE).into_iter();
-            return (records.chain(notes.iter().map(Note::record)))
+            let all = std::mem::take(self);
+            let notes = all.notes.iter().chain(&all.voided).map(Note::record);
+            return (all.since.map(|_| SINCE).into_iter().chain(notes))
                 .for_each(|it| effects.forget(it));
         }
         if self.since.is_none() {
@@ -182,26 +188,31 @@ impl Drops {
     }
 
     /// Whether we know that our seat has helped to drop neither this upload nor a later one of its key.
-    pub fn rule_out(&self, cx: &Context, edition: Edition) -> bool {
-        let network = cx.network();
+    pub fn rule_out(&self, cx: &Context, edition: Edition, certified: Date) -> bool {
+        let (network, relay) = (cx.network(), edition.relay);
         // A key that was dropped before it was signed may have begun its revisions again.
-        let is_later =
-            |note: &Note| edition.signed < network.schedule().valid_until(note.by.period);
+        let mut later = Note::from_rank(&self.notes, relay, edition.revision.into())
+            .filter(|it| edition.signed < network.schedule().valid_until(it.by.period));
+        // If that drop was voided, the first one since is still that of the former entry. One drop may have several notes.
+        let first = later.clone().map(|it| it.by.height).min();
+        let is_former = |note: &Note| {
+            first.is_some_and(|it| note.by.height.since(it) < Entry::IDLE_DOCUMENTS / 2)
+                && certified.may_follow_void(network)
+                && Note::from_rank(&self.voided, relay, note.rank)
+                    .any(|it| it.by.period < certified.period)
+        };
         (self.since).is_some_and(|it| edition.signed >= Departures::floor_of(network, it.period))
-            && !self
-                .of(edition.relay, edition.revision.into())
-                .any(is_later)
+            && later.all(is_former)
     }
 
     /// Whether we have seen this key dropped.
     pub fn has(&self, relay: Fingerprint) -> bool {
-        self.of(relay, 0).next().is_some()
+        Note::from_rank(&self.notes, relay, 0).next().is_some()
     }
 
-    /// A relay's notes with this rank or a higher one.
-    fn of(&self, relay: Fingerprint, rank: u64) -> impl Iterator<Item = &Note> {
-        let by = Place::default();
-        (self.notes.range(Note { relay, rank, by }..)).take_while(move |it| it.relay == relay)
+    /// Whether a void document has dropped this key, so that it may have begun to count again.
+    pub fn has_voided(&self, relay: Fingerprint) -> bool {
+        Note::from_rank(&self.voided, relay, 0).next().is_some()
     }
 
     fn keep(&mut self, effects: &mut Effects, note: Note) {
@@ -248,6 +259,16 @@ impl Note {
             rank: entry.profile.rank(),
             by: Place::of(body),
         })
+    }
+
+    /// A relay's notes with this rank or a higher one.
+    fn from_rank(
+        all: &BTreeSet<Self>,
+        relay: Fingerprint,
+        rank: u64,
+    ) -> impl Iterator<Item = &Self> + Clone {
+        let by = Place::default();
+        (all.range(Self { relay, rank, by }..)).take_while(move |it| it.relay == relay)
     }
 
     fn record(&self) -> Record {
