@@ -110,9 +110,11 @@ impl Basis {
 impl Context {
     /// Whether a key has neither expired nor been revoked. Any other may be in anybody's hands.
     pub fn key_counts(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
-        key.until > self.now.wall.as_secs()
-            && !self.distrusted.has(identity, key)
-            && !self.trust.is_revoked(identity, key, Revoked::ByNow)
+        key.until > self.now.wall.as_secs() && !self.is_key_revoked(identity, key)
+    }
+
+    fn is_key_revoked(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
+        self.distrusted.has(identity, key) || self.trust.is_revoked(identity, key, Revoked::ByNow)
     }
 
     /// The height that counts for a batch, on our newest document.
@@ -225,6 +227,15 @@ impl Certified {
         self.speakers(cx, descriptor)
             .nth(cx.committee.liars())
             .is_some()
+    }
+
+    /// The same for as long as its keys were unexpired.
+    pub(crate) fn proved_until_expiry(&self, cx: &Context, descriptor: Digest) -> bool {
+        let counted = self.acceptors(cx, descriptor).filter(|(identity, it)| {
+            cx.committee.seat_of(identity) == Some(it.seat)
+                && !cx.is_key_revoked(identity, &it.certificate)
+        });
+        counted.count() > cx.committee.liars()
     }
 
     /// The descriptors that it carries.

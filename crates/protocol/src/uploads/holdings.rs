@@ -322,6 +322,10 @@ impl Holdings {
         self.proofs.contains_key(record)
     }
 
+    pub(super) fn digests(&self) -> impl Iterator<Item = Digest> {
+        self.uploads.keys().copied()
+    }
+
     pub fn get(&self, descriptor: &Digest) -> Option<&Upload> {
         self.uploads.get(descriptor)
     }

@@ -57,7 +57,7 @@ pub(crate) struct Reserve {
     full: BTreeSet<Seat>,
     owed: BTreeSet<Digest>,
     pub drops: Drops,
-    pub(super) words: Words,
+    pub words: Words,
 }
 
 /// One stored certificate.
@@ -146,9 +146,12 @@ impl Reserve {
     ) {
         dropped.for_each(|certificate| self.keep(cx, effects, &held.undone, certificate));
         self.drops.handle_document(cx, effects);
+        self.words.settle(cx, effects);
         self.judge(cx, effects, &held.undone);
-        (self.words).handle_document(effects, |it| self.owed.contains(it) || held.is_unlisted(it));
         self.thin_out(cx, effects);
+        let reserved = self.lots.iter().flat_map(|lot| &lot.uploads);
+        let kept = reserved.map(|it| it.descriptor).chain(held.digests());
+        self.words.handle_document(effects, kept);
     }
 
     fn keep(

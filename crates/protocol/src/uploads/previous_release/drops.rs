@@ -25,6 +25,7 @@ use crate::{
 
 const NOTE: Record = Record::before_votes("dropped-");
 const SINCE: Record = Record::before_votes("drops-since");
+const MOVED: Record = Record::before_votes("drops-moved");
 /// Where releases 0.5.0 and 0.5.1 had that, after another place.
 pub(super) const WATCH: Record = Record::before_votes("watch");
 
@@ -38,6 +39,8 @@ pub(crate) struct Drops {
     voided: BTreeSet<Note>,
     /// Since which document our seat has lost none, unless we take none.
     since: Option<Place>,
+    /// Since when the annex remembered who left, in the first list that we have seen it do so.
+    moved: Option<Period>,
     /// The newest document that we have notes of.
     newest: Period,
     /// The document to read back next, the period at which to stop, and when to ask.
@@ -80,6 +83,7 @@ impl Drops {
             }
         }
         drops.since = records::read(stored, SINCE)?;
+        drops.moved = records::read(stored, MOVED)?;
         let watch = records::read::<(Place, Place)>(stored, WATCH)?;
         if let Some(since) = watch.map(|(_, since)| since).or(drops.since) {
             let since = Some(since).filter(is_true).unwrap_or(Place::newest(cx));
@@ -93,15 +97,26 @@ impl Drops {
         Ok(drops)
     }
 
-    /// Notes the entries that the next document may drop, until the annex's own memory is a week long.
+    /// Notes the entries that the next document may drop, until the annex's own memory is a week long and its first
+    /// floor has risen. What is late at the move thus lasts as long as what is stamped just after it.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects) {
         let Some(body) = cx.newest_body() else { return };
-        let suffices = |since: Period| since.0 == 0 || since.0 + DOCUMENTS_KEPT <= body.period.0;
+        let suffices = |since: Period| {
+            let is_first = self.since.is_some() && self.moved.is_none_or(|it| it == since);
+            since.0 == 0 || since.0 + DOCUMENTS_KEPT <= body.period.0 && !is_first
+        };
         if body.left_since().is_some_and(suffices) {
             let all = std::mem::take(self);
             let notes = all.notes.iter().chain(&all.voided).map(Note::record);
-            return (all.since.map(|_| SINCE).into_iter().chain(notes))
-                .for_each(|it| effects.forget(it));
+            let marks = [all.since.map(|_| SINCE), all.moved.map(|_| MOVED)];
+            return (marks.into_iter().flatten().chain(notes)).for_each(|it| effects.forget(it));
+        }
+        if self.moved.is_some() != body.left_since().is_some() {
+            self.moved = body.left_since();
+            match self.moved {
+                Some(since) => effects.store(MOVED, &since),
+                None => effects.forget(MOVED),
+            }
         }
         if self.since.is_none() {
             self.begin(cx, effects, body);

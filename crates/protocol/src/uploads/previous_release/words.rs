@@ -1,8 +1,11 @@
-//! Late uploads that release 0.5.1 stamped without their relays' signatures.
+//! Late uploads that were stamped without their relays' signatures, which release 0.5.1 doesn't send with a certificate.
 //!
 //! Once their accepting keys no longer count, only their holders can prove them. Each gives its *word* with a renewal, and
 //! one of three is honest. That release marked what its holder may have been deceived about as *hearsay*. We can't tell, so we
 //! give our word only for the rest of what it left us, and take a word only once none can come from that release.
+//!
+//! We also give it for what we have stamped or recovered ourselves while its keys proved it. We may have been cut off from
+//! their revocations then, so that waits for a list from that period.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +24,8 @@ use crate::{
 
 /// The uploads that we give our word for.
 const OWN: Record = Record::on_disk("words");
+/// A certificate of uploads that we may give it for, after the period in which it came.
+const UNSIGNED: Record = Record::on_disk("unsigned-");
 const HEARSAY: Record = Record::on_disk("hearsay-");
 
 /// Those, and the records that dated them.
@@ -37,6 +42,7 @@ const NO_WORD: Period = Period(u64::MAX);
 #[derive(Default)]
 pub(crate) struct Words {
     own: BTreeSet<Digest>,
+    unsigned: BTreeMap<Record, (Period, Certificate)>,
     /// Who has spoken for each upload since the newest document. Origins' quotas bound it.
     heard: BTreeMap<Digest, BTreeSet<Seat>>,
 }
@@ -59,8 +65,11 @@ impl Words {
         for kind in FORMER {
             records::all_of(stored, kind).for_each(|(record, _)| effects.forget(record));
         }
-        let heard = BTreeMap::new();
-        Ok(Self { own, heard })
+        Ok(Self {
+            own,
+            unsigned: records::read_all(stored, UNSIGNED)?.into_iter().collect(),
+            heard: BTreeMap::new(),
+        })
     }
 
     /// Whether we give our word for this upload.
@@ -68,9 +77,56 @@ impl Words {
         self.own.contains(descriptor)
     }
 
-    pub fn handle_document(&mut self, effects: &mut Effects, is_owed: impl Fn(&Digest) -> bool) {
+    /// Notes those of a checked certificate's uploads that are to be stamped without a signature.
+    pub fn note_unsigned(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        certified: &Certified,
+        unsigned: impl Iterator<Item = Digest>,
+    ) {
+        let new = unsigned.filter(|it| !self.has(it) && certified.proves(cx, *it));
+        let new = BTreeSet::from_iter(new);
+        if new.is_empty() {
+            return;
+        }
+        let record = UNSIGNED.of(Digest::of_value(&new));
+        self.unsigned.entry(record.clone()).or_insert_with(|| {
+            let certificate = certified.certificate().clone().carrying(new);
+            let noted = (cx.open_round(), certificate.seated_by(&certified.handovers));
+            effects.store(record, &noted);
+            noted
+        });
+    }
+
+    /// Gives our word for what was noted by the newest list's period, unless its acceptors' keys have been given up.
+    pub fn settle(&mut self, cx: &Context, effects: &mut Effects) {
+        // A void period may be far ahead.
+        let is_due = |it: Period| it <= cx.newest_period() || cx.network().is_void(it);
+        let due = Vec::from_iter(self.unsigned.extract_if(.., |_, it| is_due(it.0)));
+        let known = self.own.len();
+        for (_, (_, certificate)) in &due {
+            let certified = Certified::unchecked(certificate, cx.committee.quorum());
+            for certified in certified.iter() {
+                let all = certified.descriptors.iter().map(SignedDescriptor::digest);
+                (self.own).extend(all.filter(|it| certified.proved_until_expiry(cx, *it)));
+            }
+        }
+        if self.own.len() > known {
+            effects.store(OWN, &self.own);
+        }
+        due.into_iter().for_each(|it| effects.forget(it.0));
+    }
+
+    /// Forgets our word for all that we no longer have, as `kept` names it.
+    pub fn handle_document(&mut self, effects: &mut Effects, kept: impl Iterator<Item = Digest>) {
         self.heard.clear();
-        if self.own.extract_if(.., |it| !is_owed(it)).count() > 0 {
+        if self.own.is_empty() {
+            return;
+        }
+        let kept = BTreeSet::from_iter(kept.filter(|it| self.has(it)));
+        if kept.len() < self.own.len() {
+            self.own = kept;
             effects.store(OWN, &self.own);
         }
     }

@@ -6,6 +6,8 @@ use super::*;
 
 /// Restarts it with the records that release 0.5.1 would have, which takes these for hearsay.
 fn upgrade(rig: &mut Rig, hearsay: &[&Old]) {
+    rig.stored
+        .retain(|(_, key), _| !key.starts_with("unsigned-"));
     let since = rig.stored.remove(&(Disk, "drops-since".into())).unwrap();
     let since: (u64, u64) = binary::open(&since).unwrap();
     let mut store = |key: String, value: Vec<u8>| rig.stored.insert((Disk, key), value.into());
@@ -50,8 +52,33 @@ fn it_gives_its_word_for_what_it_had_stamped_once_all_have_upgraded_and_never_fo
     rig.restart();
     assert_eq!(
         [&own, &hearsay, &later].map(|it| word(&mut rig, it)),
-        [Some(true), None, None]
+        [Some(true), None, Some(true)]
     );
+}
+
+/// It is cut off as it stamps, and the next list that it gets has revoked so many of the accepting keys.
+#[test]
+fn it_gives_no_word_for_what_thieves_of_four_revoked_keys_had_it_stamp() {
+    for (revoked, expected) in [(3, Some(true)), (4, None)] {
+        let mut rig = Rig::new();
+        let old = unsigned(expiring_retirement(&mut rig, 6));
+        stamp(&mut rig, &old);
+        rig.restart();
+        for seat in 1..=revoked {
+            let key = rig.revoking_key(seat, 2);
+            let (identity, certificate) = (rig.identity(seat), key.certificate);
+            let revocation = Message::Revocation {
+                identity,
+                certificate,
+            };
+            rig.hear(8, revocation).unwrap();
+            rig.net.signers[usize::from(seat)] = key;
+        }
+        rig.pass(30);
+        move_up(&mut rig);
+        assert_eq!(word(&mut rig, &old), expected);
+        assert_eq!(rig.records(Disk, "unsigned-"), 0);
+    }
 }
 
 #[test]
@@ -109,7 +136,7 @@ fn holders_of_different_retirements_of_one_key_speak_for_the_same() {
 }
 
 #[test]
-fn its_own_notes_judge_what_lies_below_the_first_floor_for_168_periods() {
+fn its_own_notes_judge_what_lies_below_the_first_floor_until_that_rises() {
     let mut rig = Rig::new();
     let [dropped, late] = [1, 2].map(|it| certified(&rig, rig.relay(it)));
     stamp(&mut rig, &dropped);
@@ -117,10 +144,15 @@ fn its_own_notes_judge_what_lies_below_the_first_floor_for_168_periods() {
     drop_relay(&mut rig, 1);
     upgrade(&mut rig, &[]);
     move_up(&mut rig);
-    rig.pass(160);
+    rig.pass(200);
+    rig.restart();
     assert!(posts(&mut rig, &late) && renews(&mut rig, &late));
     assert!(!posts(&mut rig, &dropped) && !renews(&mut rig, &dropped));
-    rig.pass(5);
+    rig.publish(|body| {
+        let since = body.left_since().unwrap().next();
+        body.unknown_annex_lines.clear();
+        body.add_left(since, &[]);
+    });
     assert_eq!(rig.records(Disk, "drop"), 0);
     assert!(!renews(&mut rig, &late) && !renews(&mut rig, &dropped));
 }

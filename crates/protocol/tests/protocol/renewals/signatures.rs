@@ -164,11 +164,16 @@ fn it_posts_no_forgery_that_it_took_before_it_heard_of_the_revocations() {
         let mut rig = Rig::new();
         let forgery = unsigned(with_standing(&rig, 1, Standing::Retired));
         take(&mut rig, &forgery);
-        rig.pass(13);
-        for seat in 1..=4 {
-            rig.net.signers[usize::from(seat)] = rig.revoking_key(seat, 2);
-            rig.publish_revocation(seat);
-        }
+        // It has been cut off. Had a later list still trusted those keys, they could have had the forgery listed.
+        let keys = [1, 2, 3, 4].map(|seat| rig.revoking_key(seat, 2));
+        rig.net.signers[1..=4].clone_from_slice(&keys);
+        rig.publish(|body| {
+            body.height = body.height.after(13);
+            for (record, key) in body.keys[1..].iter_mut().zip(keys) {
+                (record.revoked_below, record.revoked_since) = (2, body.height);
+                record.certificate = key.certificate;
+            }
+        });
         move_to_version_7(&mut rig);
         assert!(!posts(&mut rig, &forgery));
     }
