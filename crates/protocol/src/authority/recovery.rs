@@ -1,16 +1,19 @@
 //! Catching up, finding out that it is lost, and giving way to another host of its seat.
 
-use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust};
+use lanternway_format::{
+    Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Timestamp, Trust, binary,
+};
 
 use super::{Authority, messages::may_answer};
 use crate::{
     Event, Loss, Message,
     catch_up::CatchUp,
+    effects::Mark,
     message::{Dated, Past, Recall},
     offence::{Offence, require},
     phase::{Displaced, Journal, Phase},
     tenure::{Number, Tenure},
-    uploads::Rate,
+    uploads::{Rate, previous_release::order},
     witness,
 };
 
@@ -327,16 +330,40 @@ impl Authority {
             voided: self.held.undone.tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
-        effects.send(
-            from,
-            Message::Holdings {
+        // Release 0.5.1 asks for our acceptances between rounds, if we say that we have left them out.
+        let answer = match order::accepted(cx, &self.held, &self.ledger.signatures).is_empty() {
+            true => Message::Holdings {
                 nonce,
                 newest,
                 uploads,
                 past,
             },
-        );
+            false => Message::HoldingsAndAccepted {
+                nonce,
+                newest,
+                uploads,
+                past,
+                accepted: None,
+            },
+        };
+        effects.send(from, answer);
         Ok(())
+    }
+
+    pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp) {
+        let cx = &self.cx;
+        let next = &mut self.peers.entry(to).or_default().next_accepted;
+        if may_answer(cx, next) {
+            let accepted = order::accepted(cx, &self.held, &self.ledger.signatures);
+            *next += Rate::of_a_connection(cx).time_for(binary::encode(&accepted).len());
+            let answer = Message::AllAccepted {
+                asked,
+                newest: cx.newest_period(),
+                accepted,
+                is_whole: true,
+            };
+            self.effects.send_after(Mark::NONE, &[to], answer);
+        }
     }
 
     pub(super) fn handle_holdings(

@@ -1,7 +1,9 @@
 //! Release 0.5.1 ordered a key's uploads by its memory of acceptances and dates, and asks its peers for theirs.
 //!
-//! It gives no acceptance after a loss until they have answered. We have no such memory, and say that we lack nothing. That
-//! only ends its protection for a key whose machines count their revisions apart, which we don't give either.
+//! It gives no acceptance after a loss until they have answered. We hand on what we have accepted, since it would otherwise
+//! acknowledge a restated farewell below a return that liars have kept. We have no dates, and say that we lack nothing.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternway_format::{Digest, Fingerprint, Height, Timestamp, binary};
@@ -13,7 +15,7 @@ use crate::{
     effects::Effects,
     message::{Certificate, Question},
     records::{self, Record, SIGNATURE, StartError},
-    uploads::revisions::Key,
+    uploads::{Holdings, Signatures, revisions::Key},
 };
 
 /// The descriptors that it had accepted, and the retirements.
@@ -49,18 +51,30 @@ pub(crate) fn migrate(effects: &mut Effects, stored: &mut Stored) -> Result<(), 
     Ok(())
 }
 
-/// The answer that lets it go on, if the message is one of its questions. None is much longer than its question.
-pub(crate) fn answer(cx: &Context, question: &Message) -> Option<Message> {
+/// Each key's highest revision that we have accepted, unless it is listed or a catch-up hands it on as stamped.
+pub(crate) fn accepted(cx: &Context, held: &Holdings, signatures: &Signatures) -> Vec<Accepted> {
+    if cx.all_send_signatures() {
+        return Vec::new();
+    }
+    let is_open = |((relay, revision, digest), _): &(Key, Height)| {
+        !(cx.newest_body()).is_some_and(|it| it.shows_rank(*relay, (*revision).into()))
+            && !held.get(digest).is_some_and(|it| it.is_stamped())
+    };
+    let ascending = BTreeMap::from_iter(signatures.revisions().filter(is_open));
+    let highest = BTreeMap::from_iter(ascending.into_iter().map(|(key, it)| (key.0, (key.2, it))));
+    let signed = |(digest, height)| {
+        let authorship = Authorship::Signed(signatures.get(&digest)?.clone());
+        Some(Accepted { height, authorship })
+    };
+    highest.into_values().filter_map(signed).collect()
+}
+
+/// The answer that lets it go on, if the message is one of its other questions. None is much longer than its question.
+pub(crate) fn answer(question: &Message) -> Option<Message> {
     Some(match *question {
         Message::AskTaken { question, .. } => Message::Taken {
             question,
             mask: u64::MAX,
-        },
-        Message::AskAccepted { asked, .. } => Message::AllAccepted {
-            asked,
-            newest: cx.newest_period(),
-            accepted: Vec::new(),
-            is_whole: true,
         },
         Message::AskChoices(wanted) => Message::Choices(ChoicePage {
             wanted,

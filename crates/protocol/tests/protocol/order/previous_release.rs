@@ -137,3 +137,41 @@ fn the_signatures_in_its_records_are_kept_and_the_rest_is_deleted() {
     rig.pass(13);
     assert_eq!(rig.records(StoragePlace::Disk, "signature-"), 0);
 }
+
+/// Otherwise six of that release could acknowledge a restated farewell, which a return that liars had kept then undid.
+#[test]
+fn after_a_lost_disk_it_is_handed_the_highest_unlisted_revision_that_was_accepted() {
+    let mut rig = Rig::with(|body| list(body, [1, 2]));
+    let uploads = [(1, 2), (1, 3), (2, 1)].map(|(relay, it)| rig.revision(relay, it));
+    for upload in &uploads {
+        let batch = rig.batch(std::slice::from_ref(upload));
+        rig.hear(1, Message::Admit(batch.clone())).unwrap();
+        assert_eq!(rig.accepted(&batch), 1);
+    }
+    rig.restart();
+    rig.forget();
+    let (asked, is_lost) = (rig.time(), true);
+    let catch_up = Message::CatchUp {
+        nonce: 1,
+        tenure: None,
+        is_lost,
+    };
+    rig.hear(2, catch_up).unwrap();
+    let left_out = count!(
+        rig.sent(2),
+        Message::HoldingsAndAccepted { accepted: None, .. }
+    );
+    assert_eq!(left_out, 1, "it would not ask");
+    rig.forget();
+    for _ in 0..2 {
+        rig.hear(2, Message::AskAccepted { asked, is_lost })
+            .unwrap();
+    }
+    let answer = Message::AllAccepted {
+        asked,
+        newest: Period(START),
+        accepted: vec![signed(&uploads[1])],
+        is_whole: true,
+    };
+    assert_eq!(rig.sent(2), [answer]);
+}
