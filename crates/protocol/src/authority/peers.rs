@@ -28,6 +28,7 @@ pub(super) struct Peer {
     pub(super) next_body: Duration,
     pub(super) next_holdings: Duration,
     pub(super) next_accepted: Duration,
+    pub(super) next_reserve: Duration,
     pub(super) next_tenure: Duration,
     pub(super) next_published: Duration,
     pub(super) next_answers: BTreeMap<Digest, Duration>,

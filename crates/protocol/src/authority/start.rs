@@ -23,8 +23,8 @@ use crate::{
     revocations::{Distrusted, Revocations},
     round::Round,
     uploads::{
-        Acceptor, Holdings, Ledger, Origin, Reposter, Reserve, Signatures, Spreader, Stamper,
-        Undone, previous_release,
+        Acceptor, Holdings, Ledger, Origin, Refill, Reposter, Reserve, Signatures, Spreader,
+        Stamper, Undone, previous_release,
     },
     witness::Witness,
 };
@@ -110,6 +110,7 @@ impl Authority {
             ledger,
             held,
             reserve,
+            refill: Refill::restore(&stored)?,
             reposter,
             stamper: Stamper::restore(&cx, &stored)?,
             spreader: Spreader::default(),

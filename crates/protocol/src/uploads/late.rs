@@ -6,7 +6,7 @@
 //! [`Departures`]: lanternway_format::admission::Departures
 
 use lanternway_format::{
-    Digest, Period, Revoked, SignedDescriptor, Standing,
+    Digest, Fingerprint, Period, Revoked, SignedDescriptor, Standing,
     admission::{Bar, Edition, MAX_DATE_ERROR},
 };
 
@@ -66,6 +66,15 @@ pub(super) fn is_unlisted(
                 Some(Bar::Left(_)) => false,
                 None => true,
             })
+}
+
+/// Whether this is the rank of the key's retirement, or else of its entry, or else of its `left` line.
+pub(super) fn is_newest(cx: &Context, relay: Fingerprint, rank: u64) -> bool {
+    cx.newest_body().is_some_and(|body| match body.find(relay) {
+        _ if body.retired.contains_key(&relay) => rank == u64::MAX,
+        Some(entry) => rank == entry.profile.rank(),
+        None => Some(rank) == cx.departures.revision(relay).map(u64::from),
+    })
 }
 
 /// The batch that a renewal asks for, with the signatures that its old certificate carries.

@@ -154,6 +154,25 @@ impl Reserve {
         self.words.handle_document(effects, kept);
     }
 
+    /// Takes a peer's certificate of listed uploads, unless another peer has given us the same.
+    pub(super) fn refill(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        undone: &Undone,
+        certificate: Certificate,
+    ) {
+        let date = Date::of(&certificate.batch.header);
+        let mut new = BTreeSet::from_iter(certificate.signed().map(|(digest, _)| digest));
+        for lot in self.lots.iter().filter(|lot| lot.date == date) {
+            (lot.uploads.iter().filter(|it| it.is_signed))
+                .for_each(|it| _ = new.remove(&it.descriptor));
+        }
+        if !new.is_empty() {
+            self.keep(cx, effects, undone, certificate.carrying(new));
+        }
+    }
+
     fn keep(
         &mut self,
         cx: &Context,
@@ -184,6 +203,38 @@ impl Reserve {
                 uploads: owed.map(|it| (it.edition.relay, it.rank)).collect(),
             }
         })
+    }
+
+    /// The keys whose newest upload is here with its signature, and is no forgery.
+    pub(super) fn proven_keys(&self, cx: &Context) -> impl Iterator<Item = Fingerprint> {
+        let all = self.lots.iter().flat_map(|lot| &lot.uploads);
+        (all.filter(|it| {
+            it.is_proven && it.is_signed && late::is_newest(cx, it.edition.relay, it.rank)
+        }))
+        .map(|it| it.edition.relay)
+    }
+
+    /// Certificates of the signed uploads that the list has for these keys.
+    pub(super) fn newest_of(&self, cx: &Context, keys: &[Fingerprint]) -> Vec<Certificate> {
+        let (keys, mut best) = (BTreeSet::from_iter(keys), BTreeMap::new());
+        for (place, lot) in self.lots.iter().enumerate() {
+            for it in &lot.uploads {
+                if keys.contains(&it.edition.relay)
+                    && it.is_signed
+                    && late::is_newest(cx, it.edition.relay, it.rank)
+                {
+                    let candidate = (it.is_proven, lot.date, place, it.descriptor);
+                    let known = best.entry(it.edition.relay).or_insert(candidate);
+                    *known = candidate.max(*known);
+                }
+            }
+        }
+        let mut by_lot = BTreeMap::<usize, BTreeSet<Digest>>::new();
+        for (.., place, descriptor) in best.into_values() {
+            by_lot.entry(place).or_default().insert(descriptor);
+        }
+        let carrying = |(place, wanted): (usize, _)| self.lots[place].open().2.carrying(wanted);
+        by_lot.into_iter().map(carrying).collect()
     }
 
     /// Works out what our newest document shows, and what it owes.

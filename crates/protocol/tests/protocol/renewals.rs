@@ -18,6 +18,7 @@ use crate::{
 mod forgotten;
 mod losses;
 mod previous_release;
+mod refill;
 mod signatures;
 
 const IDLE: u64 = Entry::IDLE_DOCUMENTS;

@@ -61,6 +61,7 @@ fn every_version_is_sent_those_messages_as_they_are() {
 fn the_last_kind_of_version_6_keeps_its_number() {
     assert_eq!(MessageKind::Choices as u8, 52);
     assert!(PeerVersion::V6.reads(MessageKind::Choices));
+    assert!(!PeerVersion::V6.reads(MessageKind::AskReserve));
 }
 
 /// A lost disk is noticed only by its marker, so word of a stored upload must wait for that.

@@ -98,3 +98,21 @@ fn a_start_keeps_an_unknown_committees_upload() {
 fn control_the_holders_know_the_committee() {
     started_after_a_voiding(false);
 }
+
+#[test]
+fn a_listed_upload_outlasts_a_voiding_though_all_have_lost_their_disks_in_turn() {
+    let mut nine = after_a_document();
+    let last_true = nine.newest(0);
+    let first = go_ahead(&mut nine, 60);
+    let uploads = promise(&mut nine);
+    for host in 0..9 {
+        nine.wipe(host);
+        nine.pass(2);
+        // Its archive gets that back from the other servers.
+        nine.hosts[host].documents.insert(0, last_true.clone());
+    }
+    void_from(&mut nine, first);
+    assert_eq!(shown(&nine, &uploads), [false; 2]);
+    next_document(&mut nine, 2);
+    assert_eq!(shown(&nine, &uploads), [true; 2], "an upload is lost");
+}
