@@ -60,11 +60,16 @@ A crash can now forget the charges of its last unsynced moment. A lost disk coul
 
 Release 0.5.1 accepts nothing after a loss until peers have seconded it, and refuses some uploads until six have given their dates.
 We could have kept enough memory to answer truthfully. But its protection of shared counters needs *every* honest authority to keep that memory through losses, so a truthful answer from some would promise nothing.
-An upgraded authority therefore seconds everything and says that it lacks nothing. All of that is in `uploads/previous_release`.
+An upgraded authority therefore seconds everything and says that it lacks no date. All of that is in `uploads/previous_release`.
 
 An old agent that has its key alone writes each counter to its folder before it sends it, so we took its counters to be in order without help.
 That was wrong in one case, which we found by reading that agent after the deletion. A second `--leave` restates the listed farewell, even if a return without a receipt came between, and relies on a 409 from whoever accepted the return.
 In virtual time, one lost disk and a certificate that liars had kept then undid the acknowledged farewell. A restated farewell now gets a 409 that names the present time, so the agent signs above all its counters.
+
+That doesn't help while six authorities of 0.5.1 are left, since they acknowledge the restatement alone. One of them that has lost its disk must learn of the return from its peers,
+so an upgraded one hands on what it has accepted after all. It already stores those signatures. The test checks its answers, and no authority of 0.5.1 ran against them.
+Two cases remain until the fourth upgrade, both beside two liars and both only reasoned. An upgraded acceptor may have lost the signature too, or liars may gather the upgraded ones' acceptances after the loss.
+Ending those takes inheritance and seconding, which is the memory that we deleted. Refusing a counter above a listed farewell doesn't work, since the old agent restates that farewell after a timed return too.
 
 One that shares a key, or is restored from a backup, loses the old protection as authorities upgrade, and must be upgraded with them.
 
