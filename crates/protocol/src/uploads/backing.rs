@@ -20,6 +20,7 @@ use crate::{
     certified::Date,
     context::Context,
     effects::{Effects, Mark},
+    memory::Memory,
     message::Question,
 };
 
@@ -45,6 +46,22 @@ pub(super) struct Due {
     pub selection: Digest,
     pub date: Date,
     pub stored: Mark,
+}
+
+impl Due {
+    /// How many peers must have the uploads, if it is signed for this vote.
+    ///
+    /// It doesn't matter when they came. So the questions of genesis end with our first vote, and leave the links to
+    /// the round.
+    pub fn backers_needed(&self, cx: &Context, memory: &Memory, next_vote: Period) -> usize {
+        if is_before_genesis(next_vote) {
+            cx.peers().len()
+        } else if memory.may_predate_a_loss(self.date.period) {
+            cx.enough_peers()
+        } else {
+            0
+        }
+    }
 }
 
 struct HeldBack {
@@ -121,18 +138,21 @@ impl Backing {
     }
 
     /// Returns those that may now be stamped for `next`.
-    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, next: Option<Period>) -> Vec<Due> {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        memory: &Memory,
+        next: Option<Period>,
+    ) -> Vec<Due> {
         let mut backed = Vec::new();
-        let needed = match next.is_some_and(is_before_genesis) {
-            true => cx.peers().len(),
-            false => cx.enough_peers(),
-        };
         self.held_back.retain_mut(|each| {
             if each.asking.is_over(effects) {
                 return false;
             }
             let timely = each.backers.values().filter(|from| Some(**from) <= next);
-            if next.is_some() && timely.count() >= needed {
+            if next.is_some_and(|next| timely.count() >= each.due.backers_needed(cx, memory, next))
+            {
                 backed.push(each.due);
                 return false;
             }
@@ -152,7 +172,7 @@ impl Backing {
 }
 
 /// Whether a host that starts after a stamp for this vote could be a founder.
-pub(super) fn is_before_genesis(next_vote: Period) -> bool {
+fn is_before_genesis(next_vote: Period) -> bool {
     next_vote <= Period(1)
 }
 

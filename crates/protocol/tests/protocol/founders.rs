@@ -1,7 +1,7 @@
 //! Which hosts with empty folders found the network, and what their receipts outlast.
 
 use lanternway_format::{Period, testing};
-use lanternway_protocol::{Event, Input, Loss, UploadError};
+use lanternway_protocol::{Event, Input, Loss, Message, UploadError};
 
 use crate::{
     memory::of_0_3,
@@ -94,6 +94,21 @@ fn six_that_start_before_genesis_publish_at_genesis_and_then_give_receipts() {
     assert_eq!(nine.newest(0).period(), Period(1));
     assert!(is_in_first_document(&nine, 0));
     assert_eq!(refusal(&mut nine, 2), None);
+}
+
+/// Otherwise the questions would go on, and take thin links from the first round.
+#[test]
+fn a_stamp_that_was_held_back_until_genesis_needs_no_more_answers() {
+    let mut nine = Nine::before_genesis();
+    meet(&mut nine, ALL);
+    nine.is_lost = |_, _, message| matches!(message, Message::AskBacking(_));
+    // Its origin's next repeat, which would be stamped at once, comes 2.5 s after genesis.
+    nine.wait_until(GENESIS - millis(3500));
+    let ticket = nine.post(3, &retirement(&nine, 1));
+    nine.wait_until(GENESIS - millis(100));
+    assert!(!nine.replies.contains_key(&ticket));
+    nine.wait_until(GENESIS + millis(500));
+    assert!(nine.replies.get(&ticket).is_some_and(Result::is_ok));
 }
 
 /// So many founders meet before genesis and are sent an upload. Then some of the [`OTHERS`] start on new hosts, still
