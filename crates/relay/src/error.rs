@@ -32,7 +32,7 @@ pub enum RelayError {
     #[error("{0}")]
     Refused(String),
     #[error(
-        "the list already shows this relay as leaving, and a further farewell is refused. If it has been started since that list, it may stay in use; then give its present --address, or try again after the next list: {0}"
+        "the relay may stay in use if it has been started since the newest list, which has it as leaving, because a further farewell is refused; then give its present --address, or try again after the next list: {0}"
     )]
     HasLeft(String),
     #[error("{cause}; try again at {retry_at}")]
