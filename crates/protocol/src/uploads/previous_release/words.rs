@@ -43,6 +43,8 @@ const NO_WORD: Period = Period(u64::MAX);
 pub(crate) struct Words {
     own: BTreeSet<Digest>,
     unsigned: BTreeMap<Record, (Period, Certificate)>,
+    /// The uploads noted since the newest document. A liar could otherwise have each subset of a certificate stored.
+    noted: BTreeSet<Digest>,
     /// Who has spoken for each upload since the newest document. Origins' quotas bound it.
     heard: BTreeMap<Digest, BTreeSet<Seat>>,
 }
@@ -68,6 +70,7 @@ impl Words {
         Ok(Self {
             own,
             unsigned: records::read_all(stored, UNSIGNED)?.into_iter().collect(),
+            noted: BTreeSet::new(),
             heard: BTreeMap::new(),
         })
     }
@@ -85,8 +88,8 @@ impl Words {
         certified: &Certified,
         unsigned: impl Iterator<Item = Digest>,
     ) {
-        let new = unsigned.filter(|it| !self.has(it) && certified.proves(cx, *it));
-        let new = BTreeSet::from_iter(new);
+        let new = unsigned.filter(|it| !self.own.contains(it) && certified.proves(cx, *it));
+        let new = BTreeSet::from_iter(new.filter(|it| self.noted.insert(*it)));
         if new.is_empty() {
             return;
         }
@@ -121,6 +124,7 @@ impl Words {
     /// Forgets our word for all that we no longer have, as `kept` names it.
     pub fn handle_document(&mut self, effects: &mut Effects, kept: impl Iterator<Item = Digest>) {
         self.heard.clear();
+        self.noted.clear();
         if self.own.is_empty() {
             return;
         }
