@@ -1064,3 +1064,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A fetch gave up a false list, and ended without the true one](bugs/a-fetch-gave-up-a-false-list-and-ended.md).
 - [Silent guards stayed behind a firewall that rejects datagrams](bugs/silent-guards-stayed-behind-a-firewall.md).
 - [The questions of genesis went on into the first round](bugs/questions-of-genesis-went-on-into-the-first-round.md).
+- [Each subset of a certificate was stored](bugs/each-subset-of-a-certificate-was-stored.md).

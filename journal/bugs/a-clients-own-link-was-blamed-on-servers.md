@@ -59,6 +59,19 @@ Fourteen loads were compared, and three of them on four sets of seeds. No median
 The last row is the slowest single client. It rose by 30% on average, and that group's median by 5%. The cause wasn't found. No seed fixes `stopped`, whose slowest of 30 clients took 98 s instead of 58 in two runs on the way.
 In `late-list` the caches get 12,900 connections instead of 1,300, and in `all-caches-restart` 14,700 instead of 4,100, with the same waits.
 
+### A lasting overload
+
+The fix failed `caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd`, which allows 22,500 of 45,000 clients to give up. Two readers blamed the stream that a second missed turn opens. That was wrong:
+switching off each of six new rules in turn showed that only one mattered. A client that had heard nothing asked its second guard on the spare connection at once. To a swamped cache every client is such a one.
+
+| That request goes | Gave up, seed 1 | Verdict |
+|---|---|---|
+| As in 0.5.1 | 20,735 | It shows clients behind a modem to witnesses |
+| As soon as the connection is open | 23,015 | |
+| The same, but only once in a download | 23,015 | |
+| Only once the datagram is given up | 21,525 | A client whose second guard takes only streams needed 2.3 s, which another test forbids |
+| **One patience before that** | 22,201 | Kept. Seeds 2 and 3 give 22,822 and 22,389, against 21,571 and 21,754 in 0.5.1 |
+
 ## What remains
 
 - While its link is down, a client still tries witnesses, and those that it is asking when the link returns see it. That looks the same as four dead guards.

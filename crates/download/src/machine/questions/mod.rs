@@ -82,7 +82,10 @@ impl Questions {
             // This source has seen the client already, so its handshake needn't wait that long.
             let is_waiting = question.way == Way::Datagram && question.state == State::OnTime;
             if is_far && is_waiting && session.is_past(question.asked + session.patience()) {
-                if session.links.has_open_spare(question.source) {
+                // Its request goes only just before another source is asked, since a swamped cache is as silent as
+                // a far one, and a request on a stream costs it more.
+                let is_last_chance = session.is_past(question.asked + session.patience() * 4);
+                if is_last_chance && session.links.has_open_spare(question.source) {
                     self.repeat_on_stream(question.source, State::OnTime, session);
                 } else if !std::mem::replace(&mut self.open[index].has_prepared, true) {
                     session.prepare(question.source);
