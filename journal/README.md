@@ -136,6 +136,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Votes are kept as long as their lists](design/votes-are-kept-as-long-as-their-lists.md).
 - [Who may found the network](design/who-may-found.md).
 - [Timed revisions, attacked](design/timed-revisions-attacked.md).
+- [Quick and long tests](design/quick-and-long-tests.md).
 
 ## Speed
 
@@ -228,6 +229,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A generator that keeps time through failures](speed/a-generator-that-keeps-time.md).
 - [The line on real sockets](speed/the-line-on-real-sockets.md).
 - [The herd on separate machines](speed/the-herd-on-separate-machines.md).
+
+### Measured for release 0.6
+
+- [A true floor](speed/a-true-floor.md).
 
 ## Bugs
 

@@ -59,6 +59,8 @@ Fourteen loads were compared, and three of them on four sets of seeds. No median
 The last row is the slowest single client. It rose by 30% on average, and that group's median by 5%. The cause wasn't found. No seed fixes `stopped`, whose slowest of 30 clients took 98 s instead of 58 in two runs on the way.
 In `late-list` the caches get 12,900 connections instead of 1,300, and in `all-caches-restart` 14,700 instead of 4,100, with the same waits.
 
+`most-caches-hostile` was not among the fourteen. In its worst period, on seeds 1 to 3, the warm p99 was 3.0, 3.3 and 3.2 s in 0.5.1, and is 3.7, 4.0 and 3.8 s. The cold one went from 5.1 to 5.4 s to 5.8 to 6.0 s. The cause wasn't traced.
+
 ### A lasting overload
 
 The fix failed `caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd`, which allows 22,500 of 45,000 clients to give up. Two readers blamed the stream that a second missed turn opens. That was wrong:
