@@ -1,4 +1,4 @@
-//! One mix of load: fast clients, and everything else by lot.
+//! One mix of load, with every part of it drawn by lot.
 
 use std::fmt;
 
@@ -13,7 +13,9 @@ const UPLINKS: [&[u32]; 4] = [
     &[2_500, 5_000, 12_500, 30_000],
     &[1_250, 1_250, 5_000, 5_000, 50_000],
 ];
-const BAD_CACHES: [&str; 13] = [
+const CACHES: u32 = 40;
+const BAD_CACHES: [&str; 14] = [
+    "inflated-capacity",
     "dawdling",
     "accomplices",
     "always-busy",
@@ -31,8 +33,9 @@ const BAD_CACHES: [&str; 13] = [
 const LONGEST_LAG: u32 = 24;
 
 /// What is drawn, each by itself, so that a search can change one and keep the rest.
-const TRAITS: [fn(&mut StdRng) -> Trait; 11] = [
-    churn, lags, cold, size, arrival, popularity, uplinks, paths, bad_caches, outage, cpu,
+const TRAITS: [fn(&mut StdRng) -> Trait; 14] = [
+    churn, lags, cold, size, arrival, popularity, uplinks, paths, lines, clocks, bad_caches,
+    outage, flood, cpu,
 ];
 
 #[derive(Clone)]
@@ -47,6 +50,8 @@ struct Trait {
     summary: String,
     keys: String,
     faults: String,
+    /// The clients are as many as the product of these.
+    scale: Option<f64>,
 }
 
 impl Mix {
@@ -68,9 +73,10 @@ impl Mix {
     }
 
     pub fn scenario(&self) -> String {
+        let count: f64 = self.traits.iter().filter_map(|each| each.scale).product();
         let fixed = format!(
-            "run.seed = {}\nrun.quick = true\nrun.warm_up = \"12s\"\nrun.periods = 1\nrun.caches = 40\n\
-             run.fallbacks = 4\nclients.round_trip_ms = [30, 250]\nclients.patience_periods = 2\n",
+            "# {self}\nrun.seed = {}\nrun.quick = true\nrun.warm_up = \"12s\"\nrun.periods = 1\nrun.caches = {CACHES}\n\
+             run.fallbacks = 4\nclients.count = {count:.0}\nclients.patience_periods = 2\n",
             self.seed
         );
         let keys = self.traits.iter().map(|each| &*each.keys);
@@ -91,7 +97,7 @@ fn keys(summary: String, keys: String) -> Trait {
     Trait {
         summary,
         keys: keys + "\n",
-        faults: String::new(),
+        ..Trait::default()
     }
 }
 
@@ -136,10 +142,11 @@ fn cold(rng: &mut StdRng) -> Trait {
 
 fn size(rng: &mut StdRng) -> Trait {
     let count = rng.random_range(8..=20) * 10_000;
-    keys(
-        format!("{count} clients"),
-        format!("clients.count = {count}"),
-    )
+    Trait {
+        summary: format!("{count} clients"),
+        scale: Some(count.into()),
+        ..Trait::default()
+    }
 }
 
 fn arrival(rng: &mut StdRng) -> Trait {
@@ -184,20 +191,75 @@ fn paths(rng: &mut StdRng) -> Trait {
     )
 }
 
-fn bad_caches(rng: &mut StdRng) -> Trait {
-    let count = pick(&[0, 0, 1, 2, 4], rng);
-    let kinds: Vec<_> = (0..count).map(|_| pick(&BAD_CACHES, rng)).collect();
-    let bad = |how| {
-        fault(
-            "bad-cache",
-            &format!("how = \"{how}\"\ncaches = {{ lot = 1 }}"),
+/// Fast and near, phones, or far away with some behind a policer.
+fn lines(rng: &mut StdRng) -> Trait {
+    let phones = "{ downlink = 200, share = 0.1 }, { downlink = 900, share = 0.3 }";
+    let slow =
+        "{ downlink = 64, share = 0.1, policed_burst = 16 }, { downlink = 125, share = 0.4 }";
+    let (name, round_trip, speeds) = pick(
+        &[
+            ("fast lines", [30, 250], ""),
+            ("fast lines", [30, 250], ""),
+            ("phones", [40, 300], phones),
+            ("phones", [40, 300], phones),
+            ("far and slow lines", [200, 900], slow),
+        ],
+        rng,
+    );
+    keys(
+        name.into(),
+        format!("clients.round_trip_ms = {round_trip:?}\nclients.speeds = [{speeds}]"),
+    )
+}
+
+fn clocks(rng: &mut StdRng) -> Trait {
+    pick(&[None, None, Some(2), Some(20)], rng).map_or_else(Trait::default, |offset| {
+        keys(
+            format!("clocks off by {offset} s"),
+            format!("clients.clock_offset = \"{offset}s\""),
         )
+    })
+}
+
+/// Up to two thirds, of up to four kinds. Each leaves the honest ones less to share, and sends them more of
+/// the clients that have no honest guard, so the herd shrinks by the square of what is left.
+fn bad_caches(rng: &mut StdRng) -> Trait {
+    let count = pick(&[0, 0, 4, CACHES / 3, CACHES * 2 / 3, CACHES * 2 / 3], rng);
+    let kinds = Vec::from_iter((0..rng.random_range(1..=4)).map(|_| pick(&BAD_CACHES, rng)));
+    if count == 0 {
+        return Trait::default();
+    }
+    let bad = |(how, index): (&&str, u32)| {
+        let lot = (count + index) / kinds.len() as u32;
+        let keys = format!("how = \"{how}\"\ncaches = {{ lot = {lot} }}");
+        fault("bad-cache", &keys)
     };
     Trait {
-        summary: kinds
-            .first()
-            .map_or_else(String::new, |_| format!("bad {}", kinds.join(" "))),
-        faults: kinds.iter().map(bad).collect(),
+        summary: format!("{count} bad: {}", kinds.join(" ")),
+        faults: kinds.iter().zip(0..).map(bad).collect(),
+        scale: Some((1.0 - f64::from(count) / f64::from(CACHES)).powi(2)),
+        ..Trait::default()
+    }
+}
+
+/// At the busiest caches only, since each flood costs a simulation as much as a herd does.
+fn flood(rng: &mut StdRng) -> Trait {
+    let floods = [
+        ("forged junk", "datagrams_a_second = 1000\nforged = true"),
+        ("joins", "joins_a_second = 500"),
+        ("connections", "connections = 500\nrequests_a_second = 200"),
+    ];
+    let (name, load) = pick(&floods, rng);
+    if rng.random_bool(0.75) {
+        return Trait::default();
+    }
+    let when = "at = \"top-1s\"\nfor = \"20s\"";
+    Trait {
+        summary: format!("flood of {name}"),
+        faults: fault(
+            "flood",
+            &format!("caches = {{ busiest = 4 }}\n{load}\nvaried = true\n{when}"),
+        ),
         ..Trait::default()
     }
 }
