@@ -9,6 +9,7 @@ use lanternway_format::{Form, Period};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::Speed;
 use crate::draw::Draw;
 use crate::visit::Visit;
 
@@ -80,7 +81,7 @@ pub struct Clients {
     /// Real clients are stopped this often, and start again with only their state folders.
     #[serde(with = "humantime_serde")]
     pub stopped_every: Option<Duration>,
-    /// Cold clients fetch the snapshot with one plain request, as curl would, for comparison.
+    /// Clients fetch their update with one plain request, as curl would, for comparison.
     pub one_request: bool,
     /// For how many periods a client keeps trying before it counts as never finishing.
     pub patience_periods: f64,
@@ -97,19 +98,6 @@ pub struct Behind {
     pub periods: [u64; 2],
     /// This bar's share.
     pub share: f64,
-}
-
-/// A share of clients whose downlink is capped.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Speed {
-    /// The cap, in kB/s.
-    pub downlink: u32,
-    /// The share of all clients.
-    pub share: f64,
-    /// With this the link has no queue, but a policer that lets a burst of this many kB pass.
-    #[serde(default)]
-    pub policed_burst: Option<u32>,
 }
 
 /// A share of the clients that come as a second herd.
@@ -134,22 +122,18 @@ pub struct SharedAddresses {
 }
 
 /// What the link does to one client's packets.
-pub(crate) struct PathShape {
+pub(crate) struct PathShape<'a> {
     pub round_trip: Duration,
-    pub speed: Option<Speed>,
+    pub speed: Option<&'a Speed>,
     pub blocks_datagrams: bool,
     /// Which of the shared addresses it is behind.
     pub shared_address: Option<u64>,
 }
 
-impl PathShape {
+impl PathShape<'_> {
     /// Its kind of line, by which waits are reported apart.
     pub fn kind(&self) -> String {
-        let speed = self.speed.map_or("fast".into(), |speed| {
-            let policed = speed.policed_burst.map_or("", |_| " policed");
-            format!("{} kB/s{policed}", speed.downlink)
-        });
-        speed
+        self.speed.map_or("fast".into(), Speed::kind)
             + if self.blocks_datagrams {
                 ", no UDP"
             } else {
@@ -207,7 +191,7 @@ impl Default for Clients {
 impl Clients {
     /// Refuses values that describe no load, naming the key.
     pub fn check(&self) -> anyhow::Result<()> {
-        let slow_links = self.speeds.iter().map(|speed| speed.share);
+        let slow_links = self.speeds.iter().filter_map(|speed| speed.share);
         let shares = [
             ("cold", self.cold),
             ("aborts", self.aborts),
@@ -226,9 +210,9 @@ impl Clients {
             ),
             ("packet_loss", self.packet_loss),
             ("datagrams_blocked", self.datagrams_blocked),
-            ("speeds", slow_links.clone().sum()),
+            ("speeds", slow_links.sum()),
         ];
-        for (key, share) in shares.into_iter().chain(slow_links.map(|s| ("speeds", s))) {
+        for (key, share) in shares {
             ensure!(
                 (0.0..=1.0).contains(&share),
                 "clients.{key}: the share {share} is not from 0 to 1"
@@ -262,16 +246,7 @@ impl Clients {
             self.round_trip_ms.is_none_or(|[least, most]| least <= most),
             "clients.round_trip_ms: give [shortest, longest]"
         );
-        ensure!(
-            self.speeds.iter().all(|speed| speed.downlink > 0),
-            "clients.speeds: a downlink must be above 0"
-        );
-        ensure!(
-            self.speeds
-                .iter()
-                .all(|speed| speed.policed_burst.is_none_or(|burst| burst >= 2)),
-            "clients.speeds: a policed_burst under 2 kB passes no full packet"
-        );
+        self.speeds.iter().try_for_each(Speed::check)?;
         ensure!(
             self.stopped_every.is_none_or(|time| !time.is_zero()),
             "clients.stopped_every: must be above 0"
@@ -360,10 +335,13 @@ impl Clients {
 
     /// Between client `number` and the server at `site`.
     pub(crate) fn round_trip(&self, seed: u64, number: u64, site: u64) -> Duration {
-        match self.simple_paths {
-            true => self.path(seed, number).round_trip,
-            false => self.draw_round_trip(&mut Draw::Pair.rng(seed, site << 32 | number)),
-        }
+        let path = self.path(seed, number);
+        let line_ms = path.speed.and_then(|it| it.delay_ms).unwrap_or(0);
+        Duration::from_millis(line_ms.into())
+            + match self.simple_paths {
+                true => path.round_trip,
+                false => self.draw_round_trip(&mut Draw::Pair.rng(seed, site << 32 | number)),
+            }
     }
 
     fn draw_round_trip(&self, rng: &mut impl Rng) -> Duration {
@@ -371,17 +349,20 @@ impl Clients {
         Duration::from_micros(rng.random_range(least * 1000..=most * 1000))
     }
 
-    pub(crate) fn path(&self, seed: u64, number: u64) -> PathShape {
+    pub(crate) fn path(&self, seed: u64, number: u64) -> PathShape<'_> {
         let rng = &mut Draw::Path.rng(seed, number);
         let round_trip = self.draw_round_trip(rng);
         let mut lot: f64 = rng.random();
         let speed = self.speeds.iter().find(|speed| {
-            lot -= speed.share;
+            lot -= speed.share.unwrap_or(0.0);
             lot < 0.0
         });
+        let mut in_turn = self.speeds.iter().filter(|speed| speed.share.is_none());
+        let speed =
+            speed.or_else(|| in_turn.nth((number as usize).checked_rem(in_turn.clone().count())?));
         PathShape {
             round_trip,
-            speed: speed.copied(),
+            speed,
             blocks_datagrams: rng.random_bool(self.datagrams_blocked),
             shared_address: (self.shared_addresses)
                 .filter(|shared| rng.random_bool(shared.share))

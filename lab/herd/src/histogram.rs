@@ -59,6 +59,15 @@ impl Histogram {
         early.map(|(_, count)| count).sum()
     }
 
+    /// In seconds. It is infinite if one never ended.
+    pub fn mean(&self) -> f64 {
+        let sum_ms: u64 = self.counts.iter().map(|(ms, count)| ms * count).sum();
+        match self.unfinished {
+            0 => sum_ms as f64 / 1000.0 / self.count() as f64,
+            _ => f64::INFINITY,
+        }
+    }
+
     /// The seconds within which `share` of all ended: infinite if too few did, 0 if there are none.
     pub fn quantile(&self, share: f64) -> f64 {
         let mut left = (share * self.count() as f64).ceil() as u64;

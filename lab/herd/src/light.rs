@@ -104,7 +104,7 @@ pub(crate) async fn run(
     }
 }
 
-/// Fetches the snapshot as curl would: one plain request to one fallback, for as long as it takes.
+/// Fetches the update as curl would: one plain request to one fallback, for as long as it takes.
 pub(crate) async fn one_request(
     assignment: &Assignment,
     library: &Library,
@@ -112,16 +112,18 @@ pub(crate) async fn one_request(
 ) -> Ending {
     let fallbacks = library.network.fallbacks();
     let path = Metered(assignment.path.clone(), effort.meter.clone());
+    let base = assignment.held.as_deref();
+    let update_path = wire::update_path(base.map_or(0, |held| held.period().0));
     for url in fallbacks
         .iter()
         .cycle()
         .skip(assignment.visit.number as usize % fallbacks.len())
     {
         let fetch = async {
-            let request = http::get(&wire::in_form(&wire::update_path(0), library.form));
+            let request = http::get(&wire::in_form(&update_path, library.form));
             let reply = http::send(&path, &url.parse()?, request).await?;
             let bytes = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
-            library.verify(None, bytes).map_err(anyhow::Error::msg)
+            library.verify(base, bytes).map_err(anyhow::Error::msg)
         };
         let update = fetch
             .await
@@ -133,7 +135,7 @@ pub(crate) async fn one_request(
                 source: None,
                 period: update.target.period(),
                 held: update.held.clone(),
-                via: Via::Snapshot,
+                via: update.via(),
                 skipped_work: update.work,
                 parts: vec![(Instant::now(), update.bytes.len() as u64)],
             };

@@ -7,9 +7,14 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use lanternway_format::PublicKey;
 use lanternway_net::seal::{Agreement, Repeats, SealError};
-use lanternway_net::{Binding, Connecting, Endpoint, Opening, Tcp, Transport};
+use lanternway_net::{Binding, Connecting, Endpoint, Opening, Stream, Tcp, Transport};
 
-use crate::{link, sim};
+use crate::{Speed, link, sim};
+
+/// NAT64's well-known prefix (RFC 6052).
+const NAT64_PREFIX: [u8; 12] = [0, 0x64, 0xff, 0x9b, 0, 0, 0, 0, 0, 0, 0, 0];
+/// What a proxy at the client's end holds, each way.
+const PROXY_BYTES: usize = 64 * 1024;
 
 /// What carries a run's packets.
 #[derive(Clone, Debug)]
@@ -30,6 +35,8 @@ pub(crate) struct Path {
     from: Option<Ipv4Addr>,
     /// A light client's shared questions, and how many of them it has asked.
     light: Option<(Arc<Repeats>, Arc<AtomicU32>)>,
+    answers_handshakes: bool,
+    only_ipv6: bool,
 }
 
 impl Medium {
@@ -45,6 +52,8 @@ impl Medium {
             medium: self.clone(),
             from,
             light: None,
+            answers_handshakes: false,
+            only_ipv6: false,
         }
     }
 
@@ -60,6 +69,15 @@ impl Path {
         Self { light, ..self }
     }
 
+    /// With what `line` does at the client's end. The [`link`] does the rest.
+    pub fn on(self, line: Option<&Speed>) -> Self {
+        Self {
+            answers_handshakes: line.is_some_and(|it| it.answers_handshakes),
+            only_ipv6: line.is_some_and(|it| it.only_ipv6),
+            ..self
+        }
+    }
+
     /// How many key agreements a real client would have made in its place.
     pub fn agreements_skipped(&self) -> u32 {
         (self.light.as_ref()).map_or(0, |(_, asked)| asked.load(Relaxed))
@@ -69,8 +87,33 @@ impl Path {
         self.from.map(IpAddr::from)
     }
 
+    /// Where packets for `server` end up, unless it is a name.
+    fn address(&self, server: &Endpoint) -> io::Result<Option<SocketAddr>> {
+        let Some(address) = server.socket_addr().filter(|_| self.only_ipv6) else {
+            return Ok(server.socket_addr());
+        };
+        match address.ip() {
+            IpAddr::V6(ip) if ip.octets().starts_with(&NAT64_PREFIX) => {
+                let ip = Ipv4Addr::from_bits(ip.to_bits() as u32);
+                Ok(Some((ip, address.port()).into()))
+            }
+            _ => Err(io::ErrorKind::NetworkUnreachable.into()),
+        }
+    }
+
+    async fn connect_through(&self, server: &Endpoint) -> io::Result<Box<dyn Stream>> {
+        match (&self.medium, self.address(server)?) {
+            (Medium::Simulated(network), _) => {
+                let (from, to) = self.ipv4_ends(server)?;
+                Ok(Box::new(network.connect(from, to).await?))
+            }
+            (_, Some(address)) => Tcp::connect_from(self.own(), address).await,
+            (_, None) => Tcp.connect(server).await,
+        }
+    }
+
     fn ipv4_ends(&self, server: &Endpoint) -> io::Result<(Ipv4Addr, SocketAddrV4)> {
-        let server = server.socket_addr().and_then(sim::ipv4);
+        let server = self.address(server)?.and_then(sim::ipv4);
         let from = self.from.unwrap_or(Ipv4Addr::LOCALHOST);
         Ok((from, server.ok_or(io::ErrorKind::NetworkUnreachable)?))
     }
@@ -78,14 +121,16 @@ impl Path {
 
 impl Transport for Path {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        match (&self.medium, server.socket_addr()) {
-            (Medium::Simulated(network), _) => Box::pin(async {
-                let (from, to) = self.ipv4_ends(server)?;
-                Ok(Box::new(network.connect(from, to).await?) as _)
-            }),
-            (_, Some(address)) => Box::pin(Tcp::connect_from(self.own(), address)),
-            (_, None) => Tcp.connect(server),
+        if !self.answers_handshakes {
+            return Box::pin(self.connect_through(server));
         }
+        let (near, mut proxy) = tokio::io::duplex(PROXY_BYTES);
+        let (path, server) = (self.clone(), server.clone());
+        tokio::spawn(async move {
+            tokio::io::copy_bidirectional(&mut proxy, &mut path.connect_through(&server).await?)
+                .await
+        });
+        Box::pin(async { Ok(Box::new(near) as _) })
     }
 
     fn carries_datagrams(&self) -> bool {
@@ -93,10 +138,12 @@ impl Transport for Path {
     }
 
     fn datagram_socket<'a>(&'a self, server: &'a Endpoint) -> Binding<'a> {
-        match server.socket_addr() {
-            Some(address) => Box::pin(Tcp::datagram_socket_from(self.own(), address)),
-            None => Tcp.datagram_socket(server),
-        }
+        Box::pin(async {
+            match self.address(server)? {
+                Some(address) => Tcp::datagram_socket_from(self.own(), address).await,
+                None => Tcp.datagram_socket(server).await,
+            }
+        })
     }
 
     fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {

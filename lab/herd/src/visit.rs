@@ -34,6 +34,8 @@ pub(crate) struct Visit {
     pub behind: Option<u64>,
     pub first_choice: FirstChoice,
     pub uses_mirror: bool,
+    /// Whether it asks as curl would.
+    pub one_request: bool,
     /// Seeds the choices that the client's own code makes.
     pub seed: u64,
     /// From 0 to 1: its place among the clients that fetch ahead.
@@ -83,17 +85,20 @@ pub(crate) fn draw(
     let visit = |number: u64| {
         let rng = &mut Draw::Visit.rng(seed, (period << 32) + number);
         let [least, most] = clients.behind[bars.sample(rng)].periods;
+        let line = clients.path(seed, number).speed;
+        let cold = line.and_then(|it| it.cold).unwrap_or(clients.cold);
         let mut visit = Visit {
             number,
             kind: draw_kind(clients, rng),
             after_top: clients.start + clients.window.mul_f64(draw_arrival(clients.arrival, rng)),
             clock_ahead_ms: rng.random_range(-most_offset_ms..=most_offset_ms),
-            behind: (!rng.random_bool(clients.cold)).then(|| rng.random_range(least..=most)),
+            behind: (!rng.random_bool(cold)).then(|| rng.random_range(least..=most)),
             first_choice: match rng.random_bool(clients.at_authorities) {
                 true => FirstChoice::Authority,
                 false => FirstChoice::Cache(caches.sample(rng)),
             },
             uses_mirror: false,
+            one_request: (line.and_then(|it| it.one_request)).unwrap_or(clients.one_request),
             seed: rng.random(),
             ahead_fraction: rng.random(),
         };

@@ -19,7 +19,7 @@ use crate::report::Report;
 use crate::scenario::Servers;
 use crate::stage::{Launch, Stage};
 use crate::supervisor::flood;
-use crate::{files, mixes, plan, roles, simulation};
+use crate::{files, links, mixes, plan, roles, simulation};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -115,6 +115,7 @@ pub enum Command {
     Codec(lanternway_tor::codec::Command),
     TorSizes(lanternway_tor::sizes::Command),
     Mixes(mixes::Command),
+    Links(links::Command),
     /// One process of a run
     #[command(hide = true)]
     Role {
@@ -253,6 +254,7 @@ impl Command {
             Self::TorSizes(command) => lanternway_tor::sizes::run(&command)
                 .and_then(|report| output.report(&report, &report)),
             Self::Mixes(command) => command.run(output),
+            Self::Links(command) => command.run(output),
             Self::Flood { order } => serde_json::from_str::<flood::Order>(&order)?.carry_out(),
             Self::Role { launch, role } => roles::run(&launch, serde_json::from_str(&role)?),
         }

@@ -156,7 +156,11 @@ impl Host {
             record_own_usage(&recorder);
         }
         if let Some(link) = shared.client_link.and_then(Arc::into_inner) {
-            let LinkReport { traffic, lateness } = link.finish()?;
+            let LinkReport {
+                traffic,
+                bytes_by_line,
+                lateness,
+            } = link.finish()?;
             recorder.record(Event::Link {
                 congestion_control: std::fs::read_to_string(
                     "/proc/sys/net/ipv4/tcp_congestion_control",
@@ -165,6 +169,7 @@ impl Host {
                 .into(),
                 lateness,
                 traffic,
+                bytes_by_line,
             });
         }
         Ok(())

@@ -9,6 +9,7 @@
 //! | [`crowd`] | One party's many relays or caches, and what they get |
 //! | [`roles`] | What runs in those processes |
 //! | [`simulation`] | Runs the clients and caches in virtual time instead |
+//! | [`links`] | Times downloads over bad links, beside plain requests |
 //! | [`report`] | Merges the records, and has them judged |
 
 mod bodies;
@@ -19,6 +20,7 @@ mod handovers;
 mod held_lists;
 mod host;
 mod layout;
+mod links;
 mod relay_model;
 // The product's own, so that both programs print and log alike.
 #[path = "../../../crates/lanternway/src/logging.rs"]

@@ -167,6 +167,8 @@ pub enum Event {
         lateness: Histogram,
         #[serde(flatten)]
         traffic: lanternway_herd::link::Traffic,
+        #[serde(default)]
+        bytes_by_line: BTreeMap<String, u64>,
     },
     Crowd {
         name: Nickname,

@@ -205,9 +205,9 @@ impl<'a> Survey<'a> {
         let line = clients.path(seed, visit.number).speed;
         // A policer lets its burst pass at once, which takes that much off the line's time.
         let burst_s =
-            line.and_then(|it| Some(f64::from(it.policed_burst?) / f64::from(it.downlink)));
+            line.and_then(|it| Some(f64::from(it.policed_burst?) / f64::from(it.fastest())));
         let bytes = body.padded_bytes as f64 * WIRE_FACTOR + ANSWER_BYTES;
-        let line_s = line.map_or(0.0, |it| bytes / speed(it.downlink)) - burst_s.unwrap_or(0.0);
+        let line_s = line.map_or(0.0, |it| bytes / speed(it.fastest())) - burst_s.unwrap_or(0.0);
         Some(Need {
             since_s: self.demand.seconds(since.unwrap_or(asked)),
             ready_s: self.demand.seconds(begins) + (trips - 0.5) * trip_s,

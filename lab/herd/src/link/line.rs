@@ -13,7 +13,7 @@ use super::namespace::{MAX_SEGMENTS, MTU_BYTES};
 use super::packet::{self, Headers};
 use super::paths::{Route, client_number};
 use super::trunk::{self, Frame, LinkEnd};
-use super::{DATAGRAM_HEADER_BYTES, Downlink, Schedule, Shared, TICK};
+use super::{DATAGRAM_HEADER_BYTES, Downlink, FRAME_BYTES, Schedule, Shared, TICK};
 use crate::Histogram;
 
 /// The most packets read before the due ones get their turn.
@@ -130,8 +130,12 @@ impl<'a> Line<'a> {
                     .collect()
             }
         };
-        let wire_bytes = headers.wire_bytes / pieces.len().max(1) as u64;
         for (index, bytes) in pieces.into_iter().enumerate() {
+            let wire_bytes = match exit {
+                _ if is_whole => headers.wire_bytes,
+                Exit::Device => (bytes.len() - VIRTIO_NET_HDR_LEN + FRAME_BYTES) as u64,
+                Exit::Trunk { .. } => (bytes.len() + DATAGRAM_HEADER_BYTES) as u64,
+            };
             if lost >> index & 1 == 0 {
                 let downlink = route.downlink;
                 self.held.hold(

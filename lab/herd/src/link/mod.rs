@@ -13,16 +13,19 @@
 //! Queues are first in, first out, and drop at the tail. They lie outside the sender, as in a
 //! router, so its kernel can't see how full they are. Traffic among servers is not shaped.
 
+mod access;
 mod line;
 mod namespace;
 mod packet;
 mod paths;
 mod queue;
+mod rival;
 mod schedule;
 mod traffic;
 mod translator;
 mod trunk;
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::process::Command;
 use std::sync::Arc;
@@ -47,6 +50,10 @@ use crate::Histogram;
 pub(crate) const DATAGRAM_HEADER_BYTES: usize = 42;
 /// Ethernet's, IPv4's and TCP's, with timestamps.
 pub(crate) const SEGMENT_HEADER_BYTES: u64 = 66;
+/// What Ethernet's header adds to each packet.
+const FRAME_BYTES: usize = 14;
+/// The longest packet, with that header.
+const FULL_PACKET_BYTES: u64 = (namespace::MTU_BYTES + FRAME_BYTES) as u64;
 /// The most threads that move packets.
 const MAX_THREADS: usize = 14;
 
@@ -61,6 +68,8 @@ pub struct Link {
 pub struct LinkReport {
     /// Its bytes.
     pub traffic: Traffic,
+    /// See [`Paths::bytes_by_line`].
+    pub bytes_by_line: BTreeMap<String, u64>,
     /// How late each batch of packets was delivered. It is part of the waits.
     pub lateness: Histogram,
 }
@@ -110,8 +119,11 @@ impl Link {
         for thread in self.threads.drain(..) {
             lateness.merge(&thread.join().ok().context("the link panicked")??);
         }
-        let traffic = self.paths().traffic();
-        Ok(LinkReport { traffic, lateness })
+        Ok(LinkReport {
+            traffic: self.paths().traffic(),
+            bytes_by_line: self.paths().bytes_by_line(),
+            lateness,
+        })
     }
 }
 

@@ -8,8 +8,7 @@ use etherparse::{
 };
 use tun_rs::{VIRTIO_NET_HDR_LEN, VirtioNetHdr, gso_split};
 
-/// What Ethernet's header adds to each segment.
-const FRAME_BYTES: usize = 14;
+use super::FRAME_BYTES;
 
 /// The headers of a TCP or UDP packet, which may be a burst of several segments.
 pub(super) struct Headers {

@@ -50,6 +50,8 @@ pub struct Cost {
     pub most_servers: usize,
     /// The p99 of each kind of line.
     pub p99_by_line: BTreeMap<String, f64>,
+    /// The mean wait of each kind.
+    pub mean_by_line: BTreeMap<String, f64>,
     /// How many clients finished over each.
     pub transports: BTreeMap<String, u64>,
 }
@@ -159,6 +161,9 @@ impl Waits {
                 added_s_a_client: class.added_work.as_secs_f64() / clients,
                 servers_a_client,
                 most_servers,
+                mean_by_line: (by_line.clone())
+                    .map(|(kind, waits)| (kind.clone(), waits.mean()))
+                    .collect(),
                 p99_by_line: by_line
                     .map(|(kind, waits)| (kind.clone(), waits.quantile(0.99)))
                     .collect(),

@@ -67,6 +67,7 @@ struct LinkFigures {
     lateness: Waits,
     #[serde(flatten)]
     traffic: lanternway_herd::link::Traffic,
+    bytes_by_line: BTreeMap<String, u64>,
     account: lanternway_herd::Account,
 }
 
@@ -121,11 +122,13 @@ impl Report {
                     congestion_control,
                     lateness,
                     traffic,
+                    bytes_by_line,
                 } => {
                     link = Some(LinkFigures {
                         congestion_control: congestion_control.clone(),
                         lateness: Waits::of(lateness),
                         traffic: *traffic,
+                        bytes_by_line: bytes_by_line.clone(),
                         account: lanternway_herd::Account::new(traffic, &wave),
                     });
                 }

@@ -1,5 +1,6 @@
 //! What a simulation comes to: the clients' figures, under the names that they have in a real run.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub struct Simulated {
 struct LinkFigures {
     #[serde(flatten)]
     traffic: Traffic,
+    bytes_by_line: BTreeMap<String, u64>,
     account: Account,
 }
 
@@ -50,6 +52,7 @@ pub struct Slice {
     /// When each round's document reached the servers.
     pub published: Vec<Timestamp>,
     pub link: Traffic,
+    pub bytes_by_line: BTreeMap<String, u64>,
     pub caches_work: Work,
 }
 
@@ -57,7 +60,11 @@ impl Simulated {
     /// The sizes of bodies, and the times of publication, are those of the first slice.
     pub fn new(slices: &[Slice]) -> anyhow::Result<Self> {
         let (first, mut link, mut caches_work) = (&slices[0], Traffic::default(), Work::default());
+        let mut bytes_by_line = BTreeMap::new();
         for slice in slices {
+            for (name, bytes) in &slice.bytes_by_line {
+                *bytes_by_line.entry(name.clone()).or_default() += bytes;
+            }
             link += slice.link;
             caches_work += slice.caches_work;
         }
@@ -88,6 +95,7 @@ impl Simulated {
             slices: slices.len(),
             link: LinkFigures {
                 traffic: link,
+                bytes_by_line,
                 account: Account::new(&link, &slices.iter().flat_map(|it| &it.waves).sum()),
             },
             caches_work,

@@ -23,7 +23,7 @@ pub(super) const WRITER: usize = 1;
 /// One end, and the stream that it sends.
 pub(super) struct End {
     pub address: SocketAddrV4,
-    /// When it last sent its part of the handshake.
+    /// When it sent its part of the handshake that was answered.
     pub greeted: Duration,
     /// Known once the handshake is done.
     pub congestion: Option<Congestion>,
