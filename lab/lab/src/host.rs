@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use lanternway_files::{config, order::Order};
 use lanternway_format::{Flags, Timestamp};
-use lanternway_herd::link::{Link, LinkReport};
+use lanternway_herd::link::{self, Link, LinkReport};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::{Archive, Follower, Gate};
 use lanternway_testnet::{Node, Ports};
@@ -114,6 +114,10 @@ impl Host {
             .is_shaped()
             .then(|| Link::start(stage.layout.seed, stage.layout.generators()).map(Arc::new))
             .transpose()?;
+        let chosen = stage.scenario.run.congestion_control.as_ref();
+        if let Some(name) = chosen.filter(|_| client_link.is_some()) {
+            link::choose_congestion_control(&name.to_string())?;
+        }
         let shared = HostShared {
             stage: stage.clone(),
             bodies,
@@ -161,12 +165,9 @@ impl Host {
                 bytes_by_line,
                 lateness,
             } = link.finish()?;
+            let usual = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control")?;
             recorder.record(Event::Link {
-                congestion_control: std::fs::read_to_string(
-                    "/proc/sys/net/ipv4/tcp_congestion_control",
-                )?
-                .trim()
-                .into(),
+                congestion_control: chosen.map_or(usual.trim().into(), ToString::to_string),
                 lateness,
                 traffic,
                 bytes_by_line,

@@ -609,3 +609,31 @@ fn clients_of_the_mirror_get_the_list_from_it_alone() {
         assert_eq!(waits["transports"]["plain"], waits["count"]);
     }
 }
+
+#[test]
+fn links_are_timed_beside_plain_requests_with_the_worst_first() {
+    let scenario = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../scenarios/herd/bad-links.toml"
+    );
+    let lines = "clients.speeds = [{ name = 'open', downlink = 100, delay_ms = 500 }, \
+        { name = 'proxied', downlink = 100, delay_ms = 500, answers_handshakes = true }, \
+        { name = 'dead', downlink = 100, flow_cut = 0 }]";
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"))
+        .args(["links", "--json", "--simulate", "--repeats", "1", scenario])
+        .args(["--set", lines, "--set", "run.relays = 1000"])
+        .output()
+        .unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let races = report["races"].as_array().unwrap();
+    assert_eq!(races.len(), 6);
+    assert!(races[0]["name"] == "dead" && races[0]["own"]["seconds"].is_null());
+    // A handshake, a request and the bytes' time on the line, whoever answers the handshake.
+    for race in &races[1..3] {
+        let [seconds, bytes] = ["seconds", "bytes"].map(|key| race["plain"][key].as_f64().unwrap());
+        assert!(
+            (1.0..2.0).contains(&(seconds - bytes / 100_000.0)),
+            "{race}"
+        );
+    }
+}

@@ -36,7 +36,7 @@ use std::time::Instant;
 use anyhow::Context;
 use serde::Serialize;
 
-pub use self::namespace::enter_namespace;
+pub use self::namespace::{choose_congestion_control, enter_namespace};
 pub(crate) use self::paths::Downlink;
 pub use self::paths::{Paths, client_address};
 pub use self::queue::Queue;

@@ -76,6 +76,13 @@ pub(super) fn open_device(queues: usize) -> anyhow::Result<Vec<SyncDevice>> {
     Ok(devices)
 }
 
+/// Makes the connections of clients use this congestion control, at both ends, in place of the kernel's default.
+pub fn choose_congestion_control(name: &str) -> anyhow::Result<()> {
+    ip(&format!(
+        "route replace default dev {DEVICE} table 1 congctl {name}"
+    ))
+}
+
 fn ip(arguments: &str) -> anyhow::Result<()> {
     let output = Command::new("ip").args(arguments.split(' ')).output();
     let output = output.context("shaped links need the program ip, from iproute2")?;

@@ -44,6 +44,8 @@ pub struct Run {
     /// The churn between the documents of the history.
     pub history_churn: Churn,
     pub servers: Servers,
+    /// That of clients' connections on shaped links, in place of the kernel's default.
+    pub congestion_control: Option<Word>,
     /// The network parameters of the history, which authorities then leave alone.
     pub params: BTreeMap<Word, u32>,
 }
@@ -77,6 +79,7 @@ impl Default for Run {
             quick: false,
             history_churn: Churn::default(),
             servers: Servers::Caches,
+            congestion_control: None,
             params: BTreeMap::new(),
         }
     }

@@ -18,6 +18,8 @@ const GROWTH: f64 = 1.25;
 const FLAT_ROUNDS: u32 = 3;
 /// The path's rate is the best of this many round trips.
 const REMEMBERED_ROUNDS: usize = 10;
+/// The least round trip is measured anew after this long.
+const REMEMBERED_LEAST: Duration = Duration::from_secs(10);
 /// Added to the window, for acknowledgements that are bunched.
 const SPARE_SEGMENTS: f64 = 6.0;
 
@@ -28,6 +30,8 @@ pub(super) struct Congestion {
     recovery: Option<(usize, u64)>,
     pace: f64,
     least_round_trip: Duration,
+    /// When that was measured, once a packet has shown it.
+    least_since: Option<Duration>,
     rates: [f64; REMEMBERED_ROUNDS],
     round: usize,
     round_ends: u64,
@@ -67,6 +71,7 @@ impl Congestion {
             recovery: None,
             pace: STARTUP_GAIN * FIRST_SEGMENTS as f64 / round_trip.as_secs_f64(),
             least_round_trip: round_trip,
+            least_since: None,
             rates: [0.0; REMEMBERED_ROUNDS],
             round: 0,
             round_ends: 0,
@@ -156,7 +161,10 @@ impl Congestion {
         let (mark, before) = (feedback.mark, self.rate());
         self.delivered.segments += feedback.arrived as u64;
         self.delivered.time = now;
-        self.least_round_trip = self.least_round_trip.min(feedback.round_trip);
+        let is_stale = now > *self.least_since.get_or_insert(now) + REMEMBERED_LEAST;
+        if is_stale || feedback.round_trip < self.least_round_trip {
+            (self.least_round_trip, self.least_since) = (feedback.round_trip, Some(now));
+        }
         let is_new_round = mark.segments >= self.round_ends;
         if is_new_round {
             (self.round, self.round_ends) = (self.round + 1, self.delivered.segments);
