@@ -74,6 +74,11 @@ impl Paced {
         self.progress = Some(progress);
     }
 
+    /// The place at which the body waits, if it has yet to.
+    pub(super) fn place(&self) -> Option<&Transfer> {
+        self.transfer.as_ref()
+    }
+
     /// The bytes that the uplink knows nothing of.
     pub(super) fn unpaced_bytes(&self) -> usize {
         self.ready.len()
@@ -177,6 +182,11 @@ impl Body for Paced {
 impl Drop for Paced {
     fn drop(&mut self) {
         if let Some(progress) = &self.progress {
+            if self.is_end_stream()
+                && let Some(place) = self.transfer.take()
+            {
+                progress.keep_place(place);
+            }
             progress.end_reply();
         }
     }

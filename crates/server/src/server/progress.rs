@@ -2,11 +2,15 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use lanternway_net::accept::PeerWait;
+use lanternway_net::pull::LEASE;
+use tokio::time::Instant;
 
-use super::scheduler::Party;
+use super::scheduler::{Class, Party};
+use super::uplink::Transfer;
 use crate::archive::Finished;
 
 pub(super) struct Progress {
@@ -18,6 +22,8 @@ pub(super) struct Progress {
     exchanging: AtomicBool,
     input_ended: AtomicBool,
     snapshot: Mutex<Option<Arc<Finished>>>,
+    /// The place in line that its last large reply had, and when it last wrote.
+    place: Mutex<Option<(Transfer, Instant)>>,
 }
 
 impl Progress {
@@ -35,6 +41,7 @@ impl Progress {
             exchanging: AtomicBool::new(false),
             input_ended: AtomicBool::new(false),
             snapshot: Mutex::default(),
+            place: Mutex::default(),
         })
     }
 
@@ -84,6 +91,31 @@ impl Progress {
             .clone()
     }
 
+    /// Keeps the place of a reply that has gone whole. Like a pull, a connection then waits only once for all the
+    /// ranges that it asks for.
+    pub(super) fn keep_place(&self, mut place: Transfer) {
+        place.ticket.expected_wait = Duration::ZERO;
+        *self.place() = Some((place, Instant::now()));
+    }
+
+    /// A place for a short reply that goes with that one, if there is one.
+    pub(super) fn beside_place(&self, class: Class) -> Option<Transfer> {
+        Some(self.place().as_ref()?.0.companion(class))
+    }
+
+    /// That place, if it is good for a range of a body of this class and length.
+    pub(super) fn take_place(&self, class: Class, body_bytes: usize) -> Option<Transfer> {
+        let (place, _) = self.place().take()?;
+        let fits = (place.ticket.party, place.ticket.class) == (self.party, class);
+        (fits && !place.is_spent(body_bytes)).then_some(place)
+    }
+
+    fn place(&self) -> MutexGuard<'_, Option<(Transfer, Instant)>> {
+        let mut place = self.place.lock().expect("no panic under the lock");
+        place.take_if(|(_, since)| since.elapsed() > LEASE);
+        place
+    }
+
     /// The reply's last bytes have been handed over for writing.
     pub(super) fn end_reply(&self) {
         self.replying.store(false, Relaxed);
@@ -101,6 +133,9 @@ impl Progress {
             self.waiting.stop();
         } else {
             self.waiting.restart();
+            // On a slow line a reply's end leaves long after it was handed over.
+            let mut place = self.place.lock().expect("no panic under the lock");
+            (place.iter_mut()).for_each(|(_, since)| *since = Instant::now());
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use lanternway_net::datagram::PART_BYTES;
@@ -11,6 +11,9 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::scheduler::{Class, Party, Refusal, Scheduler, TICK, Ticket, Unqueued};
+
+/// A place in line is good for a body and its losses. Whoever takes more goes to the back.
+const BODIES_PER_PLACE: usize = 2;
 
 pub(super) struct Uplink {
     scheduler: Mutex<Scheduler<Waker>>,
@@ -23,6 +26,7 @@ pub(super) struct Transfer {
     uplink: Arc<Uplink>,
     pub(super) ticket: Ticket,
     waiting: bool,
+    taken_bytes: usize,
 }
 
 impl Uplink {
@@ -145,6 +149,7 @@ impl Uplink {
             uplink: self.clone(),
             ticket,
             waiting: false,
+            taken_bytes: 0,
         }
     }
 
@@ -169,6 +174,24 @@ impl Transfer {
     }
 
     pub(super) fn poll_turn(&mut self, context: &Context<'_>, left_bytes: usize) -> Poll<usize> {
+        let bytes = ready!(self.poll_scheduler(context, left_bytes));
+        self.taken_bytes += bytes;
+        Poll::Ready(bytes)
+    }
+
+    /// A place for a short reply that goes with this one. What this one has sent doesn't count against that either.
+    pub(super) fn companion(&self, class: Class) -> Self {
+        let mut companion = self.uplink.join(self.ticket.party, class);
+        companion.ticket.accompany(&self.ticket);
+        companion
+    }
+
+    /// Whether it has had all that one place is good for, of a body of this length.
+    pub(super) fn is_spent(&self, body_bytes: usize) -> bool {
+        self.taken_bytes > BODIES_PER_PLACE * body_bytes
+    }
+
+    fn poll_scheduler(&mut self, context: &Context<'_>, left_bytes: usize) -> Poll<usize> {
         let mut scheduler = self.uplink.scheduler();
         if self.waiting {
             if let Some(waker) = scheduler.token(&self.ticket) {

@@ -13,8 +13,9 @@ use lanternway_net::{Clock, Stream, wire};
 use lanternway_server::{Archive, Carrier, Limits, Server};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt as _, AsyncReadExt as _, AsyncWriteExt as _, BufReader};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -110,11 +111,16 @@ impl Port {
     }
 
     async fn ask(&self, from: impl Into<IpAddr>, request: Request<Bytes>) -> Option<StatusCode> {
-        let ((near, far), peer) = (tokio::io::duplex(1 << 16), SocketAddr::from((from, 1)));
-        self.0.send((Box::new(far), peer)).unwrap();
-        let reply = send_on(Box::new(near), &peer.into(), request).await.ok()?;
+        let (stream, peer) = self.connect(from);
+        let reply = send_on(stream, &peer.into(), request).await.ok()?;
         let (head, body) = reply.into_parts();
         body.collect(usize::MAX).await.ok().map(|_| head.status)
+    }
+
+    fn connect(&self, from: impl Into<IpAddr>) -> Connection {
+        let ((near, far), peer) = (tokio::io::duplex(1 << 16), SocketAddr::from((from, 1)));
+        self.0.send((Box::new(far), peer)).unwrap();
+        (Box::new(near), peer)
     }
 
     async fn serves_within(
@@ -206,6 +212,45 @@ async fn eight_servers_at_one_address_have_up_to_eight_shares() {
     assert!(
         (5 * counts[0]..=8 * counts[0]).contains(&counts[1]),
         "{counts:?}"
+    );
+}
+
+/// Whether each of these ranges of a snapshot came at once, on one connection to a server with a long line.
+/// Each is asked for so many seconds after the last has come.
+async fn ranges_come_at_once(ranges: &[(u32, &str)]) -> Vec<bool> {
+    let (port, snapshot) = (Port::idle(), || get(&wire::update_path(0)));
+    for range in 128..148 {
+        let port = port.clone();
+        tokio::spawn(
+            async move { while port.ask([127, range, 0, 1], snapshot()).await.is_some() {} },
+        );
+    }
+    let (mut stream, mut at_once) = (BufReader::new(port.connect(STRANGER).0), Vec::new());
+    for (pause_s, range) in ranges {
+        sleep(SECOND * *pause_s).await;
+        let request = format!("GET /v1/update/0 HTTP/1.1\r\nrange: bytes={range}\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let (mut head, asked) = (String::new(), Instant::now());
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        assert!(head.starts_with("HTTP/1.1 206"), "{head}");
+        let length = head
+            .lines()
+            .find_map(|it| it.strip_prefix("content-length: "));
+        let mut body = vec![0; length.unwrap().parse().unwrap()];
+        stream.read_exact(&mut body).await.unwrap();
+        at_once.push(asked.elapsed() < 2 * SECOND);
+    }
+    at_once
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_keeps_its_place_from_range_to_range_unless_it_pauses_or_has_had_two_bodies() {
+    let paused = [(1, "0-14999"), (1, "15000-"), (2, "15000-")];
+    assert_eq!(ranges_come_at_once(&paused).await, [false, true, false]);
+    let greedy = [(1, "0-"), (0, "0-"), (0, "0-"), (0, "0-")];
+    assert_eq!(
+        ranges_come_at_once(&greedy).await,
+        [false, true, true, false]
     );
 }
 
