@@ -4,15 +4,14 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use bytes::Bytes;
 use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Network, Period, Trust, binary};
 use lanternway_protocol::{Evidence, StartError, Stored, reserve_void_evidence};
-use lanternway_server::{Archive, HISTORY_DOCUMENTS};
+use lanternway_server::{Archive, HISTORY_DOCUMENTS, Text};
 use tokio::time::timeout;
 
 use super::Merged;
@@ -24,21 +23,14 @@ pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 /// The most that is kept in all. It holds a week's at 50,000 relays, with two liars' votes as large as they may be.
 const MAX_FOLDER_BYTES: u64 = 1 << 30;
 
-/// Slow readers can hold so much in memory, of the periods that archives are due to fetch and of the older ones.
-/// Each has its own room, so that readers of the older ones keep no archive from the latest.
-const MAX_BYTES_BEING_SENT: [usize; 2] = [256 << 20, 128 << 20];
-
-/// Readers hold all the memory that they may.
-pub(crate) struct Busy;
-
 /// Evidence is saved when its document comes, so that the write delays no signature, or else after so long.
 const LONGEST_UNSAVED: Duration = Duration::from_secs(1);
 
 /// The stored evidence of each round.
 pub struct EvidenceFolder {
     folder: PathBuf,
-    /// Readers of one period share its bytes.
-    being_sent: Mutex<BTreeMap<Period, Weak<[u8]>>>,
+    /// What has been asked for. It is sent from its file, so slow readers hold no memory and nobody need be refused.
+    offered: Mutex<BTreeMap<Period, Arc<Text>>>,
     /// The merge that was last searched, so that searches repeat it once a period.
     searched: Mutex<Option<Arc<Merged>>>,
 }
@@ -48,7 +40,7 @@ impl EvidenceFolder {
     pub fn new(data_dir: &Path) -> Arc<Self> {
         Arc::new(Self {
             folder: data_dir.join("evidence"),
-            being_sent: Mutex::default(),
+            offered: Mutex::default(),
             searched: Mutex::default(),
         })
     }
@@ -64,6 +56,8 @@ impl EvidenceFolder {
                 if record.note("evidence", saved).is_some() {
                     record.unsaved_evidence.remove(&period);
                 }
+                drop(record);
+                self.withdraw_replaced(&state, period);
             }
         }
     }
@@ -77,27 +71,43 @@ impl EvidenceFolder {
     }
 
     /// A period's evidence, as it is served.
-    pub(crate) fn get(&self, state: &Observed, period: Period) -> Result<Option<Bytes>, Busy> {
-        let mut being_sent = self.being_sent.lock().expect("no holder panics");
-        being_sent.retain(|_, bytes| bytes.strong_count() > 0);
-        if let Some(bytes) = being_sent.get(&period).and_then(Weak::upgrade) {
-            return Ok(Some(Bytes::from_owner(bytes)));
-        }
-        let newest = state.newest_period();
-        let room =
-            |it: Period| usize::from(newest.0.saturating_sub(it.0) >= Evidence::DUE_LISTS as u64);
-        let beside = being_sent
-            .iter()
-            .filter(|(it, _)| room(**it) == room(period));
-        let held_bytes: usize = beside.filter_map(|(_, it)| Some(it.upgrade()?.len())).sum();
-        if held_bytes >= MAX_BYTES_BEING_SENT[room(period)] {
-            return Err(Busy);
+    pub(crate) fn offer(
+        &self,
+        state: &Observed,
+        archive: &Archive,
+        period: Period,
+    ) -> Option<Arc<Text>> {
+        if let Some(text) = self.offered().get(&period).filter(|it| !it.is_discarded()) {
+            return Some(text.clone());
         }
         let unsaved = state.record().unsaved_evidence.get(&period).cloned();
-        let bytes = (unsaved.map(|it| binary::seal(&it))).or_else(|| self.read(period));
-        let bytes = bytes.map(Arc::<[u8]>::from);
-        being_sent.extend(bytes.as_ref().map(|it| (period, Arc::downgrade(it))));
-        Ok(bytes.map(Bytes::from_owner))
+        let text = match unsaved {
+            Some(evidence) => archive.host_text(binary::seal(&evidence).into(), None),
+            None => {
+                let (file, bytes) = (fs::File::open(self.path(period)).ok()?, self.read(period)?);
+                // A bare record has no first line.
+                let is_bare = file.metadata().ok()?.len() == bytes.len() as u64;
+                let offset = if is_bare { 0 } else { checked::MAGIC.len() };
+                archive.host_text(bytes.into(), Some((file, offset as u64)))
+            }
+        };
+        self.offered().insert(period, text.clone());
+        Some(text)
+    }
+
+    /// Ends the replies whose source has gone, after a try to save `latest`. Readers would otherwise keep it alive.
+    /// Those who asked for `latest` just before it was saved may read on from memory until the next is.
+    fn withdraw_replaced(&self, state: &Observed, latest: Period) {
+        let unsaved = state.record().unsaved_evidence.clone();
+        let is_replaced = |period: &Period, text: &mut Arc<Text>| match text.memory_bytes() {
+            0 => *period == latest || !self.path(*period).exists(),
+            _ => *period != latest && !unsaved.contains_key(period),
+        };
+        (self.offered().extract_if(.., is_replaced)).for_each(|(_, text)| text.discard());
+    }
+
+    fn offered(&self) -> MutexGuard<'_, BTreeMap<Period, Arc<Text>>> {
+        self.offered.lock().expect("no holder panics")
     }
 
     /// The period's document with its votes, if they and the parent are all here.
@@ -110,7 +120,9 @@ impl EvidenceFolder {
         let mut searched = self.searched.lock().expect("no holder panics");
         searched.take_if(|merged| merged.document.period() != period);
         if searched.is_none() {
-            let evidence: Evidence = binary::open(&self.get(state, period).ok()??).ok()?;
+            let unsaved = state.record().unsaved_evidence.get(&period).cloned();
+            let evidence: Arc<Evidence> =
+                unsaved.or_else(|| binary::open(&self.read(period)?).ok())?;
             let document = archive.load(period).ok()??;
             let parent = match document.body().parent {
                 Some(parent) => Some(archive.load(parent.period).ok()??),
@@ -221,27 +233,63 @@ mod tests {
         assert_eq!(kept(), [1, 2, 3, 62]);
     }
 
-    #[test]
-    fn slow_readers_of_old_periods_hold_bounded_memory_and_keep_nobody_from_the_latest() {
+    /// A folder, with what it needs to offer evidence.
+    fn offering() -> (
+        tempfile::TempDir,
+        Arc<EvidenceFolder>,
+        Arc<Observed>,
+        Archive,
+    ) {
         let (data_dir, net) = (tempfile::tempdir().unwrap(), crate::tests::hourly());
-        let folder = EvidenceFolder::new(data_dir.path());
         let state = crate::tests::observed(&net, net.signers[0].clone());
-        state
-            .list
-            .send_replace(Some(net.body(Period(100), None, Vec::new()).into()));
-        for period in [52, 53] {
-            folder.save(Period(period), b"votes", &[]).unwrap();
+        let documents = data_dir.path().join("documents");
+        let archive = Archive::open(&documents, &net.network, lanternway_net::Clock::system());
+        let folder = EvidenceFolder::new(data_dir.path());
+        (data_dir, folder, state.into(), archive.unwrap())
+    }
+
+    #[tokio::test]
+    async fn slow_readers_of_every_period_hold_no_memory_and_keep_nobody_from_any() {
+        let (_data_dir, folder, state, archive) = offering();
+        let mut readers = Vec::new();
+        for period in 1..=48 {
+            // As much as 50,000 relays' votes.
+            let votes = vec![period as u8; 6 << 20];
+            folder.save(Period(period), &votes, &[]).unwrap();
+            let text = folder.offer(&state, &archive, Period(period)).unwrap();
+            assert_eq!(text.memory_bytes(), 0);
+            assert!(text.clone().read(0..votes.len()).await.unwrap() == votes);
+            readers.push(text);
         }
-        let held: Arc<[u8]> = vec![0; MAX_BYTES_BEING_SENT[1]].into();
-        (folder.being_sent.lock().unwrap()).insert(Period(1), Arc::downgrade(&held));
-        let is_given = |period| {
-            folder
-                .get(&state, Period(period))
-                .is_ok_and(|it| it.is_some())
+    }
+
+    #[tokio::test]
+    async fn a_slow_reader_keeps_no_evidence_alive_that_was_saved_replaced_or_pruned() {
+        let (_data_dir, folder, state, archive) = offering();
+        let offer = |period| folder.offer(&state, &archive, Period(period)).unwrap();
+        let save = |period, votes: &[u8]| {
+            folder.save(Period(period), votes, &[]).unwrap();
+            state.record().unsaved_evidence.remove(&Period(period));
+            folder.withdraw_replaced(&state, Period(period));
         };
-        assert_eq!([1, 52, 53].map(is_given), [true, false, true]);
-        drop(held);
-        assert!(is_given(52));
+        let (period, votes, certificates) = (Period(1), Vec::new(), Vec::new());
+        let evidence = Arc::new(Evidence {
+            period,
+            votes,
+            certificates,
+        });
+        state.record().unsaved_evidence.insert(period, evidence);
+        let from_memory = offer(1);
+        save(1, b"one");
+        assert!(!from_memory.is_discarded());
+        save(2, b"two");
+        assert!(from_memory.is_discarded());
+
+        let (pruned, replaced) = (offer(1), offer(2));
+        fs::remove_file(folder.path(Period(1))).unwrap();
+        save(2, b"new");
+        assert!(pruned.is_discarded() && replaced.is_discarded());
+        assert_eq!(offer(2).read(0..3).await.unwrap(), "new");
     }
 
     #[test]

@@ -183,11 +183,19 @@ impl Monitor {
                 metrics::render(&self.status(), &self.state, &*self.links)
                     + &self.downloads.render(),
             ),
-            Route::Evidence(period) => match self.evidence_folder.get(&self.state, *period) {
-                Ok(Some(evidence)) => reply(BINARY, evidence),
-                Ok(None) => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
-                Err(evidence::Busy) => text_reply(StatusCode::SERVICE_UNAVAILABLE, "busy"),
-            },
+            Route::Evidence(period) => {
+                match self
+                    .evidence_folder
+                    .offer(&self.state, &self.archive, *period)
+                {
+                    Some(evidence) => {
+                        let mut reply = reply(BINARY, Bytes::new());
+                        reply.extensions_mut().insert(evidence);
+                        reply
+                    }
+                    None => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
+                }
+            }
             Route::Proof(id) => {
                 let proofs = self.state.record().equivocations.clone();
                 match proofs.iter().find(|proof| Digest::of_value(proof) == *id) {

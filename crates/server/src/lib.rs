@@ -19,7 +19,7 @@ mod server;
 mod waking;
 
 pub use allowance::Allowance;
-pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker, etag};
+pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Text, Worker, etag};
 pub use checkup::{Checkup, Finding};
 pub use courier::Courier;
 pub use follow::Follower;

@@ -39,7 +39,7 @@ pub(crate) use replies::{Finished, Form, Item};
 pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
 pub(crate) use storing::log_failure;
-pub(crate) use text::Text;
+pub use text::Text;
 use waiter::Waiter;
 
 /// How many documents are kept: a week, at hourly periods.

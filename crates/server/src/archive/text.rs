@@ -1,5 +1,5 @@
-//! A document or annex as text, kept in a file with no name. Texts are four times as long as
-//! snapshots and seldom asked for, so in memory they would be a third of a cache's peak.
+//! A long reply that is seldom asked for, and so is sent from a file. Its readers hold no memory, however slow they are.
+//! Documents as text are four times as long as snapshots, and would be a third of a cache's peak.
 
 use std::fs::File;
 use std::io;
@@ -11,12 +11,14 @@ use bytes::Bytes;
 use lanternway_format::Digest;
 
 use super::waiter::Waiter;
+use super::{Archive, Content};
 
 /// Each block has a digest in memory, since a disk may give back other bytes than it was given.
 const BLOCK_BYTES: usize = 4096;
 
-/// A text that gives its true bytes, or none.
-pub(crate) struct Text {
+/// A text that gives its true bytes, or none. One among the extensions of a host's reply is that reply's body.
+pub struct Text {
+    length: usize,
     /// `None` once it is discarded.
     store: Mutex<Option<Store>>,
     files: Arc<TextFiles>,
@@ -30,6 +32,8 @@ enum Store {
 
 struct CheckedFile {
     file: File,
+    /// Where the text starts in it.
+    offset: u64,
     length: usize,
     digests: Vec<Digest>,
 }
@@ -46,22 +50,29 @@ pub(crate) struct TextFiles {
 impl Text {
     /// With a `copy`, it is read from that and takes next to no memory.
     pub(crate) fn new(bytes: Bytes, copy: Option<File>, files: Arc<TextFiles>) -> Self {
+        Self::within(bytes, copy.map(|file| (file, 0)), files)
+    }
+
+    fn within(bytes: Bytes, copy: Option<(File, u64)>, files: Arc<TextFiles>) -> Self {
+        let length = bytes.len();
         let store = match copy {
-            Some(file) => Store::File(Arc::new(CheckedFile {
+            Some((file, offset)) => Store::File(Arc::new(CheckedFile {
                 file,
-                length: bytes.len(),
+                offset,
+                length,
                 digests: bytes.chunks(BLOCK_BYTES).map(Digest::of).collect(),
             })),
             None => Store::Memory(bytes),
         };
         Self {
+            length,
             store: Some(store).into(),
             files,
         }
     }
 
     /// Damage or a stall discards the text, so that it is made again for the next request.
-    pub(super) async fn read(self: Arc<Self>, part: Range<usize>) -> io::Result<Bytes> {
+    pub async fn read(self: Arc<Self>, part: Range<usize>) -> io::Result<Bytes> {
         let file = match &*self.store() {
             Some(Store::File(file)) => file.clone(),
             // A slice would keep all of it in memory after it is discarded.
@@ -71,31 +82,45 @@ impl Text {
         let read = self.files.reader.run_apart(move || file.read(part)).await;
         let read = read.unwrap_or_else(|| Err(io::Error::other("the disk has stalled")));
         read.inspect_err(|error| {
-            tracing::warn!("a temporary copy of a text in the data folder can't be read: {error}");
+            tracing::warn!("a text in the data folder can't be read: {error}");
             self.discard();
         })
     }
 
     /// Gives up its room. Each reply that is sent from it fails when it next reads.
-    pub(crate) fn discard(&self) {
+    pub fn discard(&self) {
         if let Some(Store::File(file)) = self.store().take() {
             self.files.spent().push(file);
         }
     }
 
-    pub(crate) fn is_discarded(&self) -> bool {
+    /// Whether it has been [discarded](Self::discard).
+    pub fn is_discarded(&self) -> bool {
         self.store().is_none()
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
+    /// How much of it is held in memory.
+    pub fn memory_bytes(&self) -> usize {
         match *self.store() {
             Some(Store::Memory(ref bytes)) => bytes.len(),
             _ => 0,
         }
     }
 
+    pub(crate) fn into_content(self: Arc<Self>) -> Content {
+        let all = 0..self.length;
+        Content::Text(self, all)
+    }
+
     fn store(&self) -> MutexGuard<'_, Option<Store>> {
         self.store.lock().expect("no panic under the lock")
+    }
+}
+
+impl Archive {
+    /// A text of the host's. It is sent from the `copy` at that offset of a file, or else from memory.
+    pub fn host_text(&self, bytes: Bytes, copy: Option<(File, u64)>) -> Arc<Text> {
+        Text::within(bytes, copy, self.shared.texts.clone()).into()
     }
 }
 
@@ -110,7 +135,8 @@ impl CheckedFile {
         let first = part.start / BLOCK_BYTES;
         let (start, end) = (first * BLOCK_BYTES, part.end.next_multiple_of(BLOCK_BYTES));
         let mut blocks = vec![0; end.min(self.length) - start];
-        self.file.read_exact_at(&mut blocks, start as u64)?;
+        self.file
+            .read_exact_at(&mut blocks, self.offset + start as u64)?;
         let mut pairs = blocks.chunks(BLOCK_BYTES).zip(&self.digests[first..]);
         if pairs.any(|(block, digest)| Digest::of(block) != *digest) {
             return Err(io::Error::other("its checksum is wrong"));
