@@ -31,7 +31,7 @@ pub struct EvidenceFolder {
     folder: PathBuf,
     /// What has been asked for. It is sent from its file, so slow readers hold no memory and nobody need be refused.
     offered: Mutex<BTreeMap<Period, Arc<Text>>>,
-    /// The merge that was last searched, so that searches repeat it once a period.
+    /// The votes that were last searched, so that they are read once a period.
     searched: Mutex<Option<Arc<Merged>>>,
 }
 
@@ -58,6 +58,8 @@ impl EvidenceFolder {
                 }
                 drop(record);
                 self.withdraw_replaced(&state, period);
+                // Or it would keep two old lists in memory until the next search.
+                self.searched.lock().expect("no holder panics").take();
             }
         }
     }
@@ -130,11 +132,14 @@ impl EvidenceFolder {
             };
             let founders = Trust::new(state.network.clone());
             let trust = Merged::trust_for(founders, &document, parent.as_ref()).ok()?;
-            let recomputed = evidence.recompute(&trust, parent.as_deref()).ok()?;
+            // It has checked these signatures and made this merge once. Doing so again would take half a second.
+            let votes = evidence.open_votes(&trust, parent.as_deref()).ok()?;
+            let uploads = Merged::named(&votes, evidence.unchecked_uploads(&trust));
             *searched = Some(Arc::new(Merged {
                 document,
                 parent,
-                recomputed,
+                votes,
+                uploads,
                 trust,
             }));
         }
@@ -245,7 +250,7 @@ mod tests {
         let documents = data_dir.path().join("documents");
         let archive = Archive::open(&documents, &net.network, lanternway_net::Clock::system());
         let folder = EvidenceFolder::new(data_dir.path());
-        (data_dir, folder, state.into(), archive.unwrap())
+        (data_dir, folder, state, archive.unwrap())
     }
 
     #[tokio::test]

@@ -1,11 +1,10 @@
 //! A relay's entry, traced back to the signed votes, for the health page and `lanternway explain`.
 
 use lanternway_format::{
-    Document, Entry, Flags, Hit, Member, Nickname, Period, Profile, PublicKey, Seat, Standing,
-    Trust, Word,
+    Document, Entry, Flags, Hit, Member, Nickname, Period, Profile, PublicKey, Seat,
+    SignedDescriptor, Standing, Trust, Word,
 };
-use lanternway_merge::{Opinion, Revisions, Version, carried_flags};
-use lanternway_protocol::Recomputed;
+use lanternway_merge::{Opinion, Revisions, Version, Vote, carried_flags};
 use serde::Serialize;
 
 /// A document, with the votes that make it.
@@ -14,8 +13,10 @@ pub struct Merged {
     pub document: Document,
     /// The one before it.
     pub parent: Option<Document>,
-    /// The merge, repeated.
-    pub recomputed: Recomputed,
+    /// Each voter's vote.
+    pub votes: Vec<(Seat, Vote)>,
+    /// The uploads that the votes name, from [`Self::named`].
+    pub uploads: Vec<SignedDescriptor>,
     /// From [`Self::trust_for`].
     pub trust: Trust,
 }
@@ -29,6 +30,18 @@ impl Merged {
     ) -> Result<Trust, lanternway_format::HandoverError> {
         parent.into_iter().for_each(|parent| founders.learn(parent));
         founders.extended_as_recorded(&document.body().handovers)
+    }
+
+    /// Those of `uploads` that the votes name, in the order of their relays' ids.
+    pub fn named(
+        votes: &[(Seat, Vote)],
+        uploads: impl Iterator<Item = SignedDescriptor>,
+    ) -> Vec<SignedDescriptor> {
+        let is_named = |it: &SignedDescriptor| votes.iter().any(|(_, vote)| names(vote, it));
+        let mut named = Vec::from_iter(uploads.filter(is_named));
+        named.sort_by_cached_key(|it| (it.profile().identity.id(), it.digest()));
+        named.dedup_by_key(|it| it.digest());
+        named
     }
 
     /// Who held this seat in the round.
@@ -100,6 +113,11 @@ struct Trace<'a> {
     id: PublicKey,
     before: Option<&'a Entry>,
     after: Option<&'a Entry>,
+    uploads: &'a [SignedDescriptor],
+}
+
+fn names(vote: &Vote, upload: &SignedDescriptor) -> bool {
+    vote.uploads.binary_search(&upload.digest()).is_ok()
 }
 
 /// Why an entry's last documents counted towards dropping it.
@@ -115,7 +133,10 @@ fn idleness(entry: &Entry) -> &'static str {
 
 impl<'a> Trace<'a> {
     fn new(merged: &'a Merged, id: PublicKey) -> Self {
+        let id_of = |upload: &SignedDescriptor| upload.profile().identity.id();
+        let from = &merged.uploads[merged.uploads.partition_point(|it| id_of(it) < id.id())..];
         Self {
+            uploads: &from[..from.partition_point(|it| id_of(it) == id.id())],
             merged,
             id,
             before: merged
@@ -157,8 +178,8 @@ impl<'a> Trace<'a> {
         let parent = self.merged.parent.as_ref();
         let index = parent.and_then(|parent| parent.body().index_of(&self.id));
         let version = Version::of(self.merged.document.body());
-        let revisions = Revisions::of(version, self.merged.recomputed.uploads.values());
-        let votes = self.merged.recomputed.votes.iter();
+        let revisions = Revisions::of(version, self.uploads);
+        let votes = self.merged.votes.iter();
         votes
             .map(|(_, vote)| {
                 profile
@@ -175,16 +196,14 @@ impl<'a> Trace<'a> {
     }
 
     fn ballots(&self, opinions: &[Opinion]) -> Vec<Ballot> {
-        let recomputed = &self.merged.recomputed;
-        let carries = |upload| recomputed.uploads[upload].profile().identity.id() == self.id.id();
-        let ballots = recomputed.votes.iter().zip(opinions);
+        let ballots = self.merged.votes.iter().zip(opinions);
         ballots
             .map(|((seat, vote), opinion)| Ballot {
                 authority: self.merged.member(*seat).name.clone(),
                 yes: opinion.set.names().collect(),
                 no: (opinion.known - opinion.set).names().collect(),
                 weight: opinion.weight,
-                has_upload: vote.uploads.iter().any(carries),
+                has_upload: self.uploads.iter().any(|it| names(vote, it)),
             })
             .collect()
     }

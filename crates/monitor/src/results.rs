@@ -109,7 +109,6 @@ mod tests {
 
     use lanternway_format::{Period, Role, Seat, testing};
     use lanternway_merge::Vote;
-    use lanternway_protocol::Recomputed;
 
     use super::*;
 
@@ -122,11 +121,8 @@ mod tests {
         let parent = net.sign(net.body(Period(1), None, before));
         let document = net.sign(net.body(Period(2), Some(&parent), after));
         let merged = Merged {
-            recomputed: Recomputed {
-                document: (*document).clone(),
-                votes: vec![(Seat(0), Vote::new(net.signers[0].certificate))],
-                uploads: Default::default(),
-            },
+            votes: vec![(Seat(0), Vote::new(net.signers[0].certificate))],
+            uploads: Vec::new(),
             document,
             parent: Some(parent),
             trust: net.trust(),

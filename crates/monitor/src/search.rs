@@ -1,5 +1,6 @@
 //! Finds relays and caches in a list.
 
+use std::fmt::Write as _;
 use std::net::{IpAddr, SocketAddr};
 
 use lanternway_format::{Body, Entry, Fingerprint, PublicKey};
@@ -20,7 +21,8 @@ pub enum Match {
 /// The entries that match, the best first. Case counts only in ids and keys.
 pub fn search<'a>(list: &'a Body, query: &str) -> Vec<(Match, &'a Entry)> {
     let query = Query::new(query);
-    let judge = |entry| Some((query.judge(entry)?, entry));
+    let mut spelling = String::new();
+    let judge = |entry| Some((query.judge(entry, &mut spelling)?, entry));
     let mut found: Vec<_> = list.entries.iter().filter_map(judge).collect();
     found.sort_by_key(|(how, _)| *how);
     found
@@ -40,6 +42,8 @@ struct Query {
     words: Vec<(String, String)>,
     /// The whole text, as one key.
     key: String,
+    /// Spelling addresses is most of the work, and a query for a name needs none.
+    may_be_address: bool,
 }
 
 impl Query {
@@ -55,23 +59,34 @@ impl Query {
             )
         };
         let words = text.split(|it: char| it.is_whitespace() || it == ',');
+        let words: Vec<(String, _)> = words.filter(|word| !word.is_empty()).map(spell).collect();
+        let is_of_address = |it: char| it.is_ascii_hexdigit() || ".:[]".contains(it);
         Self {
-            words: words.filter(|word| !word.is_empty()).map(spell).collect(),
+            may_be_address: words.iter().any(|it| it.0.chars().all(is_of_address)),
+            words,
             key: as_key(text),
         }
     }
 
-    /// Every word must match, and the worst match counts.
-    fn judge(&self, entry: &Entry) -> Option<Match> {
+    /// Every word must match, and the worst match counts. `spelling` is room for the entry's keys and addresses.
+    fn judge(&self, entry: &Entry, spelling: &mut String) -> Option<Match> {
         let profile = &entry.profile;
         let nickname = profile.nickname.as_str().to_ascii_lowercase();
-        let keys = [entry.id().to_string(), profile.identity.to_string()];
-        let spellings = |it: SocketAddr| [it.to_string(), it.ip().to_string()];
-        let addresses: Vec<_> = profile.addresses().flat_map(spellings).collect();
-        let among = |texts: &[String], word: &str| {
+        spelling.clear();
+        write!(spelling, "{} {}", entry.id(), profile.identity).ok()?;
+        let keys_length = spelling.len();
+        for address in profile.addresses().filter(|_| self.may_be_address) {
+            write!(spelling, " {address}").ok()?;
+        }
+        let (keys, addresses) = spelling.split_at(keys_length);
+        let keys = keys.split_once(' ').map(<[_; 2]>::from)?;
+        let ip = |address| Some(str::rsplit_once(address, ':')?.0.trim_matches(['[', ']']));
+        let addresses = addresses.split(' ').flat_map(|it| [Some(it), ip(it)]);
+        let addresses = Vec::from_iter(addresses.flatten());
+        let among = |texts: &[&str], word: &str| {
             let starting = texts.iter().filter(|text| text.starts_with(word));
-            let how = |text: &String| {
-                if text == word {
+            let how = |text: &&str| {
+                if *text == word {
                     Match::Exact
                 } else {
                     Match::Start

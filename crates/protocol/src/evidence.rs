@@ -127,6 +127,24 @@ impl Evidence {
         Digest::of_value(&subjects.collect::<Vec<_>>())
     }
 
+    /// Each voter's vote. It checks no signature.
+    pub fn open_votes(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> Result<Vec<(Seat, Vote)>, EvidenceError> {
+        let open = |vote: &SignedVote| Ok((vote.signed.seat(), vote.open(trust, parent)?));
+        self.votes.iter().map(open).collect()
+    }
+
+    /// The uploads that its certificates carry. It checks no signature, so it is for an authority's own evidence.
+    pub fn unchecked_uploads(&self, trust: &Trust) -> impl Iterator<Item = SignedDescriptor> {
+        let quorum = trust.committee().quorum();
+        let opened =
+            (self.certificates.iter()).flat_map(move |it| Certified::unchecked(it, quorum));
+        opened.flat_map(|certified| certified.descriptors)
+    }
+
     /// Checks every signature and repeats the merge.
     pub fn recompute(
         &self,
@@ -134,10 +152,7 @@ impl Evidence {
         parent: Option<&UnverifiedDocument>,
     ) -> Result<Recomputed, EvidenceError> {
         let certificates = self.check_signatures(trust, parent)?;
-        let mut votes = Vec::new();
-        for vote in &self.votes {
-            votes.push((vote.signed.seat(), vote.open(trust, parent)?));
-        }
+        let votes = self.open_votes(trust, parent)?;
         let opened: Vec<_> = self
             .votes
             .iter()

@@ -103,11 +103,8 @@ async fn merge(
             None,
         )
     } else {
-        let recomputed = merged::repeat(&source, audited).await?.recomputed;
-        (
-            recomputed.uploads.len(),
-            Some(recomputed.document.text().len()),
-        )
+        let merged = merged::repeat(&source, audited).await?;
+        (merged.uploads.len(), Some(merged.document.text().len()))
     };
     let verdict = match bytes {
         Some(bytes) => format!("merge to the same {bytes} bytes that were signed"),

@@ -142,7 +142,8 @@ pub async fn repeat(source: &Source<'_>, audited: Audited) -> anyhow::Result<Mer
     Ok(Merged {
         document,
         parent,
-        recomputed,
+        uploads: Merged::named(&recomputed.votes, recomputed.uploads.into_values()),
+        votes: recomputed.votes,
         trust,
     })
 }
