@@ -1,4 +1,4 @@
-//! A small HTTP/1.1 client: one request a connection, bounded heads and bodies, no spawned task.
+//! A small HTTP/1.1 client: bounded heads and bodies, and no spawned task. A connection has one request, unless it is a [`Pipeline`].
 //!
 //! Dropping a future or a [`Body`] closes its connection. Only [`exchange`] and [`within`] have a time limit.
 
@@ -7,6 +7,9 @@ mod connection;
 #[cfg(target_family = "wasm")]
 pub mod fetch;
 mod mirror;
+mod pipeline;
+#[cfg(not(target_family = "wasm"))]
+mod turns;
 
 use std::io;
 use std::time::Duration;
@@ -20,6 +23,7 @@ use self::connection as carrier;
 #[cfg(target_family = "wasm")]
 use self::fetch as carrier;
 pub use self::mirror::MirrorLink;
+pub use self::pipeline::Pipeline;
 use crate::{Endpoint, Transport};
 
 /// The most that is buffered of a reply's head, or of its body between two reads.

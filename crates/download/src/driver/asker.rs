@@ -1,5 +1,6 @@
 //! One question by datagram, from its first packet until its reply is whole.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ const MAX_REJOINS: usize = 2;
 type Reply = (seal::Answer, Bytes, FirstFlight);
 
 pub(super) struct Asker<'a> {
+    /// What the machine has said of ranges meanwhile.
+    pub wanted: Vec<Order>,
     exchange: Exchange,
     socket: &'a dyn Datagrams,
     outbox: Outbox<'a>,
@@ -62,6 +65,7 @@ impl<'a> Asker<'a> {
         outbox: Outbox<'a>,
     ) -> Self {
         Self {
+            wanted: Vec::new(),
             socket,
             outbox,
             parts: ask.extent.as_ref().map_or(1, |extent| extent.parts),
@@ -145,7 +149,8 @@ impl<'a> Asker<'a> {
                 Some(order) = orders.recv() => {
                     match order {
                         Order::Join => self.join().await?,
-                        _ => self.repeat().await?,
+                        Order::Repeat => self.repeat().await?,
+                        order => self.wanted.push(order),
                     }
                 }
                 // A reply with a gap is from a server that is alive, so the machine needn't decide.
@@ -191,6 +196,7 @@ impl<'a> Asker<'a> {
     }
 
     async fn handle(&mut self, datagram: &[u8]) -> Result<Option<Reply>, Offence> {
+        (self.outbox.mailbox.has_datagram).store(true, Relaxed);
         match self.exchange.handle(datagram) {
             Progress::Partial => {
                 let round_trip = self.measure(datagram).round_trip();

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use lanternway_net::datagram::{self, Exchange};
 use lanternway_net::http::HttpError;
@@ -9,20 +10,20 @@ use lanternway_net::seal::{AnswerKind, Ask, SealError};
 use lanternway_net::{Datagrams, Transport, race};
 
 use super::asker::Asker;
-use super::{Orders, Outbox, Watches, pull};
-use crate::machine::Event;
+use super::carrier::{Carrier, Route};
+use super::{Order, Orders, Outbox, Watches};
+use crate::machine::{Event, Subject};
 use crate::{Offence, Policy, Server};
 
-/// Asks a question. If only the start of a delta comes, the link stays open for pulls.
+/// Asks a question. If that describes a long body, the link goes on to carry it.
 pub(super) async fn exchange(
-    transport: &dyn Transport,
-    server: &Server,
+    route: Route<'_>,
     ask: Ask,
     padded_for: Option<usize>,
     watches: Option<&Watches>,
     mut orders: Orders,
-    outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
+    let (transport, server, outbox) = (route.transport, &route.server, route.outbox);
     let key = server.key.ok_or(SealError::WeakKey)?;
     let question = transport.agree(&key)?.seal(&ask);
     let (socket, exchange) = match watches.and_then(|it| it.take(&server.endpoint)) {
@@ -34,34 +35,52 @@ pub(super) async fn exchange(
     };
     let mut asker = Asker::new(exchange, &ask, &*socket, outbox);
     let (answer, body, flight) = asker.run(padded_for, &mut orders).await?;
-    if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, &answer.kind) {
-        watches.add(&server.endpoint, socket.clone(), asker.exchange().clone());
-    }
-    let wire_bytes = body.len();
-    let body = match &answer.kind {
+    let (mailbox, wire_bytes) = (outbox.mailbox, body.len());
+    let mut carrier = match &answer.kind {
         AnswerKind::Blocks(blocks) => {
-            let Some(delta) = blocks.whole(&body).filter(|_| super::is_for_all(&ask)) else {
-                pull::continue_delta(asker.exchange().question(), blocks, flight, outbox);
-                let (offset, bytes) = (blocks.range.start.into(), body);
-                outbox.tell_sealed(answer);
-                if !bytes.is_empty() {
-                    outbox.tell(Event::Chunk { offset, bytes });
-                }
-                return pull::run(&*socket, orders, outbox).await;
-            };
-            outbox.tell_sealed(super::as_body(&answer));
-            delta
-        }
-        _ => {
+            if let Some(body) = blocks.whole(&body).filter(|_| super::is_for_all(&ask)) {
+                outbox.tell_sealed(super::as_body(&answer));
+                outbox.tell_body(body, wire_bytes);
+                return Ok(());
+            }
+            let (question, now) = (asker.exchange().question(), mailbox.now());
+            (mailbox.puller()).handle_answer(now, outbox.id, question, blocks, flight);
+            let (held, period) = (ask.held, blocks.outline.period);
+            let mut carrier = Carrier::new(route, Subject::Delta { held, period });
+            carrier.wait = Duration::from_millis(blocks.wait_ms.into());
+            for range in asker.wanted.drain(..) {
+                carrier.handle_order(range);
+            }
+            let offset = blocks.range.start.into();
+            carrier.handle_order(Order::Withdraw(offset..blocks.range.end.into()));
             outbox.tell_sealed(answer);
-            body
+            if !body.is_empty() {
+                outbox.tell(Event::Chunk {
+                    offset,
+                    bytes: body,
+                    wire_bytes,
+                });
+            }
+            carrier
+        }
+        AnswerKind::Outline(outline) => {
+            let (period, form) = (outline.period, outline.form);
+            (mailbox.puller()).open_in_form(outbox.id, crate::random::random(), period, form);
+            outbox.tell_sealed(answer);
+            Carrier::new(route, Subject::Snapshot { period, form })
+        }
+        kind => {
+            if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, kind) {
+                watches.add(&server.endpoint, socket.clone(), asker.exchange().clone());
+            }
+            outbox.tell_sealed(answer);
+            outbox.tell_body(body, wire_bytes);
+            return Ok(());
         }
     };
-    if !body.is_empty() {
-        outbox.tell(Event::Bytes { body, wire_bytes });
-        outbox.tell(Event::End);
-    }
-    Ok(())
+    drop(asker);
+    (carrier.pulls, carrier.socket) = (true, Some(socket));
+    Box::pin(carrier.run(orders)).await
 }
 
 pub(super) async fn probe(

@@ -11,16 +11,16 @@ use lanternway_net::{Endpoint, Stream, wire};
 
 use super::{News, Outbox, portal};
 use crate::Offence;
-use crate::machine::{Answer, Event, Head, Request};
+use crate::machine::{Answer, Event, Head, Request, Subject};
 
-/// `connect` is awaited if the request has to be made again under another name.
+/// `connect` is awaited if the request has to be made again under another name. Returns what an outline was of.
 pub(super) async fn exchange(
     stream: Box<dyn Stream>,
     connect: impl Future<Output = Result<Box<dyn Stream>, Offence>>,
     server: &Endpoint,
     request: Request,
     outbox: Outbox<'_>,
-) -> Result<(), Offence> {
+) -> Result<Option<Subject>, Offence> {
     let (path, form) = match request {
         Request::Outline => (wire::OUTLINE_PATH.to_owned(), outbox.mailbox.form_from(0)),
         Request::Plain(held) => (wire::update_path(held), outbox.mailbox.form_from(held)),
@@ -46,7 +46,7 @@ pub(super) async fn exchange(
         (Request::Range(period, ..), Form::List) => wire::snapshot_query(*period),
         (Request::Range(..), Form::Map) => {
             outbox.tell(Event::Answer(Answer::Unchanged(None)));
-            return Ok(());
+            return Ok(None);
         }
         (_, Form::List) => return result,
         (_, Form::Map) => path,
@@ -61,7 +61,7 @@ async fn get(
     path: &str,
     request: &Request,
     outbox: Outbox<'_>,
-) -> Result<(), Offence> {
+) -> Result<Option<Subject>, Offence> {
     let mut get = client::get(path);
     if let Request::Range(_, range, _) = request {
         let value = format!("bytes={}-{}", range.start, range.end - 1);
@@ -94,8 +94,9 @@ async fn get(
             let bytes = body.collect(MAX_ANSWER_BYTES).await?;
             portal::check_start(&bytes)?;
             let outline = Outline::from_bytes(&bytes)?;
+            let (period, form) = (outline.period, outline.form);
             outbox.tell(Event::Answer(Answer::Outline(outline)));
-            return Ok(());
+            return Ok(Some(Subject::Snapshot { period, form }));
         }
         StatusCode::OK => Answer::Body(head),
         StatusCode::PARTIAL_CONTENT => {
@@ -123,7 +124,7 @@ async fn get(
         }
         outbox.tell(Event::End);
     }
-    Ok(())
+    Ok(None)
 }
 
 /// A caching proxy repeats the origin's `Date`, and says in `Age` how long ago that was.

@@ -1,5 +1,6 @@
-//! One connection, and its one request.
+//! A question on a stream.
 
+use std::future::ready;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,57 +10,48 @@ use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use lanternway_format::{Introduction, Period};
 use lanternway_net::datagram::MAX_LINE_WAIT;
-use lanternway_net::http::{self as client, HttpError};
+use lanternway_net::http::{self as client, HttpError, Pipeline};
 use lanternway_net::seal::{self, AnswerKind, Extent, Question, RECORD_BYTES, SealError};
-use lanternway_net::{Endpoint, Stream, Transport, race, wire};
+use lanternway_net::time::Instant;
+use lanternway_net::{Stream, race, wire};
 use tokio::io::AsyncReadExt;
-use tokio::sync::oneshot;
 
-use super::{Outbox, plain, portal};
-use crate::machine::{Answer, Event, Head, Request};
-use crate::{Offence, Policy, Server};
+use super::carrier::{Carrier, Flow, Route};
+use super::{Order, Orders, plain, portal};
+use crate::Offence;
+use crate::machine::{Answer, Event, Head, Request, Subject};
 
-pub(super) async fn exchange(
-    transport: &dyn Transport,
-    server: &Server,
-    policy: &Policy,
-    request: oneshot::Receiver<Request>,
-    outbox: Outbox<'_>,
-) -> Result<(), Offence> {
-    let mut stream = connect(transport, server, policy, outbox).await?;
+/// If the reply describes a long body, the link goes on to carry it.
+pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result<(), Offence> {
+    let mut stream = open(&route).await?;
     let request = tokio::select! {
         biased;
-        Ok(request) = request => request,
+        Some(Order::Ask(request)) = orders.recv() => request,
         // A server closes a spare connection that waits too long.
         _ = stream.read_u8() => return Err(HttpError::Connect(io::ErrorKind::ConnectionAborted.into()).into()),
     };
-    let Some(second) = server.second.filter(|_| cfg!(target_family = "wasm")) else {
-        return ask(stream, transport, server, policy, request, outbox).await;
-    };
+    // Boxed, as most spare connections never come this far.
+    let mut asked = Box::pin(ask(stream, &route, request.clone())).await;
     // There only a request shows whether an address can be reached.
-    match ask(stream, transport, server, policy, request.clone(), outbox).await {
-        Err(Offence::Http(HttpError::Connect(_))) => {
-            let server = &Server {
-                endpoint: second.into(),
-                second: None,
-                key: server.key,
-            };
-            let stream = connect(transport, server, policy, outbox).await?;
-            ask(stream, transport, server, policy, request, outbox).await
-        }
-        done => done,
+    if cfg!(target_family = "wasm")
+        && matches!(asked, Err(Offence::Http(HttpError::Connect(_))))
+        && let Some(second) = route.server.second.take()
+    {
+        route.server.endpoint = second.into();
+        asked = Box::pin(ask(open(&route).await?, &route, request)).await;
+    }
+    match asked? {
+        Some(carrier) => Box::pin(carrier.run(orders)).await,
+        None => Ok(()),
     }
 }
 
-async fn ask(
+async fn ask<'a>(
     stream: Box<dyn Stream>,
-    transport: &dyn Transport,
-    server: &Server,
-    policy: &Policy,
+    route: &Route<'a>,
     request: Request,
-    outbox: Outbox<'_>,
-) -> Result<(), Offence> {
-    // Boxed, as most spare connections never come this far.
+) -> Result<Option<Carrier<'a>>, Offence> {
+    let (server, outbox) = (&route.server.endpoint, route.outbox);
     let (held, key, period, range) = match request {
         Request::Sealed(held, key) => (held, key, None, Extent::ALL),
         Request::SealedRange {
@@ -69,77 +61,88 @@ async fn ask(
             range,
         } => (held, key, Some(period), super::narrow(range)),
         request => {
-            let again = connect(transport, server, policy, outbox);
-            let plain = plain::exchange(stream, again, &server.endpoint, request, outbox);
-            return Box::pin(plain).await;
+            let subject = plain::exchange(stream, open(route), server, request, outbox).await?;
+            return Ok(subject.map(|subject| Carrier::new(route.clone(), subject)));
         }
     };
-    let question = transport
-        .agree(&key)?
-        .seal(&outbox.mailbox.ask(held, 0, range));
-    Box::pin(sealed(stream, &server.endpoint, question, period, outbox)).await
+    let question = (route.transport.agree(&key)?).seal(&outbox.mailbox.ask(held, 0, range));
+    sealed(Pipeline::new(stream, server), route, held, question, period).await
 }
 
-async fn connect(
-    transport: &dyn Transport,
-    server: &Server,
-    policy: &Policy,
-    outbox: Outbox<'_>,
-) -> Result<Box<dyn Stream>, Offence> {
-    let endpoints: Vec<_> = super::endpoints(server).collect();
-    let connect = |index| transport.connect(&endpoints[index]);
-    let attempts = (0..endpoints.len()).map(connect);
-    let connected = race::first(attempts, policy.patience).await;
-    let stream = connected.map_err(HttpError::Connect)?;
+/// Connects, and tells the machine.
+async fn open(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
+    let stream = connect(route).await?;
     // There a stream is a stand-in, which opens at once. Any path would seem short, and its guards dead.
     if !cfg!(target_family = "wasm") {
-        outbox.tell(Event::Connected);
+        route.outbox.tell(Event::Connected);
     }
     Ok(stream)
 }
 
-/// `range_of` is the period that the delta leads to, if only a range of it is asked for.
-async fn sealed(
-    stream: Box<dyn Stream>,
-    server: &Endpoint,
-    question: Question,
-    range_of: Option<u64>,
-    outbox: Outbox<'_>,
-) -> Result<(), Offence> {
+pub(super) async fn connect(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
+    let endpoints: Vec<_> = super::endpoints(&route.server).collect();
+    let connect = |index| route.transport.connect(&endpoints[index]);
+    let attempts = (0..endpoints.len()).map(connect);
+    let connected = race::first(attempts, route.policy.patience).await;
+    Ok(connected.map_err(HttpError::Connect)?)
+}
+
+/// The request for a sealed question. If it `waits`, it joins a line instead of being refused.
+pub(super) fn post(question: &Question, waits: bool) -> http::Request<Bytes> {
     let mut request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
-    // One busy server may merely be popular. After that, a place in a line beats another handshake.
-    let was_refused = &outbox.mailbox.stream_was_refused;
-    if was_refused.load(Relaxed) {
+    if waits {
         let longest_ms = MAX_LINE_WAIT.as_millis() as u64;
         request.headers_mut().insert(wire::WAIT, longest_ms.into());
     }
-    let reply = client::send_on(stream, server, request).await?;
-    portal::check_head(reply.status(), reply.headers())?;
+    request
+}
+
+/// `range_of` is the period that the delta leads to, if only a range of it is asked for.
+async fn sealed<'a>(
+    mut sealed: Pipeline,
+    route: &Route<'a>,
+    held: u64,
+    question: Question,
+    range_of: Option<u64>,
+) -> Result<Option<Carrier<'a>>, Offence> {
+    let (outbox, sent) = (route.outbox, Instant::now());
+    // One busy server may merely be popular. After that, a place in a line beats another handshake.
+    let was_refused = &outbox.mailbox.stream_was_refused;
+    let request = post(&question, was_refused.load(Relaxed));
+    // Only an outline is followed by more requests.
+    match held {
+        0 => sealed.send(&request),
+        _ => sealed.send_last(request),
+    }
+    let reply = sealed.head().await?;
+    let round_trip = sent.elapsed();
+    portal::check_head(reply.status, &reply.headers)?;
     // Anyone on the path can write a status, so none is taken for "nothing newer".
-    match reply.status() {
+    match reply.status {
         StatusCode::OK => {}
         StatusCode::SERVICE_UNAVAILABLE => {
             was_refused.store(true, Relaxed);
-            if let Some(wait_ms) = wire::number(reply.headers(), &wire::WAIT) {
+            if let Some(wait_ms) = wire::number(&reply.headers, &wire::WAIT) {
                 outbox.tell(Event::Queue(
                     Duration::from_millis(wait_ms).min(MAX_LINE_WAIT),
                 ));
             }
             outbox.tell(Event::Answer(Answer::Busy(Vec::new())));
-            return Ok(());
+            return Ok(None);
         }
         StatusCode::BAD_REQUEST => {
-            let media_type = reply.headers().get(CONTENT_TYPE);
-            if media_type.is_some_and(|it| it == wire::INTRODUCTION_TYPE) {
-                let bytes = reply.into_body().collect(Introduction::MAX_BYTES).await?;
+            let media_type = reply.headers.get(CONTENT_TYPE);
+            if media_type.is_some_and(|it| it == wire::INTRODUCTION_TYPE)
+                && let Some(body) = sealed.into_body()
+            {
+                let bytes = body.collect(Introduction::MAX_BYTES).await?;
                 outbox.tell(Event::Introduced(bytes));
             }
             return Err(SealError::Unreadable.into());
         }
         status => return Err(Offence::Status(status.as_u16())),
     }
-    let (mut sealed, mut reader) = (reply.into_body(), question.reader());
-    let mut untold_bytes = 0;
+    let (mut reader, mut untold_bytes) = (question.reader(), 0);
     while !reader.is_complete() {
         let chunk = sealed.chunk().await?.ok_or(SealError::Forged)?;
         let had_answer = reader.answer().is_some();
@@ -159,7 +162,7 @@ async fn sealed(
                 outbox.tell_time(answer);
                 if blocks.outline.period != period {
                     outbox.tell(Event::Answer(Answer::Unchanged(None)));
-                    return Ok(());
+                    return Ok(None);
                 }
                 let head = Head {
                     period: Some(Period(period)),
@@ -190,7 +193,16 @@ async fn sealed(
         }
     }
     outbox.tell(Event::End);
-    Ok(())
+    let Some(AnswerKind::Outline(outline)) = reader.answer().map(|it| &it.kind) else {
+        return Ok(None);
+    };
+    let (period, form) = (outline.period, outline.form);
+    let carrier = Carrier::new(route.clone(), Subject::Snapshot { period, form });
+    let is_kept = sealed.is_kept() && matches!(sealed.chunk().await, Ok(None));
+    Ok(Some(match is_kept {
+        true => carrier.with(Box::pin(ready(Ok(Flow::new(sealed, round_trip))))),
+        false => carrier,
+    }))
 }
 
 /// Blocks are of no use for a delta that is read all at once.

@@ -40,8 +40,9 @@ pub enum Action {
         /// To whom.
         server: Server,
     },
-    /// Fetch these bytes by datagram, besides any that the link has been asked for. The driver paces
-    /// them and repeats what is lost. The first on an id opens the link, unless a question did.
+    /// Fetch these bytes, after any that the link has been asked for. The driver chooses what carries them,
+    /// and replaces a connection that is cut. The first on an id opens the link, unless a question did.
+    /// A refusal or a failure ends the link.
     Pull {
         /// The link.
         id: LinkId,
@@ -140,6 +141,8 @@ pub enum Event {
         offset: u64,
         /// The bytes.
         bytes: Bytes,
+        /// How many came. Sealed bytes can't be read until their record is whole.
+        wire_bytes: usize,
     },
     /// A datagram of this length has brought part of a delta's answer, which can't be read yet.
     /// Its question is then on time, so a driver must tell of no more than one reply has.
@@ -168,8 +171,8 @@ impl Event {
     /// How many bytes of a body it tells of.
     pub(super) fn wire_bytes(&self) -> u64 {
         match self {
-            Self::Bytes { wire_bytes, .. } => *wire_bytes as u64,
-            Self::Chunk { bytes, .. } | Self::Introduced(bytes) => bytes.len() as u64,
+            Self::Bytes { wire_bytes, .. } | Self::Chunk { wire_bytes, .. } => *wire_bytes as u64,
+            Self::Introduced(bytes) => bytes.len() as u64,
             _ => 0,
         }
     }

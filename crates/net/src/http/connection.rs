@@ -42,7 +42,7 @@ pub(super) async fn send_first(
         .handshake(TokioIo::new(stream))
         .await
         .map_err(broken)?;
-    send_by(sender, Connection(Some(Box::new(connection))), request).await
+    send_by(sender, Connection::Running(Box::new(connection)), request).await
 }
 
 async fn send_by(
@@ -91,6 +91,11 @@ impl Source {
         send_by(self.sender, self.connection, request).await
     }
 
+    /// What was read past the end of this reply.
+    pub fn into_unread(mut self) -> Bytes {
+        self.connection.end()
+    }
+
     pub fn remaining_bytes(&self) -> Option<u64> {
         self.incoming.size_hint().exact()
     }
@@ -109,20 +114,31 @@ type Sender = http1::SendRequest<Full<Bytes>>;
 type HyperConnection = http1::Connection<TokioIo<Box<dyn Stream>>, Full<Bytes>>;
 
 /// Hyper's half of a connection, which moves bytes only while it is polled.
-struct Connection(Option<Box<HyperConnection>>);
+enum Connection {
+    Running(Box<HyperConnection>),
+    /// With what it had read past the reply.
+    Ended(Bytes),
+}
 
 impl Connection {
     async fn drive<T>(&mut self, work: impl Future<Output = T>) -> T {
         tokio::pin!(work);
-        if let Some(connection) = &mut self.0 {
+        if let Self::Running(connection) = self {
             tokio::select! {
                 biased;
                 output = &mut work => return output,
                 // Hyper hands the connection's failure to whoever waits on it, so `work` reports it.
-                _ = connection => self.0 = None,
+                _ = connection => *self = Self::Ended(self.end()),
             }
         }
         work.await
+    }
+
+    fn end(&mut self) -> Bytes {
+        match std::mem::replace(self, Self::Ended(Bytes::new())) {
+            Self::Running(connection) => connection.into_parts().read_buf,
+            Self::Ended(unread) => unread,
+        }
     }
 }
 

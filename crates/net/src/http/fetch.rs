@@ -14,6 +14,7 @@ use web_sys::{
     ReferrerPolicy, RequestCache, RequestCredentials, RequestInit, RequestRedirect,
 };
 
+use super::pipeline::Reply;
 use super::{Body, HttpError};
 use crate::{Connecting, Endpoint, Stream, Transport, wire};
 
@@ -46,10 +47,33 @@ pub async fn send_on(
 
 /// Sends `request` to this scheme, host and port, and returns as soon as the reply's head has come.
 pub async fn send_to(origin: &str, request: Request<Bytes>) -> Result<Response<Body>, HttpError> {
+    start(origin, &request).await
+}
+
+/// The request leaves at once, whenever its reply is awaited.
+fn start(origin: &str, request: &Request<Bytes>) -> Reply {
     let url = format!("{origin}{}", request.uri());
+    let asked = ask(&url, request);
     // There is only one thread.
-    let reply = SendWrapper::new(ask(&url, &request)).await;
-    reply.map_err(|error| HttpError::Connect(unanswered(&url, &error)))
+    Box::pin(SendWrapper::new(async move {
+        let reply = async { read_head(asked?).await }.await;
+        reply.map_err(|error| HttpError::Connect(unanswered(&url, &error)))
+    }))
+}
+
+/// The requests of a [`Pipeline`](super::Pipeline). The host shares them out among its own connections.
+pub(super) struct Turns(String);
+
+impl Turns {
+    pub fn new(_stream: Box<dyn Stream>, server: &Endpoint) -> Self {
+        Self(format!("http://{server}"))
+    }
+
+    pub fn send(&self, request: &Request<Bytes>) -> Reply {
+        start(&self.0, request)
+    }
+
+    pub fn end_turn(&self, _body: Body) {}
 }
 
 /// A browser keeps the cause from the page, so the likely ones are named.
@@ -66,11 +90,15 @@ fn unanswered(url: &str, error: &JsValue) -> io::Error {
     }
 }
 
-async fn ask(url: &str, request: &Request<Bytes>) -> Result<Response<Body>, JsValue> {
+fn ask(url: &str, request: &Request<Bytes>) -> Result<(JsFuture, HangUp), JsValue> {
     let hang_up = HangUp(AbortController::new()?);
     let options = options_for(request)?;
     options.set_signal(Some(&hang_up.0.signal()));
-    let reply: web_sys::Response = JsFuture::from(fetch(url, &options)).await?.unchecked_into();
+    Ok((fetch(url, &options).into(), hang_up))
+}
+
+async fn read_head((reply, hang_up): (JsFuture, HangUp)) -> Result<Response<Body>, JsValue> {
+    let reply: web_sys::Response = reply.await?.unchecked_into();
     let mut head = Response::builder().status(match reply.status() {
         // A page is told nothing of a redirection.
         0 => StatusCode::FOUND.as_u16(),

@@ -102,7 +102,15 @@ impl<'a> Wire<'a> {
                     for (offset, piece) in (offset..).step_by(1200).zip(pieces) {
                         let bytes = bytes.slice_ref(piece);
                         arrival = self.cross_throttle(bytes.len());
-                        self.tell(arrival, id, Event::Chunk { offset, bytes });
+                        self.tell(
+                            arrival,
+                            id,
+                            Event::Chunk {
+                                offset,
+                                wire_bytes: bytes.len(),
+                                bytes,
+                            },
+                        );
                     }
                     self.tell(arrival, id, Event::Queue(wait));
                 }
@@ -280,7 +288,15 @@ impl<'a> Wire<'a> {
         let goes_on = conduct != Conduct::Truncated;
         let (offset, bytes) = (range.start, body.slice(range.start as usize..end as usize));
         let arrival = self.cross_throttle(bytes.len());
-        self.tell(arrival, id, Event::Chunk { offset, bytes });
+        self.tell(
+            arrival,
+            id,
+            Event::Chunk {
+                offset,
+                wire_bytes: bytes.len(),
+                bytes,
+            },
+        );
         if goes_on {
             let pause = trickle_bytes.map_or(Duration::ZERO, |_| ROUND_TRIP);
             self.schedule(arrival + pause, id, Step::Pump(body, conduct));

@@ -1,0 +1,330 @@
+//! One connection of a link: its requests for ranges, and what their replies come to.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::pin::Pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::StatusCode;
+use http::header::RANGE;
+use http::response::Parts;
+use lanternway_format::{Form, Period};
+use lanternway_net::http::{self as client, Pipeline};
+use lanternway_net::seal::{AnswerKind, ReplyReader, SealError};
+use lanternway_net::time::Instant;
+use lanternway_net::wire;
+
+use super::Route;
+use super::wanted::Wanted;
+use crate::Offence;
+use crate::driver::{narrow, portal, stream};
+use crate::machine::{Answer, Subject};
+
+/// A connection that is being made.
+pub(in crate::driver) type Opening<'a> =
+    Pin<Box<dyn Future<Output = Result<Flow, Offence>> + Send + 'a>>;
+
+pub(in crate::driver) struct Flow {
+    pipeline: Pipeline,
+    asked: VecDeque<Asked>,
+    /// Whether the server may have closed it in good faith, as it has stood idle or had a reply.
+    pub is_used: bool,
+    /// What has come of bodies, as it was on the wire.
+    pub(super) brought_bytes: u64,
+    /// The longer of the handshake and the wait for the first head.
+    pub(super) round_trip: Duration,
+    /// What the server last told of its queue.
+    pub(super) wait: Duration,
+    /// When something last came, or was asked for while nothing else was owed.
+    pub(super) heard: Instant,
+    ignores_ranges: bool,
+}
+
+struct Asked {
+    /// The bytes that have yet to come.
+    left: Range<u64>,
+    /// Where the request ends. A server that ignores ranges sends more.
+    end: u64,
+    /// For a delta.
+    reader: Option<ReplyReader>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Head,
+    /// The sealed answer is next.
+    Answer,
+    Promised,
+    Flowing,
+}
+
+/// What has happened on a flow.
+pub(super) enum Step {
+    Promise(Duration),
+    Bytes {
+        offset: u64,
+        bytes: Bytes,
+        wire_bytes: usize,
+    },
+    /// A reply is whole.
+    End,
+    /// The server is busy, or lacks the body.
+    Refusal(Answer),
+    /// It may be a file server, which has only the snapshot in use.
+    UnknownPath,
+}
+
+impl Flow {
+    pub fn open(route: Route<'_>) -> Opening<'_> {
+        Box::pin(async move {
+            let began = Instant::now();
+            let stream = stream::connect(&route).await?;
+            let pipeline = Pipeline::new(stream, &route.server.endpoint);
+            Ok(Self::new(pipeline, began.elapsed()))
+        })
+    }
+
+    pub fn new(pipeline: Pipeline, round_trip: Duration) -> Self {
+        Self {
+            pipeline,
+            asked: VecDeque::new(),
+            is_used: false,
+            brought_bytes: 0,
+            round_trip,
+            wait: Duration::ZERO,
+            heard: Instant::now(),
+            ignores_ranges: false,
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.asked.is_empty()
+    }
+
+    pub(super) fn is_in_mid_reply(&self) -> bool {
+        (self.asked.front()).is_some_and(|it| it.stage != Stage::Head)
+    }
+
+    /// A request goes behind another only once that one's body flows. A server doesn't notice a hang-up while it has
+    /// a request unread, and would keep the place in its line. Meanwhile adjacent wants grow into one request.
+    pub(super) fn takes_request(&self) -> bool {
+        let is_kept = self.pipeline.is_kept() && !self.ignores_ranges;
+        match self.asked.front() {
+            Some(first) => is_kept && first.stage == Stage::Flowing,
+            None => is_kept || self.brought_bytes == 0,
+        }
+    }
+
+    pub(super) fn asked(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.asked.iter().map(|it| &it.left)
+    }
+
+    /// Whether reading on costs less than a new connection.
+    pub(super) fn is_worth_keeping(&self, wanted: &Wanted) -> bool {
+        // It would send all that again. The machine closes the link once it has no use for it.
+        if self.ignores_ranges {
+            return !self.is_idle();
+        }
+        let mut needless_bytes = 0;
+        for left in self.asked() {
+            if let Some(first) = wanted.first_in(left) {
+                return needless_bytes + first - left.start <= super::FIRST_WINDOW_BYTES;
+            }
+            needless_bytes += left.end - left.start;
+        }
+        match self.asked.front() {
+            Some(first) => {
+                first.stage == Stage::Flowing && needless_bytes <= super::FIRST_WINDOW_BYTES
+            }
+            None => self.takes_request(),
+        }
+    }
+
+    pub(super) fn ask(
+        &mut self,
+        route: &Route<'_>,
+        subject: Subject,
+        range: Range<u64>,
+    ) -> Result<(), Offence> {
+        let (request, reader) = match subject {
+            Subject::Snapshot { period, form } => {
+                let mut get = client::get(&match route.is_file_server {
+                    true => wire::snapshot_query(period),
+                    false => wire::in_form(&wire::snapshot_path(period), form),
+                });
+                let value = format!("bytes={}-{}", range.start, range.end - 1);
+                (get.headers_mut()).insert(RANGE, value.try_into().expect("plain ASCII"));
+                (get, None)
+            }
+            Subject::Delta { held, .. } => {
+                let key = route.server.key.ok_or(SealError::WeakKey)?;
+                let ask = route.outbox.mailbox.ask(held, 0, narrow(range.clone()));
+                let question = route.transport.agree(&key)?.seal(&ask);
+                let post = stream::post(&question, true);
+                (post, Some(question.reader()))
+            }
+        };
+        self.pipeline.send(&request);
+        if self.is_idle() {
+            self.heard = Instant::now();
+        }
+        self.asked.push_back(Asked {
+            end: range.end,
+            left: range,
+            reader,
+            stage: Stage::Head,
+        });
+        Ok(())
+    }
+
+    /// Waits for ever while it is idle. Cancelling this loses nothing.
+    pub(super) async fn next(
+        &mut self,
+        route: &Route<'_>,
+        subject: Subject,
+    ) -> Result<Step, Offence> {
+        loop {
+            let step = match self.asked.front().map(|it| it.stage) {
+                None => std::future::pending().await,
+                Some(Stage::Head) => {
+                    let head = self.pipeline.head().await?;
+                    if self.brought_bytes == 0 {
+                        self.round_trip = self.round_trip.max(self.heard.elapsed());
+                    }
+                    self.handle_head(&head, route, subject)?
+                }
+                Some(_) => self.read_body(route, subject).await?,
+            };
+            self.heard = Instant::now();
+            if let Some(step) = step {
+                if let Step::Promise(wait) = step {
+                    self.wait = wait.min(wire::MAX_PROMISE);
+                }
+                return Ok(step);
+            }
+        }
+    }
+
+    fn handle_head(
+        &mut self,
+        head: &Parts,
+        route: &Route<'_>,
+        subject: Subject,
+    ) -> Result<Option<Step>, Offence> {
+        portal::check_head(head.status, &head.headers)?;
+        let asked = self.asked.front_mut().expect("a reply was owed");
+        let (period, form) = match (head.status, subject) {
+            (StatusCode::SERVICE_UNAVAILABLE, _) => {
+                return Ok(Some(Step::Refusal(Answer::Busy(Vec::new()))));
+            }
+            (_, Subject::Snapshot { period, form }) => (Period(period), form),
+            (StatusCode::OK, _) => {
+                asked.stage = Stage::Answer;
+                return Ok(None);
+            }
+            (StatusCode::BAD_REQUEST, _) => return Err(SealError::Unreadable.into()),
+            (status, _) => return Err(Offence::Status(status.as_u16())),
+        };
+        let told = wire::number(&head.headers, &wire::PERIOD).filter(|it| *it > 0);
+        let (told, status) = (told.map(Period), head.status);
+        match status {
+            StatusCode::NO_CONTENT => return Ok(Some(Step::lack(told))),
+            _ if status.is_success() && told.is_some_and(|it| it != period) => {
+                return Ok(Some(Step::lack(told)));
+            }
+            StatusCode::PARTIAL_CONTENT => {
+                let sent = wire::content_range(&head.headers).map(|(sent, _)| sent);
+                if sent.as_ref() != Some(&asked.left) {
+                    return Err(Offence::WrongRange);
+                }
+            }
+            StatusCode::OK => (asked.left, self.ignores_ranges) = (0..u64::MAX, true),
+            // It may keep no maps, and some stores of files answer 403 for a path that they lack.
+            _ if status.is_client_error() && form == Form::Map => {
+                return Ok(Some(Step::lack(None)));
+            }
+            StatusCode::NOT_FOUND if !route.is_file_server => return Ok(Some(Step::UnknownPath)),
+            _ => return Err(Offence::Status(status.as_u16())),
+        }
+        asked.stage = Stage::Promised;
+        let wait_ms = wire::number(&head.headers, &wire::WAIT).unwrap_or(0);
+        Ok(Some(Step::Promise(Duration::from_millis(wait_ms))))
+    }
+
+    async fn read_body(
+        &mut self,
+        route: &Route<'_>,
+        subject: Subject,
+    ) -> Result<Option<Step>, Offence> {
+        let asked = self.asked.front_mut().expect("a reply is under way");
+        // These came with the sealed answer, whose promise was told first.
+        let mut bytes = (asked.reader.as_mut()).map_or_else(Bytes::new, ReplyReader::take_body);
+        let mut wire_bytes = 0;
+        if bytes.is_empty() {
+            let Some(chunk) = self.pipeline.chunk().await? else {
+                if asked.left.start < asked.end {
+                    return Err(Offence::WrongRange);
+                }
+                self.asked.pop_front();
+                self.is_used = true;
+                return Ok(Some(Step::End));
+            };
+            if self.brought_bytes == 0 && (self.ignores_ranges || asked.reader.is_some()) {
+                portal::check_start(&chunk)?;
+            }
+            wire_bytes = chunk.len();
+            self.brought_bytes += wire_bytes as u64;
+            bytes = chunk;
+            if let Some(reader) = &mut asked.reader {
+                reader.push(&bytes)?;
+                if asked.stage == Stage::Answer {
+                    route.outbox.count_bytes(wire_bytes);
+                    return asked.handle_answer(subject);
+                }
+                bytes = reader.take_body();
+            }
+        }
+        let offset = asked.left.start;
+        (asked.left.start, asked.stage) = (offset + bytes.len() as u64, Stage::Flowing);
+        if asked.left.start > asked.left.end {
+            return Err(Offence::WrongRange);
+        }
+        Ok(Some(Step::Bytes {
+            offset,
+            bytes,
+            wire_bytes,
+        }))
+    }
+}
+
+impl Asked {
+    fn handle_answer(&mut self, subject: Subject) -> Result<Option<Step>, Offence> {
+        let Some(answer) = self.reader.as_ref().and_then(ReplyReader::answer) else {
+            return Ok(None);
+        };
+        let is_subject = |it| matches!(subject, Subject::Delta { period, .. } if period == it);
+        Ok(Some(match &answer.kind {
+            AnswerKind::Busy { .. } => Step::Refusal(Answer::Busy(Vec::new())),
+            AnswerKind::Unchanged { newest } => {
+                Step::lack((*newest > 0).then_some(Period(*newest)))
+            }
+            AnswerKind::Blocks(blocks) if is_subject(blocks.outline.period) => {
+                if blocks.range != narrow(self.left.clone()) {
+                    return Err(Offence::WrongRange);
+                }
+                self.stage = Stage::Promised;
+                Step::Promise(Duration::from_millis(blocks.wait_ms.into()))
+            }
+            // Another period has begun.
+            _ => Step::lack(None),
+        }))
+    }
+}
+
+impl Step {
+    fn lack(newest: Option<Period>) -> Self {
+        Self::Refusal(Answer::Unchanged(newest))
+    }
+}
