@@ -85,11 +85,13 @@ impl Profile {
         address.flat_map(|address| Prefix::budgeted(address.ip()))
     }
 
-    /// Of one key's descriptors, the one of the highest rank wins. A retirement outranks every
-    /// revision, or a thief could take the last one first.
+    /// A retirement outranks every revision, or a thief could take the last one first.
+    pub const RETIRED_RANK: u64 = u64::MAX;
+
+    /// Of one key's descriptors, the one of the highest rank wins.
     pub fn rank(&self) -> u64 {
         match self.standing {
-            Standing::Retired => u64::MAX,
+            Standing::Retired => Self::RETIRED_RANK,
             Standing::Active | Standing::Leaving => self.revision.into(),
         }
     }

@@ -8,12 +8,11 @@ use super::{Authority, messages::may_answer};
 use crate::{
     Event, Loss, Message,
     catch_up::CatchUp,
-    effects::Mark,
     message::{Dated, Past, Recall},
     offence::{Offence, require},
     phase::{Displaced, Journal, Phase},
     tenure::{Number, Tenure},
-    uploads::{Rate, previous_release::order},
+    uploads::Rate,
     witness,
 };
 
@@ -331,7 +330,10 @@ impl Authority {
         };
         let newest = cx.newest().map(|document| document.id());
         // Release 0.5.1 asks for our acceptances between rounds, if we say that we have left them out.
-        let answer = match order::accepted(cx, &self.held, &self.ledger.signatures).is_empty() {
+        let accepted = self
+            .forgotten
+            .accepted(cx, &self.held, &self.ledger.signatures);
+        let answer = match accepted.is_some_and(|it| it.is_empty()) {
             true => Message::Holdings {
                 nonce,
                 newest,
@@ -350,11 +352,19 @@ impl Authority {
         Ok(())
     }
 
-    pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp) {
+    pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp, is_lost: bool) {
         let cx = &self.cx;
         let next = &mut self.peers.entry(to).or_default().next_accepted;
-        if may_answer(cx, next) {
-            let accepted = order::accepted(cx, &self.held, &self.ledger.signatures);
+        if self.phase.ready().is_ok()
+            && cx.committee.seat_of(&to).is_some()
+            && may_answer(cx, next)
+            && let Some(accepted) = self
+                .forgotten
+                .accepted(cx, &self.held, &self.ledger.signatures)
+        {
+            if is_lost {
+                self.memory.note_loss(cx, &mut self.effects);
+            }
             *next += Rate::of_a_connection(cx).time_for(binary::encode(&accepted).len());
             let answer = Message::AllAccepted {
                 asked,
@@ -362,7 +372,7 @@ impl Authority {
                 accepted,
                 is_whole: true,
             };
-            self.effects.send_after(Mark::NONE, &[to], answer);
+            self.effects.send(to, answer);
         }
     }
 

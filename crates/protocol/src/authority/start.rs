@@ -77,6 +77,7 @@ impl Authority {
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
         let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
         let mut held = Holdings::restore(&cx, &mut effects, &stored, undone)?;
+        let forgotten = previous_release::order::Forgotten::restore(&mut effects, &stored)?;
         previous_release::order::migrate(&mut effects, &mut stored)?;
         let mut signatures = Signatures::restore(&stored)?;
         let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held, &mut signatures)?;
@@ -111,6 +112,7 @@ impl Authority {
             held,
             reserve,
             refill: Refill::restore(&stored)?,
+            forgotten,
             reposter,
             stamper: Stamper::restore(&cx, &stored)?,
             spreader: Spreader::default(),

@@ -1,6 +1,7 @@
 //! Checks the batches that origins send, and signs which descriptors are accepted.
 //!
-//! An acceptance says that a descriptor passed the checks. It promises nothing, so it waits for no store.
+//! An acceptance says that a descriptor passed the checks. It promises nothing, so it waits for no store, unless
+//! [authorities of the previous release](super::previous_release::seconding) may rely on it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,14 +10,17 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
+    BatchHeader, Digest, Height, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
+    Standing,
 };
 
 use super::{
     Holdings, Ledger, Reserve, Signatures, Target,
     late::{self, Proven},
     ledger::{Admitted, Source},
+    previous_release::seconding::Seconding,
     quota::PeerQuotas,
+    revisions::{self, Key},
     tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
@@ -24,6 +28,7 @@ use crate::{
     certified::check_shape,
     context::Context,
     effects::{Effects, Mark},
+    memory::Memory,
     message::{Acceptance, Batch, Certificate, Renewal},
     offence::{Offence, require},
     phase::Permit,
@@ -48,17 +53,26 @@ pub(crate) struct Acceptor {
     signed: BTreeMap<Digest, Bytes>,
     /// The late ones that have been proven otherwise since then.
     excused: BTreeSet<Digest>,
+    pub seconding: Seconding,
+}
+
+/// An acceptance that is yet to be signed.
+#[derive(Clone, Copy)]
+pub(super) struct Unsigned {
+    pub origin: PublicKey,
+    pub batch: Digest,
+    pub period: Period,
+    pub height: Height,
+    /// A bit for each descriptor that we accept.
+    pub mask: u64,
 }
 
 struct Open {
     origin: Seat,
     source: Source,
-    /// The origin's identity.
-    from: PublicKey,
-    batch: Digest,
-    period: Period,
-    /// A bit for each descriptor that we accept.
-    mask: u64,
+    acceptance: Unsigned,
+    /// Those of its accepted descriptors that are no retirements, each with its bit.
+    keys: Vec<(usize, Key)>,
     probes: usize,
     /// When to send the bits that the origin hasn't been told of.
     tell: Option<Duration>,
@@ -96,7 +110,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        permit: &Permit,
+        (permit, memory): (&Permit, &mut Memory),
         from: PublicKey,
         offer: Offer<'_>,
     ) -> Result<(), Offence> {
@@ -139,10 +153,14 @@ impl Acceptor {
                 height,
                 is_renewal: matches!(offer, Offer::Renewal { .. }),
             },
-            from,
-            batch: digest,
-            period,
-            mask: 0,
+            acceptance: Unsigned {
+                origin: from,
+                batch: digest,
+                period,
+                height,
+                mask: 0,
+            },
+            keys: Vec::new(),
             probes: 0,
             tell: Some(cx.now.monotonic),
         };
@@ -151,7 +169,7 @@ impl Acceptor {
         {
             // Each was admitted on its way into the batch.
             (self.signed).extend(digests.iter().copied().zip(batch.descriptors.clone()));
-            open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
+            open.acceptance.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
             let proven = match offer {
@@ -179,7 +197,7 @@ impl Acceptor {
                 match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, is_probed, open.source))
                 {
-                    Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
+                    Some(Ok(Admitted::Now)) => open.accept(bit, &descriptor),
                     Some(Ok(Admitted::AfterProbe(target))) => {
                         self.probing
                             .entry(target)
@@ -195,7 +213,7 @@ impl Acceptor {
         // Signing now counts against the origin's share of the thread. A tick counts against nobody's, and
         // a flood of tiny batches would make each step of the round wait for it.
         if open.probes == 0 {
-            open.answer(cx, effects, permit);
+            open.answer(cx, effects, (permit, memory), &mut self.seconding);
         } else {
             self.open.insert(digest, open);
         }
@@ -224,7 +242,7 @@ impl Acceptor {
                 .get_mut(&digest)
                 .expect("a batch stays open while it has probes");
             open.probes -= 1;
-            if open.probes == 0 && open.mask == 0 {
+            if open.probes == 0 && open.acceptance.mask == 0 {
                 open.tell = Some(cx.now.monotonic);
             }
             *self.probes_by_origin.entry(open.origin).or_default() -= 1;
@@ -233,7 +251,7 @@ impl Acceptor {
                 && permit.is_some()
                 && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
             {
-                open.mask |= 1 << bit;
+                open.accept(bit, &descriptor);
                 // We sign again without waiting for every probe, so that one dead relay doesn't
                 // hold up the rest of its batch.
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
@@ -276,35 +294,63 @@ impl Acceptor {
         self.excused.clear();
     }
 
-    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        permit: &Permit,
+        memory: &mut Memory,
+    ) {
         self.open.retain(|_, open| {
             let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
             // The origin is told even of none, so that a batch which fails frees its place.
-            if open.tell.take_if(is_due).is_some() && (open.mask != 0 || open.probes == 0) {
-                open.answer(cx, effects, permit);
+            if open.tell.take_if(is_due).is_some()
+                && (open.acceptance.mask != 0 || open.probes == 0)
+            {
+                open.answer(cx, effects, (permit, memory), &mut self.seconding);
             }
             open.probes > 0
         });
+        for acceptance in self.seconding.tick(cx, effects) {
+            acceptance.send_after(cx, effects, permit, effects.mark());
+        }
     }
 }
 
 impl Open {
-    fn answer(&self, cx: &Context, effects: &mut Effects, _: &Permit) {
+    fn accept(&mut self, bit: usize, descriptor: &SignedDescriptor) {
+        self.acceptance.mask |= 1 << bit;
+        if descriptor.profile().standing != Standing::Retired {
+            self.keys.push((bit, revisions::key(descriptor)));
+        }
+    }
+
+    fn answer(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        (permit, memory): (&Permit, &mut Memory),
+        seconding: &mut Seconding,
+    ) {
+        if let Some(mark) = seconding.clear(cx, effects, memory, (self.acceptance, &self.keys)) {
+            self.acceptance.send_after(cx, effects, permit, mark);
+        }
+    }
+}
+
+impl Unsigned {
+    fn send_after(self, cx: &Context, effects: &mut Effects, _: &Permit, mark: Mark) {
         let Self {
             batch,
             period,
             mask,
             ..
-        } = *self;
+        } = self;
         if let Some((signer, seat)) = cx.signer(period) {
             let statement = Acceptance::statement(cx.network(), period, batch, mask);
             let endorsement = signer.endorse(seat, &statement);
             let acceptance = Acceptance { mask, endorsement };
-            effects.send_after(
-                Mark::NONE,
-                &[self.from],
-                Message::Accept { batch, acceptance },
-            );
+            effects.send_after(mark, &[self.origin], Message::Accept { batch, acceptance });
         }
     }
 }

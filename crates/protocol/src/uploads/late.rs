@@ -6,7 +6,7 @@
 //! [`Departures`]: lanternway_format::admission::Departures
 
 use lanternway_format::{
-    Digest, Fingerprint, Period, Revoked, SignedDescriptor, Standing,
+    Digest, Fingerprint, Period, Profile, Revoked, SignedDescriptor, Standing,
     admission::{Bar, Edition, MAX_DATE_ERROR},
 };
 
@@ -56,7 +56,7 @@ pub(super) fn is_unlisted(
     (edition, certified): (Edition, Date),
     standing: Standing,
 ) -> bool {
-    !(cx.newest_body()).is_some_and(|it| it.shows_rank(edition.relay, u64::MAX))
+    !(cx.newest_body()).is_some_and(|it| it.shows_rank(edition.relay, Profile::RETIRED_RANK))
         && (standing == Standing::Retired
             || match cx.bar(edition) {
                 Some(Bar::Listed(_)) => false,
@@ -71,7 +71,7 @@ pub(super) fn is_unlisted(
 /// Whether this is the rank of the key's retirement, or else of its entry, or else of its `left` line.
 pub(super) fn is_newest(cx: &Context, relay: Fingerprint, rank: u64) -> bool {
     cx.newest_body().is_some_and(|body| match body.find(relay) {
-        _ if body.retired.contains_key(&relay) => rank == u64::MAX,
+        _ if body.retired.contains_key(&relay) => rank == Profile::RETIRED_RANK,
         Some(entry) => rank == entry.profile.rank(),
         None => Some(rank) == cx.departures.revision(relay).map(u64::from),
     })

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Height, Network, Period, Seat, SignedDescriptor, Standing,
+    Body, Digest, Fingerprint, Height, Network, Period, Profile, Seat, SignedDescriptor, Standing,
     admission::Edition,
     binary::{self, BinaryError},
     limits::MAX_RETIRED,
@@ -282,7 +282,7 @@ impl Reserve {
         for (lot, was_owed) in self.lots.iter_mut().zip(were_owed) {
             for upload in &mut lot.uploads {
                 let relay = upload.edition.relay;
-                let from_rank = (relay, upload.rank)..=(relay, u64::MAX);
+                let from_rank = (relay, upload.rank)..=(relay, Profile::RETIRED_RANK);
                 upload.is_owed &= left.range(from_rank).next().is_none();
                 self.owed
                     .extend(upload.is_owed.then_some(upload.descriptor));

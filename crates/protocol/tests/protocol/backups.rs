@@ -1,5 +1,6 @@
 //! What a data folder from a backup must lack for its authority to count as lost.
 
+use lanternway_format::Period;
 use lanternway_protocol::{Action, Event, Message, StoragePlace};
 
 use crate::rig::*;
@@ -46,11 +47,12 @@ fn a_backup_that_lacks_only_a_stamp_or_word_of_a_loss_is_noticed() {
 }
 
 #[test]
-fn one_that_lacks_only_an_acceptance_is_no_loss() {
+fn one_that_lacks_only_an_acceptance_is_no_loss_once_all_have_upgraded() {
+    let accept = |rig: &mut Rig| assert!(rig.accepts(&rig.revision(1, 2)));
+    let move_up = |rig: &mut Rig| rig.publish(|body| body.add_left(Period(0), &[]));
     for reboots in [false, true] {
-        assert!(!misses(reboots, |rig| assert!(
-            rig.accepts(&rig.revision(1, 2))
-        )));
+        assert!(misses(reboots, accept));
+        assert!(!misses_after(move_up, reboots, accept));
     }
 }
 

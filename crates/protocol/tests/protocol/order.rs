@@ -13,6 +13,7 @@ use crate::{
     rounds::secs,
 };
 
+mod farewells;
 mod losses;
 mod previous_release;
 mod twins;

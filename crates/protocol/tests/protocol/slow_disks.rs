@@ -1,5 +1,6 @@
 //! Each step of an upload waits for the stores that it rests on, and for no later one.
 
+use lanternway_format::Period;
 use lanternway_protocol::{Action, Message, StoragePlace, message::MessageKind};
 
 use crate::{rig::*, senders::unanswered};
@@ -44,6 +45,7 @@ fn store_more(rig: &mut Rig, relay: u32) -> usize {
 fn acceptances_and_certificates_wait_for_no_store_and_a_receipt_for_its_stamp_or_vote() {
     for has_voted in [false, true] {
         let mut rig = unanswered(3);
+        rig.publish(|body| body.add_left(Period(0), &[]));
         rig.script(1..=8, |peer| peer.stamps = false);
         rig.wait_until(rig.next_cut() - RESEND);
         rig.forget();

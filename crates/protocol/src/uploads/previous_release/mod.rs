@@ -2,6 +2,7 @@
 
 pub mod drops;
 pub mod order;
+pub mod seconding;
 pub mod words;
 
 impl crate::context::Context {

@@ -1,19 +1,20 @@
 //! Release 0.5.1 ordered a key's uploads by its memory of acceptances and dates, and asks its peers for theirs.
 //!
 //! It gives no acceptance after a loss until they have answered. We hand on what we have accepted, since it would otherwise
-//! acknowledge a restated farewell below a return that liars have kept. We have no dates, and say that we lack nothing.
+//! acknowledge a restated farewell below a return that liars have kept. We have no dates, and say that we lack none.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Fingerprint, Height, Timestamp, binary};
+use lanternway_format::{Digest, Fingerprint, Height, MAX_BATCH_LEAD, Timestamp, binary};
+use lanternway_merge::is_expired;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Message, Stored,
     context::Context,
     effects::Effects,
-    message::{Certificate, Question},
+    message::{Certificate, Question, Recall},
     records::{self, Record, SIGNATURE, StartError},
     uploads::{Holdings, Signatures, revisions::Key},
 };
@@ -21,6 +22,9 @@ use crate::{
 /// The descriptors that it had accepted, and the retirements.
 const AUTHORSHIP: Record = Record::on_disk("authorship-");
 const RETIREMENT: Record = Record::on_disk("retirement-");
+/// That it had yet to get its seat's acceptances back.
+const HEIR: Record = Record::on_disk("heir");
+const FORGOTTEN: Record = Record::on_disk("forgotten");
 
 /// Those, and the records that have nothing which we need.
 const FORMER: [Record; 6] = [
@@ -29,7 +33,7 @@ const FORMER: [Record; 6] = [
     Record::on_disk("accepted-"),
     Record::on_disk("choice-"),
     Record::on_disk("recollection"),
-    Record::on_disk("heir"),
+    HEIR,
 ];
 
 /// Keeps the relays' signatures in its records, and forgets the rest. A crash on the way loses nothing.
@@ -51,38 +55,74 @@ pub(crate) fn migrate(effects: &mut Effects, stored: &mut Stored) -> Result<(), 
     Ok(())
 }
 
-/// Each key's highest revision that we have accepted, unless it is listed or a catch-up hands it on as stamped.
-pub(crate) fn accepted(cx: &Context, held: &Holdings, signatures: &Signatures) -> Vec<Accepted> {
-    if cx.all_send_signatures() {
-        return Vec::new();
+/// The greatest height of a batch that our seat may have accepted without our knowing. We take no acceptances back.
+pub(crate) struct Forgotten(Option<Height>);
+
+impl Forgotten {
+    /// Until we have caught up.
+    const UNKNOWN: Height = Height(u64::MAX);
+
+    /// Must precede [`migrate`].
+    pub fn restore(effects: &mut Effects, stored: &Stored) -> Result<Self, StartError> {
+        let mut forgotten = Self(records::read(stored, FORGOTTEN)?);
+        if stored.contains_key(&HEIR.into_name()) {
+            forgotten.set(effects, Self::UNKNOWN);
+        }
+        Ok(forgotten)
     }
-    let is_open = |((relay, revision, digest), _): &(Key, Height)| {
-        !(cx.newest_body()).is_some_and(|it| it.shows_rank(*relay, (*revision).into()))
-            && !held.get(digest).is_some_and(|it| it.is_stamped())
-    };
-    let ascending = BTreeMap::from_iter(signatures.revisions().filter(is_open));
-    let highest = BTreeMap::from_iter(ascending.into_iter().map(|(key, it)| (key.0, (key.2, it))));
-    let signed = |(digest, height)| {
-        let authorship = Authorship::Signed(signatures.get(&digest)?.clone());
-        Some(Accepted { height, authorship })
-    };
-    highest.into_values().filter_map(signed).collect()
+
+    pub fn note(&mut self, cx: &Context, effects: &mut Effects, recall: Recall) {
+        if recall.is_lost() {
+            self.set(effects, Self::UNKNOWN);
+        } else if self.0 == Some(Self::UNKNOWN) {
+            self.set(effects, cx.height().after(MAX_BATCH_LEAD));
+        } else if (self.0.take_if(|it| is_expired(*it, cx.height()))).is_some() {
+            effects.forget(FORGOTTEN);
+        }
+    }
+
+    fn set(&mut self, effects: &mut Effects, height: Height) {
+        if self.0.replace(height) != Some(height) {
+            effects.store(FORGOTTEN, &height);
+        }
+    }
+
+    /// Each key's highest revision that we have accepted, unless it is listed or a catch-up hands it on as stamped.
+    ///
+    /// There is no answer while we may lack some. The asker then waits for six other peers, or until those have expired.
+    pub fn accepted(
+        &self,
+        cx: &Context,
+        held: &Holdings,
+        signatures: &Signatures,
+    ) -> Option<Vec<Accepted>> {
+        if cx.all_send_signatures() {
+            return Some(Vec::new());
+        } else if self.0.is_some() {
+            return None;
+        }
+        let is_open = |((relay, revision, digest), _): &(Key, Height)| {
+            !(cx.newest_body()).is_some_and(|it| it.shows_rank(*relay, (*revision).into()))
+                && !held.get(digest).is_some_and(|it| it.is_stamped())
+        };
+        let ascending = BTreeMap::from_iter(signatures.revisions().filter(is_open));
+        let highest =
+            BTreeMap::from_iter(ascending.into_iter().map(|(key, it)| (key.0, (key.2, it))));
+        let signed = |(digest, height)| {
+            let authorship = Authorship::Signed(signatures.get(&digest)?.clone());
+            Some(Accepted { height, authorship })
+        };
+        Some(highest.into_values().filter_map(signed).collect())
+    }
 }
 
-/// The answer that lets it go on, if the message is one of its other questions. None is much longer than its question.
-pub(crate) fn answer(question: &Message) -> Option<Message> {
-    Some(match *question {
-        Message::AskTaken { question, .. } => Message::Taken {
-            question,
-            mask: u64::MAX,
-        },
-        Message::AskChoices(wanted) => Message::Choices(ChoicePage {
-            wanted,
-            choices: Vec::new(),
-            next: None,
-            is_whole: true,
-        }),
-        _ => return None,
+/// The answer that ends its wait for dates.
+pub(crate) fn no_dates(wanted: ChoicesWanted) -> Message {
+    Message::Choices(ChoicePage {
+        wanted,
+        choices: Vec::new(),
+        next: None,
+        is_whole: true,
     })
 }
 

@@ -5,7 +5,7 @@ use lanternway_format::{Epoch, Handover};
 use super::*;
 
 #[track_caller]
-fn lose_disk(nine: &mut Nine, host: usize, helpers: &[usize]) {
+pub(super) fn lose_disk(nine: &mut Nine, host: usize, helpers: &[usize]) {
     nine.split(&[&[&[host], helpers].concat()]);
     nine.wipe(host);
     nine.wait(secs(12));

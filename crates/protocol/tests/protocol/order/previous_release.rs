@@ -8,7 +8,7 @@ use super::*;
 
 #[test]
 fn each_of_its_questions_on_acceptances_and_dates_gets_the_answer_that_ends_its_wait() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::with(|body| list(body, [1]));
     let (asked, height) = (rig.time(), rig.height());
     let question = Question {
         selection: digest(1),
@@ -19,7 +19,7 @@ fn each_of_its_questions_on_acceptances_and_dates_gets_the_answer_that_ends_its_
         after: None,
         needs_all: true,
     };
-    let keys = vec![(testing::entry(1).id(), 2, digest(2))];
+    let keys = vec![(testing::entry(1).id(), 1, digest(2))];
     for (question, answer) in [
         (
             Message::AskTaken {
@@ -27,10 +27,7 @@ fn each_of_its_questions_on_acceptances_and_dates_gets_the_answer_that_ends_its_
                 height,
                 keys,
             },
-            Message::Taken {
-                question,
-                mask: u64::MAX,
-            },
+            Message::Taken { question, mask: 1 },
         ),
         (
             Message::AskAccepted {
