@@ -70,6 +70,7 @@ That doesn't help while six authorities of 0.5.1 are left, since they acknowledg
 so an upgraded one hands on what it has accepted after all. It already stores those signatures. The test checks its answers, and no authority of 0.5.1 ran against them.
 Two cases remain until the fourth upgrade, both beside two liars and both only reasoned. An upgraded acceptor may have lost the signature too, or liars may gather the upgraded ones' acceptances after the loss.
 Ending those takes inheritance and seconding, which is the memory that we deleted. Refusing a counter above a listed farewell doesn't work, since the old agent restates that farewell after a timed return too.
+A test later showed the loss, and [seconding came back](../bugs/upgraded-acceptors-undid-a-second-farewell.md) for lists below version 7.
 
 One that shares a key, or is restored from a backup, loses the old protection as authorities upgrade, and must be upgraded with them.
 
