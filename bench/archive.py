@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
-"""Measures what a week of documents costs one cache on one core. Needs taskset.
+"""Measures what a history of documents costs one cache on one core. Needs taskset.
 
 A new cache fetches its history from an origin, follows one more document, and restarts. It then
 follows an hour in which a quarter of the relays change keys, and one in which a fifth leave. After
-each step it is asked for the delta from every document that it holds, shortest lag first.
+each step it is asked for the delta from every document of the last week, shortest lag first, and
+then for the two steps from every older one.
 
-Each must have the same bytes as the origin's. So `--program` with release 0.4 shows that they agree.
+Each delta must have the same bytes as the origin's. So `--program` with an earlier release and
+`--documents 168` shows that they agree.
 """
 
 import argparse
 import os
 import re
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,13 +27,16 @@ from rig.product import PROGRAMS
 from rig.web import fetch, free_address
 
 SLEEPERS_LAG = 48
+LONG_HISTORY = 770
 BAD_HOURS = {"a quarter change keys": b"key = 0.25", "a fifth leave": b"leave = 0.2"}
 
 
 class Bench:
-    """An origin with a week of documents, and the folder of a cache that follows it."""
+    """An origin with a history of documents, and the folder of a cache that follows it."""
 
-    def __init__(self, stack: ExitStack, program: Path, relays: int, has_maps: bool) -> None:
+    def __init__(self, stack: ExitStack, program: Path, relays: int, documents: int, has_maps: bool) -> None:
+        self.documents = documents
+        self.forms = ["list"] + ["map"] * has_maps
         self.publish = "/publish?key-proofs" if has_maps else "/publish"
         self.updates = ["/v1/update"] + ["/v1/map/update"] * has_maps
         self.cpu, *others = map(str, sorted(os.sched_getaffinity(0)))
@@ -39,10 +45,10 @@ class Bench:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.origin, self.cache = free_address(), free_address()
         # The history's last document must still be usable, so no more hours fit.
-        last = HISTORY + 1 + len(BAD_HOURS)
+        last = documents + 1 + len(BAD_HOURS)
         origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(last), str(relays))
         self.origin_pid = stack.enter_context(running(*origin, cpus=",".join(others)))
-        for _ in range(HISTORY):
+        for _ in range(documents):
             self.period = int(fetch(self.origin, self.publish, b""))
         config = self.folder / "cache.toml"
         config.write_text(
@@ -80,11 +86,19 @@ class Bench:
         for path, delta in deltas.items():
             if not delta or delta != fetch(self.origin, path):
                 raise SystemExit(f"{name}: {path} is not what the origin sends")
+        if self.documents > HISTORY:
+            print_key = (self.command[0], "keys", "sealing", "--keys", self.folder / "keys")
+            key = subprocess.check_output(print_key, text=True).strip()
+            for form in self.forms:
+                absentees = (PROGRAMS / "examples/absentees", self.cache, key, str(self.period), form)
+                print(f"{name}: {form}s in two steps:", subprocess.check_output(absentees, text=True).strip())
+            spent.append(cpu_seconds(self.pid) - before)
         peak_kib = int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.pid}/status").read_text())[0])
         disk = sum(file.stat().st_size for file in (self.folder / "data").iterdir())
         print(
             f"{name}: lags up to {SLEEPERS_LAG} after {spent[SLEEPERS_LAG - 1]:.1f} s of CPU, "
-            f"all after {spent[-1]:.1f} s; peak {peak_kib / 1024:.0f} MiB, disk {disk / 1e6:.0f} MB",
+            f"a week after {spent[HISTORY - 2]:.1f} s, all after {spent[-1]:.1f} s; "
+            f"peak {peak_kib / 1024:.0f} MiB, disk {disk / 1e6:.0f} MB",
             flush=True,
         )
 
@@ -99,7 +113,7 @@ def measure(bench: Bench) -> None:
     with ExitStack() as run:
         before = cpu_seconds(bench.origin_pid)
         bench.start(run, "a new cache")
-        bench.await_documents(HISTORY)
+        bench.await_documents(bench.documents)
         own, source = cpu_seconds(bench.pid), cpu_seconds(bench.origin_pid) - before
         print(f"a new cache: has its history after {own:.1f} s of CPU, and {source:.1f} s of its source's")
         bench.ask_for_every_delta("a new cache", 0)
@@ -114,13 +128,15 @@ def measure(bench: Bench) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--relays", type=int, default=80_000)
+    parser.add_argument("--documents", type=int, default=LONG_HISTORY, help="how many the origin has")
     parser.add_argument("--program", type=Path, help="the `lanternway` to measure; nothing is built then")
     parser.add_argument("--maps", action="store_true", help="relays prove their keys, so maps have deltas too")
     options = parser.parse_args()
     if options.program is None:
         build()
     with ExitStack() as stack:
-        measure(Bench(stack, options.program or PROGRAMS / "lanternway", options.relays, options.maps))
+        program = options.program or PROGRAMS / "lanternway"
+        measure(Bench(stack, program, options.relays, options.documents, options.maps))
 
 
 if __name__ == "__main__":

@@ -6,6 +6,9 @@ use lanternway_codec::{apply, decode, decode_lean, encode, encode_lean, lean_par
 use lanternway_fuzz::{DOCUMENTS, check_document, check_lean, format_1};
 
 fn run(input: &[u8]) {
+    if let Ok(Some(steps)) = lanternway_codec::split_steps(input) {
+        return steps.iter().for_each(|step| run(step));
+    }
     let Ok(summary) = peek(input) else { return };
     let named = DOCUMENTS
         .iter()

@@ -89,6 +89,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
     let sealing_key = lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?;
     let sealing_public = sealing_key.public();
     let archive = Archive::open(&config.data_dir, &network, Clock::system())?;
+    archive.keep_long_history();
     archive.build_ahead();
     let mut limits = Limits::default();
     limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);

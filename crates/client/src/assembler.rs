@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_codec::{DecodeError, decode_held_within, decode_map_head};
+use lanternway_codec::{DecodeError, decode_held_within, decode_map_head, split_steps};
 use lanternway_format::{
     AnyDocument, DocumentId, LeanDocument, Period, Trust, Verified, VerifyError,
 };
@@ -33,6 +33,13 @@ pub enum Via {
     Delta,
     /// Whole.
     Snapshot,
+}
+
+/// Which of an update's deltas one is. Most updates have only the last.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    First,
+    Last,
 }
 
 pub(crate) struct Assembler<'a> {
@@ -123,10 +130,38 @@ impl<'a> Assembler<'a> {
         period
     }
 
-    fn verify<D: AnyDocument>(&self, document: D) -> Result<Verified<D>, VerifyError> {
+    fn rebuild(
+        &mut self,
+        base: Option<&LeanDocument>,
+        delta: &[u8],
+        limit_bytes: usize,
+        step: Step,
+    ) -> Result<LeanDocument, Rejection> {
+        let (from, base) = (lanternway_codec::peek(delta)?.base, base.map(|it| &**it));
+        let head = decode_map_head(base, delta);
+        if let Ok(Some(head)) = &head {
+            let proves_keys = (self.verify(head.clone(), step)?.unverified_body()).proves_keys();
+            if !(self.may_ask_for_map && (proves_keys || step == Step::First)) {
+                return Err(OnlyMap.into());
+            }
+        }
+        let decoded = head.and_then(|_| decode_held_within(base, delta, limit_bytes));
+        // No base accounts for a broken frame.
+        self.was_misfit = decoded.is_err()
+            && (self.base.as_ref()).is_some_and(|base| Some(base.period()) == from)
+            && base.map(|it| it.period()) == from
+            && lanternway_codec::lean_part(delta).is_ok_and(|it| it.len() == delta.len());
+        match decoded {
+            Err(DecodeError::DocumentTooLarge) => Err(Outsized.into()),
+            document => Ok(self.verify(document?, step)?),
+        }
+    }
+
+    fn verify<D: AnyDocument>(&self, document: D, step: Step) -> Result<Verified<D>, VerifyError> {
         let (period, digest) = (document.unverified_body().period, document.digest());
-        match Some(DocumentId { period, digest }) == self.parent {
-            // The next list vouches for it, whatever that one has since said of its signers.
+        // The next list vouches for its parent, whatever it has since said of that one's signers. And
+        // the client learns nothing from a list that it only passes through.
+        match step == Step::First || Some(DocumentId { period, digest }) == self.parent {
             true => Trust::new(self.trust.network().clone()).verify(document),
             false => self.trust.verify(document),
         }
@@ -150,26 +185,20 @@ impl Receiver for Assembler<'_> {
         // The list is about to need that memory.
         (self.client.held().prefix).take_if(|start| update.starts_with(&start.bytes));
         self.was_misfit = false;
-        let from = lanternway_codec::peek(update)?.base;
-        let via = from.map_or(Via::Snapshot, |_| Via::Delta);
-        let head = decode_map_head(self.base.as_deref(), update);
-        if let Ok(Some(head)) = &head {
-            let proves_keys = self.verify(head.clone())?.unverified_body().proves_keys();
-            if !(self.may_ask_for_map && proves_keys) {
-                return Err(OnlyMap.into());
+        let base = self.base.clone();
+        let (via, document) = match split_steps(update)? {
+            None => {
+                let from = lanternway_codec::peek(update)?.base;
+                let document = self.rebuild(base.as_ref(), update, limit_bytes, Step::Last)?;
+                (from.map_or(Via::Snapshot, |_| Via::Delta), document)
             }
-        }
-        let decoded =
-            head.and_then(|_| decode_held_within(self.base.as_deref(), update, limit_bytes));
-        // No base accounts for a broken frame.
-        self.was_misfit = decoded.is_err()
-            && (self.base.as_ref()).is_some_and(|base| Some(base.period()) == from)
-            && lanternway_codec::lean_part(update).is_ok_and(|it| it.len() == update.len());
-        let document = match decoded {
-            Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
-            document => document?,
+            Some([first, last]) => {
+                let between = self.rebuild(base.as_ref(), &first, limit_bytes, Step::First)?;
+                let document = self.rebuild(Some(&between), &last, limit_bytes, Step::Last)?;
+                (Via::Delta, document)
+            }
         };
-        Ok(self.take(self.verify(document)?, via))
+        Ok(self.take(document, via))
     }
 
     /// A client that waits in a cache's line is getting through.

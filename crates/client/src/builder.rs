@@ -194,7 +194,7 @@ impl Builder {
     }
 
     /// Starts with this document, such as one shipped with the program, unless the state folder
-    /// has a newer one. It names caches, and for 168 periods it is a base for deltas.
+    /// has a newer one. It names caches, and for 768 periods it is a base for deltas.
     ///
     /// # Panics
     /// If the document was verified for another network.

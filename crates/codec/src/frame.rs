@@ -176,6 +176,22 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Takes a delta up to its signatures.
+pub(crate) fn take_unsigned<'a>(bytes: &mut &'a [u8]) -> Result<(Format, &'a [u8]), DecodeError> {
+    let (whole, (format, _)) = (*bytes, take_summary(bytes)?);
+    let _checksum: [u8; 4] = take(bytes)?;
+    take_sections(bytes)?;
+    Ok((format, &whole[..whole.len() - bytes.len()]))
+}
+
+pub(crate) fn take_signature_bytes<'a>(
+    format: Format,
+    bytes: &mut &'a [u8],
+) -> Result<&'a [u8], DecodeError> {
+    let (whole, _) = (*bytes, take_signatures(format, bytes)?);
+    Ok(&whole[..whole.len() - bytes.len()])
+}
+
 fn take_summary(bytes: &mut &[u8]) -> Result<(Format, Summary), DecodeError> {
     let (format, form) = match take(bytes)? {
         1 => (Format::V1, Form::List),

@@ -235,7 +235,7 @@ fn an_outline_that_is_padded_anew_is_that_of_the_padded_bytes() {
         let delta = body(length);
         let mut outline = Outline::of_parts(7, &delta, 0, b"!");
         for padding in [1, 14_336, 100_000, 0, 5] {
-            outline = outline.with_padding(&delta, padding);
+            outline = outline.with_padding(|part| delta[part].to_vec().into(), padding);
             let padded = [&delta[..], &vec![0; padding]].concat();
             assert_eq!(outline, Outline::of_parts(7, &padded, padding, b"!"));
         }

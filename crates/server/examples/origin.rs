@@ -39,6 +39,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         }
     });
     let archive = Archive::open(&folder.join("origin"), &test.network, Clock::system())?;
+    archive.keep_long_history();
     std::fs::write(folder.join("network.toml"), test.network.file().to_toml())?;
 
     let server = Server::bind(address, archive.clone(), Limits::default())?;

@@ -19,7 +19,9 @@ mod server;
 mod waking;
 
 pub use allowance::Allowance;
-pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Text, Worker, etag};
+pub use archive::{
+    Archive, ArchiveError, HISTORY_DOCUMENTS, LONG_HISTORY_DOCUMENTS, Text, Worker, etag,
+};
 pub use checkup::{Checkup, Finding};
 pub use courier::Courier;
 pub use follow::Follower;

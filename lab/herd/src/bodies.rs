@@ -67,7 +67,7 @@ pub(crate) fn measure(
     let delta = |lag: u64| {
         let base = library.at_or_before(Period(period.0.saturating_sub(lag)));
         let base = base.or_else(|| library.oldest())?;
-        let is_kept = lag < lanternway_server::HISTORY_DOCUMENTS as u64;
+        let is_kept = lag < lanternway_server::LONG_HISTORY_DOCUMENTS as u64;
         known(Some(base.period()), Via::Delta)
             .or_else(|| is_kept.then(|| encode(Some(&*base.document))))
     };

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_codec::DecodeError;
+use lanternway_codec::{DecodeError, decode_held_within, peek, split_steps};
 use lanternway_download::Caches;
 use lanternway_format::{
     Digest, Form, LeanDocument, Network, Period, PublicKey, Trust, UnverifiedLean,
@@ -159,7 +159,10 @@ impl Library {
     }
 
     fn rebuild(&self, base: Option<&Held>, bytes: Bytes) -> anyhow::Result<Arc<Update>> {
-        let from = lanternway_codec::peek(&bytes)?.base;
+        let from = match split_steps(&bytes)? {
+            Some([first, _]) => peek(&first)?.base,
+            None => peek(&bytes)?.base,
+        };
         let began = processor_time();
         let document = Held::apply(base, &bytes)?;
         let target = self.add(document.clone())?;
@@ -180,7 +183,12 @@ impl Library {
 
 impl Held {
     pub fn apply(base: Option<&Self>, update: &[u8]) -> Result<UnverifiedLean, DecodeError> {
-        lanternway_codec::decode_held_within(base.map(|base| &*base.document), update, usize::MAX)
+        let base = base.map(|base| &*base.document);
+        let Some([first, last]) = split_steps(update)? else {
+            return decode_held_within(base, update, usize::MAX);
+        };
+        let between = decode_held_within(base, &first, usize::MAX)?;
+        decode_held_within(Some(&between), &last, usize::MAX)
     }
 
     pub fn period(&self) -> Period {

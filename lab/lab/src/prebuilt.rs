@@ -57,6 +57,7 @@ pub fn last(stage: &Stage) -> anyhow::Result<Option<UnverifiedDocument>> {
 pub fn build(stage: &Stage, record: Option<(&Bodies, &Recorder)>) -> anyhow::Result<Leaves> {
     let (mut first, mut ancestors) = (None, Vec::new());
     let archive = Archive::open(&folder(stage), &stage.network, Clock::system())?;
+    archive.keep_long_history();
     let (mut documents, mut held) = (Vec::new(), held_lists::Writer::new(stage));
     sign(stage, 0, |document| {
         let period = document.period();

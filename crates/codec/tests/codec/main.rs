@@ -4,6 +4,7 @@ mod arbitrary;
 mod exact;
 mod hostile;
 mod maps;
+mod steps;
 mod vectors;
 
 use std::time::Duration;

@@ -23,7 +23,7 @@ use std::fmt;
 use lanternway_format::PublicKey;
 
 use message::ASK_BYTES;
-pub use message::{Answer, AnswerKind, Ask, Blocks, Extent, lags};
+pub use message::{Answer, AnswerKind, Ask, Blocks, Extent, MAX_DIRECT_LAG, lags};
 pub use outline::{Hint, Outline};
 pub use pieces::PieceKey;
 #[cfg(feature = "testing")]

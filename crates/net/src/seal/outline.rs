@@ -2,7 +2,9 @@
 
 use std::cell::LazyCell;
 use std::net::SocketAddr;
+use std::ops::Range;
 
+use bytes::Bytes;
 use lanternway_format::{Digest, Form, PublicKey, binary};
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +74,7 @@ impl Outline {
     /// If `shared` is longer than 4 GiB.
     pub fn of_parts(period: u64, shared: &[u8], padding: usize, tail: &[u8]) -> Self {
         let length = shared.len();
-        let block_bytes = block_bytes_for(length);
+        let block_bytes = Self::block_bytes_for(length);
         Self {
             period,
             length: length.try_into().expect("under 4 GiB"),
@@ -85,27 +87,28 @@ impl Outline {
         }
     }
 
-    /// This outline of `delta`, with another `padding`. The asker chooses that, so only the blocks
-    /// that differ are hashed.
+    /// This outline with another `padding`. `read` gives parts of its delta. The asker chooses the
+    /// padding, so only the blocks that differ are read and hashed.
     #[must_use]
-    pub fn with_padding(&self, delta: &[u8], padding: usize) -> Self {
-        let length = delta.len() + padding;
-        let block_bytes = block_bytes_for(length);
-        let is_known = |end| end <= delta.len() && block_bytes == self.block_bytes as usize;
-        let digest_of = |bytes: &[u8], length| {
-            let mut block = bytes.to_vec();
+    pub fn with_padding(&self, read: impl Fn(Range<usize>) -> Bytes, padding: usize) -> Self {
+        let delta_bytes = (self.length - self.padding) as usize;
+        let length = delta_bytes + padding;
+        let block_bytes = Self::block_bytes_for(length);
+        let is_known = |end| end <= delta_bytes && block_bytes == self.block_bytes as usize;
+        let digest_of = |start: usize, length| {
+            let mut block = read(start.min(delta_bytes)..delta_bytes.min(start + length)).to_vec();
             block.resize(length, 0);
             block_digest(&block)
         };
-        let zeros = LazyCell::new(|| digest_of(&[], block_bytes));
-        let blocks = (0..length).step_by(block_bytes).map(|start| {
-            let rest = delta.get(start..).unwrap_or_default();
-            match block_bytes.min(length - start) {
-                _ if is_known(start + block_bytes) => self.blocks[start / block_bytes],
-                bytes if bytes == block_bytes && rest.is_empty() => *zeros,
-                bytes => digest_of(&rest[..rest.len().min(bytes)], bytes),
-            }
-        });
+        let zeros = LazyCell::new(|| digest_of(delta_bytes, block_bytes));
+        let blocks =
+            (0..length)
+                .step_by(block_bytes)
+                .map(|start| match block_bytes.min(length - start) {
+                    _ if is_known(start + block_bytes) => self.blocks[start / block_bytes],
+                    bytes if bytes == block_bytes && start >= delta_bytes => *zeros,
+                    bytes => digest_of(start, bytes),
+                });
         Self {
             length: length as u32,
             block_bytes: block_bytes as u32,
@@ -113,6 +116,12 @@ impl Outline {
             padding: padding as u32,
             ..self.clone()
         }
+    }
+
+    /// The length of the blocks of a body of this length. A reader takes no other, as it sets a block's
+    /// memory aside on the block's first byte.
+    pub fn block_bytes_for(length: usize) -> usize {
+        length.div_ceil(MAX_BLOCKS * BLOCK_STEP_BYTES).max(1) * BLOCK_STEP_BYTES
     }
 
     /// Whether `bytes` are one or more whole blocks of the snapshot, from the offset `start`.
@@ -159,7 +168,7 @@ impl Outline {
 
     pub(super) fn is_well_formed(&self) -> bool {
         (1..=MAX_UPDATE_BYTES).contains(&(self.length as usize))
-            && self.block_bytes as usize == block_bytes_for(self.length as usize)
+            && self.block_bytes as usize == Self::block_bytes_for(self.length as usize)
             && self.blocks.len() == self.length.div_ceil(self.block_bytes) as usize
             && self.hints.len() <= MAX_HINTS
             && self.padding <= self.length
@@ -181,11 +190,6 @@ pub(super) mod with_padding {
         let padding = u32::from_be_bytes(padding);
         Ok(Outline { padding, ..outline })
     }
-}
-
-/// A reader takes no other length, as it sets a block's memory aside on the block's first byte.
-fn block_bytes_for(length: usize) -> usize {
-    length.div_ceil(MAX_BLOCKS * BLOCK_STEP_BYTES).max(1) * BLOCK_STEP_BYTES
 }
 
 /// Short, because it only saves time: the signatures decide what is used.

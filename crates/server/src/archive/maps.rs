@@ -44,8 +44,10 @@ impl Maps {
 impl Form {
     /// The map's counterpart of a client's delta or snapshot.
     pub(super) fn of_map(self) -> Self {
-        self.clients_base()
-            .map_or(Self::MapSnapshot, Self::MapDeltaFrom)
+        match self {
+            Self::Steps(base, _) => Self::Steps(base, lanternway_format::Form::Map),
+            _ => (self.clients_base()).map_or(Self::MapSnapshot, Self::MapDeltaFrom),
+        }
     }
 }
 

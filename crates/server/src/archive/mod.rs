@@ -2,7 +2,8 @@
 //!
 //! The newest two documents, the one in use and the next, stay in memory whole, and of the others
 //! [what changed](past). One thread builds each delta once: when it is first asked for, or in a cache
-//! ahead. So whatever is requested, a period costs at most one build for each document held.
+//! ahead. So whatever is requested, a period costs at most one build for each document held. Clients that have been
+//! away for over a week are served in [two steps](steps), which keeps that small.
 
 mod content;
 mod disk;
@@ -15,6 +16,7 @@ mod reading;
 mod replies;
 mod shared;
 mod split;
+mod steps;
 mod storing;
 mod text;
 mod waiter;
@@ -26,8 +28,11 @@ use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AnyDocument, Document, Network, Period, Schedule, Timestamp, Trust};
+use lanternway_format::{
+    AnyDocument, Document, Form as Asked, Network, Period, Schedule, Timestamp, Trust,
+};
 use lanternway_net::Clock;
+use lanternway_net::seal::MAX_DIRECT_LAG;
 use tokio::sync::{oneshot, watch};
 
 pub(crate) use content::{Content, Taking};
@@ -42,8 +47,10 @@ pub(crate) use storing::log_failure;
 pub use text::Text;
 use waiter::Waiter;
 
-/// How many documents are kept: a week, at hourly periods.
-pub const HISTORY_DOCUMENTS: usize = 168;
+/// How many documents every server keeps: a week, at hourly periods.
+pub const HISTORY_DOCUMENTS: usize = MAX_DIRECT_LAG as usize + DOCUMENTS_IN_MEMORY;
+/// How many a cache keeps: those of the bucket of lags that has 30 days in it, which ends at 32.
+pub const LONG_HISTORY_DOCUMENTS: usize = 768 + DOCUMENTS_IN_MEMORY;
 /// Nearly every client that isn't cold is at most this many documents behind.
 pub(crate) const COMMON_LAG: usize = 12;
 
@@ -194,6 +201,11 @@ impl Archive {
         self.order_ahead();
     }
 
+    /// From now on keeps [a month](LONG_HISTORY_DOCUMENTS) of documents. Call it before the first insert.
+    pub fn keep_long_history(&self) {
+        self.shared.index().has_long_history = true;
+    }
+
     /// When the network's periods are.
     pub fn schedule(&self) -> &Schedule {
         self.shared.trust.network().schedule()
@@ -284,7 +296,7 @@ impl Archive {
             .parents
             .iter()
             .rev()
-            .take(depth.min(HISTORY_DOCUMENTS - 1));
+            .take(depth.min(index.depth() - 1));
         let lacks = |parent: &Period| parent.0 != 0 && !index.parents.contains_key(parent);
         newest
             .find(|(_, parent)| lacks(parent))
@@ -444,7 +456,7 @@ impl Archive {
 
     fn tidy(&self) {
         let mut index = self.shared.index();
-        let excess = index.parents.len().saturating_sub(HISTORY_DOCUMENTS);
+        let excess = index.parents.len().saturating_sub(index.depth());
         let dropped: Vec<_> = (0..excess)
             .filter_map(|_| Some((index.parents.pop_first()?.0, *index.parents.keys().next()?)))
             .collect();
@@ -470,6 +482,7 @@ impl Archive {
             return;
         }
         let in_use = index.in_use(current).unwrap_or_default();
+        let week_start = index.week_start();
         let Index {
             parents,
             recent,
@@ -478,10 +491,11 @@ impl Archive {
             ..
         } = &mut *index;
         for (&target, _) in recent.range(in_use..) {
-            let deltas = parents
-                .range(..target)
-                .map(|(base, _)| Form::DeltaFrom(*base));
-            for form in deltas.chain([Form::Snapshot]) {
+            let bases = parents.range(..target).map(|(base, _)| *base);
+            let deltas = (bases.clone().filter(|it| *it >= week_start)).map(Form::DeltaFrom);
+            let steps = (bases.filter(|it| target.0 - it.0 > MAX_DIRECT_LAG))
+                .map(|base| Form::Steps(base, Asked::List));
+            for form in deltas.chain(steps).chain([Form::Snapshot]) {
                 replies.expect(Item { target, form });
                 if maps.has(target) {
                     let form = form.of_map();

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
 
-use super::{Archive, Finished, Form, Item};
+use super::steps::MILESTONE_PERIODS;
+use super::{Archive, Content, Finished, Form, Item};
 
 /// How many of a bucket's deltas are measured, oldest first. That is all of them up to a lag of 12.
 /// Beyond that each would be a build of its own, and the oldest are all but always the longest.
@@ -17,34 +18,43 @@ const MEASURED_BASES: usize = 6;
 /// padded copy for each would let one address fill the memory.
 #[derive(Clone)]
 pub(crate) struct Padded {
-    bytes: Bytes,
+    /// Two, so that many updates in two steps can share their second.
+    parts: [Bytes; 2],
     zeros: usize,
 }
 
 impl Padded {
-    pub(crate) fn len(&self) -> usize {
-        self.bytes.len() + self.zeros
+    pub(super) fn joined(parts: [Bytes; 2]) -> Self {
+        Self { parts, zeros: 0 }
     }
 
-    pub(crate) fn slice(&self, part: Range<usize>) -> Self {
-        let end = self.bytes.len();
-        let bytes = self.bytes.slice(part.start.min(end)..part.end.min(end));
-        let zeros = part.len() - bytes.len();
-        Self { bytes, zeros }
+    pub(crate) fn len(&self) -> usize {
+        self.parts[0].len() + self.parts[1].len() + self.zeros
+    }
+
+    pub(crate) fn slice(&self, range: Range<usize>) -> Self {
+        let mut offset = 0;
+        let parts = self.parts.each_ref().map(|part| {
+            let within = |at: usize| at.saturating_sub(offset).min(part.len());
+            let slice = part.slice(within(range.start)..within(range.end));
+            offset += part.len();
+            slice
+        });
+        let zeros = range.len() - parts[0].len() - parts[1].len();
+        Self { parts, zeros }
     }
 
     /// Spells out a part that is about to be sent.
-    pub(crate) fn read(&self, part: Range<usize>) -> Bytes {
-        match self.slice(part) {
-            Self { bytes, zeros: 0 } => bytes,
-            Self { bytes, zeros } => [&bytes[..], &vec![0; zeros]].concat().into(),
-        }
+    pub(crate) fn read(&self, range: Range<usize>) -> Bytes {
+        let (length, Self { parts, zeros }) = (range.len(), self.slice(range));
+        let whole = parts.iter().find(|it| it.len() == length).cloned();
+        whole.unwrap_or_else(|| [&parts[0][..], &parts[1], &vec![0; zeros]].concat().into())
     }
 }
 
 impl From<Bytes> for Padded {
     fn from(bytes: Bytes) -> Self {
-        Self { bytes, zeros: 0 }
+        Self::joined([bytes, Bytes::new()])
     }
 }
 
@@ -56,33 +66,23 @@ impl Archive {
         delta: &Finished,
         bases: RangeInclusive<u64>,
     ) -> (Padded, Arc<Outline>) {
-        let (shared, tail) = split(item, delta);
-        let mut length = shared.len();
+        let mut length = 0;
         for other in self.alike(item, bases) {
             let finished = self.finished(other).await;
             length = length.max(finished.map_or(0, |finished| split(other, &finished).0.len()));
         }
-        let zeros = length - shared.len();
-        let mut last = delta.last_outline.lock().expect("no panic under the lock");
-        let describe = || Arc::new(Outline::of_parts(item.target.0, &shared, 0, &tail));
-        let outline = last.get_or_insert_with(describe);
-        if outline.padding as usize != zeros {
-            *outline = Arc::new(outline.with_padding(&shared, zeros));
-        }
-        (
-            Padded {
-                bytes: shared,
-                zeros,
-            },
-            outline.clone(),
-        )
+        pad(item, delta, length)
     }
 
-    /// Whether no document of these periods is missing, up to the newest held.
-    pub(crate) fn holds_all(&self, periods: RangeInclusive<Period>) -> bool {
+    /// Whether a reply like `item` can start from each document of these periods, up to the newest held.
+    pub(crate) fn serves_all(&self, item: Item, periods: RangeInclusive<Period>) -> bool {
         let index = self.shared.index();
+        let first = match item.form {
+            Form::Steps(..) => *periods.start(),
+            _ => index.week_start().max(*periods.start()),
+        };
         let mut previous = Period(0);
-        for (&period, &parent) in index.parents.range(periods.start()..) {
+        for (&period, &parent) in index.parents.range(first..) {
             if parent >= *periods.start() && parent > previous {
                 return false;
             }
@@ -96,11 +96,17 @@ impl Archive {
 
     /// The deltas that `item` must not be told from. They don't depend on which of `bases` it has.
     fn alike(&self, item: Item, bases: RangeInclusive<u64>) -> Vec<Item> {
-        let form = match item.form {
-            Form::DeltaFrom(_) => Form::DeltaFrom,
-            Form::MapDeltaFrom(_) => Form::MapDeltaFrom,
-            Form::AnnexFrom(Some(_)) => |base| Form::AnnexFrom(Some(base)),
-            _ => return Vec::new(),
+        let from = |base| match item.form {
+            Form::DeltaFrom(_) => Some(Form::DeltaFrom(base)),
+            Form::MapDeltaFrom(_) => Some(Form::MapDeltaFrom(base)),
+            Form::Steps(_, asked) => Some(Form::Steps(base, asked)),
+            Form::AnnexFrom(Some(_)) => Some(Form::AnnexFrom(Some(base))),
+            _ => None,
+        };
+        // The length of two steps rises and falls with the distance to the milestone.
+        let measured = match item.form {
+            Form::Steps(..) => MILESTONE_PERIODS as usize,
+            _ => MEASURED_BASES,
         };
         let index = self.shared.index();
         let held = index
@@ -108,23 +114,48 @@ impl Archive {
             .range(Period(*bases.start())..=Period(*bases.end()));
         held.map(|(&base, _)| base)
             .take_while(|base| *base < item.target)
-            .take(MEASURED_BASES)
-            .map(|base| Item {
-                form: form(base),
-                ..item
-            })
+            .take(measured)
+            .filter_map(from)
+            .map(|form| Item { form, ..item })
             .collect()
     }
 }
 
+/// The delta `item` before its signatures, with zeros up to `length`.
+fn pad(item: Item, delta: &Finished, length: usize) -> (Padded, Arc<Outline>) {
+    let (shared, tail) = split(item, delta);
+    let zeros = length.saturating_sub(shared.len());
+    let block_bytes = Outline::block_bytes_for(shared.len() + zeros);
+    let mut known = (delta.padded_outlines.lock()).expect("no panic under the lock");
+    let padded = Padded { zeros, ..shared };
+    let place = (known.iter()).position(|it| it.block_bytes as usize == block_bytes);
+    let place = place.unwrap_or_else(|| {
+        let bytes = padded.read(0..padded.len());
+        known.push(Outline::of_parts(item.target.0, &bytes, zeros, &tail).into());
+        known.len() - 1
+    });
+    let outline = &mut known[place];
+    if outline.padding as usize != zeros {
+        *outline = Arc::new(outline.with_padding(|part| padded.read(part), zeros));
+    }
+    (padded, outline.clone())
+}
+
 /// What every server sends alike, and then this server's signatures. An annex has none.
-fn split(item: Item, delta: &Finished) -> (Bytes, Bytes) {
-    let signatures = match item.form {
-        Form::DeltaFrom(_) | Form::MapDeltaFrom(_) => {
-            lanternway_codec::signatures_offset(&delta.bytes).ok()
+fn split(item: Item, delta: &Finished) -> (Padded, Bytes) {
+    match (item.form, &delta.content) {
+        (Form::Steps(..), Content::Memory(unsigned)) => (unsigned.clone(), delta.bytes.clone()),
+        (Form::DeltaFrom(_) | Form::MapDeltaFrom(_), _) => {
+            let (unsigned, signatures) = split_signatures(&delta.bytes, 0);
+            (unsigned.into(), signatures)
         }
-        _ => None,
-    };
-    let at = signatures.unwrap_or(delta.bytes.len());
-    (delta.bytes.slice(..at), delta.bytes.slice(at..))
+        _ => (delta.bytes.clone().into(), Bytes::new()),
+    }
+}
+
+/// Parts `bytes` where the signatures of the delta at `start` begin.
+pub(super) fn split_signatures(bytes: &Bytes, start: usize) -> (Bytes, Bytes) {
+    let offset = lanternway_codec::signatures_offset(&bytes[start..]);
+    let at = offset.map_or(bytes.len(), |it| start + it);
+    (bytes.slice(..at), bytes.slice(at..))
 }

@@ -50,7 +50,8 @@ impl Shared {
                 target,
                 form: delta,
             });
-        if is_at_hand && index.base(held).is_some() {
+        let is_too_old = !matches!(delta, Form::Steps(..)) && held < index.week_start();
+        if is_at_hand && index.base(held).is_some() && !is_too_old {
             delta
         } else {
             whole
@@ -91,6 +92,7 @@ impl Shared {
     /// Comes when a period leaves the archive, and before it is stored again, since it may then have another document.
     pub(super) fn forget_past(&self, period: Period) {
         self.past().forget(period);
+        self.index().old_target.take_if(|it| it.period() == period);
     }
 
     fn past(&self) -> MutexGuard<'_, Past> {

@@ -7,16 +7,16 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use http::HeaderValue;
-use lanternway_format::{Digest, Period};
+use lanternway_format::{Digest, Form as Asked, Period};
 use lanternway_net::seal::Outline;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::sync::watch;
 
-use super::{Content, Text};
+use super::{Content, Padded, Text};
 
 /// Once a document's replies take this much, no more are built unasked. A usual week of 80,000 relays needs
 /// half of it, and one in which most relays change would otherwise fill a cache's memory.
-const AHEAD_BYTES: usize = 200 << 20;
+pub(super) const AHEAD_BYTES: usize = 200 << 20;
 
 /// Names a reply's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +33,10 @@ pub(crate) enum Form {
     /// The same two, of the map.
     MapSnapshot,
     MapDeltaFrom(Period),
+    /// For clients that are too far behind for one delta: [two](super::steps), of the list or the map.
+    Steps(Period, Asked),
+    /// The first of those, after the byte that marks them. It is sent only as their start.
+    FirstStep(Period, Asked),
     /// For servers: a delta with its annex, or from no base a snapshot.
     WholeFrom(Option<Period>),
     AnnexFrom(Option<Period>),
@@ -42,14 +46,15 @@ pub(crate) enum Form {
 
 /// A body, with the headers that depend on it alone.
 pub(crate) struct Finished {
-    /// Empty for a text.
+    /// Empty for a text. Of two steps, it has only the signatures.
     pub(crate) bytes: Bytes,
     pub(crate) content: Content,
     pub(crate) etag: HeaderValue,
     pub(crate) period: HeaderValue,
     file: OnceLock<File>,
     outline: OnceLock<Outline>,
-    pub(super) last_outline: Mutex<Option<Arc<Outline>>>,
+    /// The last outline of a padded delta, for each length of blocks.
+    pub(super) padded_outlines: Mutex<Vec<Arc<Outline>>>,
 }
 
 #[derive(Default)]
@@ -88,6 +93,14 @@ impl Finished {
         })
     }
 
+    /// Two steps, which share their `unsigned` bytes with other replies.
+    pub(super) fn steps(period: Period, unsigned: Padded, signatures: Bytes) -> Arc<Self> {
+        Arc::new(Self {
+            content: Content::Memory(unsigned),
+            ..Self::hashed(period, signatures)
+        })
+    }
+
     fn hashed(period: Period, bytes: Bytes) -> Self {
         let etag = etag(&bytes);
         Self {
@@ -97,7 +110,7 @@ impl Finished {
             period: period.0.into(),
             file: OnceLock::new(),
             outline: OnceLock::new(),
-            last_outline: Mutex::default(),
+            padded_outlines: Mutex::default(),
         }
     }
 
@@ -132,7 +145,10 @@ impl Form {
     /// Its base, if it is a client's delta.
     pub(super) fn clients_base(self) -> Option<Period> {
         match self {
-            Self::DeltaFrom(base) | Self::MapDeltaFrom(base) => Some(base),
+            Self::DeltaFrom(base)
+            | Self::MapDeltaFrom(base)
+            | Self::Steps(base, _)
+            | Self::FirstStep(base, _) => Some(base),
             _ => None,
         }
     }
@@ -144,6 +160,7 @@ impl Item {
         match self.form {
             Form::DeltaFrom(base)
             | Form::MapDeltaFrom(base)
+            | Form::Steps(base, _)
             | Form::WholeFrom(Some(base))
             | Form::AnnexFrom(Some(base)) => self.target.0.checked_sub(base.0).unwrap_or(u64::MAX),
             _ => 1,
@@ -237,12 +254,12 @@ impl Replies {
         })
     }
 
-    fn bytes_of(&self, counts: impl Fn(Item) -> bool) -> usize {
+    pub(super) fn bytes_of(&self, counts: impl Fn(Item) -> bool) -> usize {
         let length = |slot: &watch::Sender<Option<Arc<Finished>>>| {
             slot.borrow()
                 .as_ref()
                 .map_or(0, |finished| match &finished.content {
-                    Content::Memory(bytes) => bytes.len(),
+                    Content::Memory(_) => finished.bytes.len(),
                     Content::Text(text, _) => text.memory_bytes(),
                 })
         };
@@ -279,7 +296,7 @@ mod tests {
         let mut replies = Replies::default();
         replies.reserve(large);
         let finished = Finished {
-            content: vec![0; AHEAD_BYTES].into(),
+            bytes: vec![0; AHEAD_BYTES].into(),
             ..Finished::hashed(large.target, Bytes::new())
         };
         replies.finish(large, Some(finished.into()));

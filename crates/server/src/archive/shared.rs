@@ -15,9 +15,10 @@ use super::disk::Disk;
 use super::maps::Maps;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
+use super::steps::{OldTarget, milestone};
 use super::text::TextFiles;
 use super::waiter::{STALL, Waiter};
-use super::{Hints, Text};
+use super::{HISTORY_DOCUMENTS, Hints, LONG_HISTORY_DOCUMENTS, Text};
 
 /// The one in use and the next.
 pub(super) const DOCUMENTS_IN_MEMORY: usize = 2;
@@ -56,10 +57,13 @@ pub(super) struct Index {
     pub(super) recent: BTreeMap<Period, Document>,
     /// The older document that was last read or stored. History is fetched and sent as a chain, so it is needed next.
     pub(super) last_old: Option<UnverifiedDocument>,
+    /// The older document that a reply last led to. Such replies are built in groups.
+    pub(super) old_target: Option<Arc<OldTarget>>,
     pub(super) maps: Maps,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
     pub(super) builds_ahead: bool,
+    pub(super) has_long_history: bool,
     /// Whether no other server has yet shown how far the network has got.
     pub(super) is_clock_unchecked: bool,
     /// The latest period whose document another server has shown, though it may have been refused.
@@ -129,6 +133,7 @@ impl Shared {
         } = &mut *index;
         replies.retain(|Item { target, form }| match form {
             Form::WholeFrom(Some(child)) if target < child => parents.contains_key(&target),
+            Form::FirstStep(base, _) => milestone(parents, base) == Some(target),
             Form::Text | Form::AnnexText | Form::AnnexFrom(_) => recent.contains_key(&target),
             _ if is_spared(form) => true,
             _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
@@ -151,6 +156,8 @@ impl Shared {
                 Form::MapSnapshot | Form::MapDeltaFrom(_) => {
                     self.build_map(item.form.clients_base(), item.target)?
                 }
+                Form::Steps(base, asked) => return self.build_steps(base, item.target, asked),
+                Form::FirstStep(base, asked) => self.build_first_step(base, item.target, asked)?,
                 Form::WholeFrom(base) => encode_from(whole(base)?.as_ref(), &target()?),
                 Form::AnnexFrom(base) => {
                     let body = whole(base)?.map(|base| base.unverified_body().clone());
@@ -214,7 +221,7 @@ impl Index {
             self.hints = Hints::new(document.body()).map(Arc::new);
         }
         self.maps.add(&document);
-        self.last_old = None;
+        (self.last_old, self.old_target) = (None, None);
         self.recent.insert(document.period(), document);
         if self.recent.len() > DOCUMENTS_IN_MEMORY
             && let Some((oldest, _)) = self.recent.pop_first()
@@ -247,6 +254,20 @@ impl Index {
         let (found, _) =
             (later.chain(earlier.rev())).find(|(it, _)| !self.unwritten.contains(it))?;
         Some(*found)
+    }
+
+    /// How many documents are kept.
+    pub(super) fn depth(&self) -> usize {
+        match self.has_long_history {
+            true => LONG_HISTORY_DOCUMENTS,
+            false => HISTORY_DOCUMENTS,
+        }
+    }
+
+    /// The oldest period that a single delta starts from. A month of those wouldn't fit in memory.
+    pub(super) fn week_start(&self) -> Period {
+        let oldest = self.parents.keys().nth_back(HISTORY_DOCUMENTS - 1);
+        oldest.copied().unwrap_or_default()
     }
 
     /// The period, if a delta can be made from it.

@@ -49,6 +49,9 @@ impl Archive {
             let base = match form {
                 Form::DeltaFrom(base) | Form::MapDeltaFrom(base) => Some(base),
                 Form::WholeFrom(base) | Form::AnnexFrom(base) => base,
+                Form::FirstStep(base, _) => Some(base),
+                // It may pass through the twin.
+                Form::Steps(..) => return false,
                 Form::Snapshot | Form::MapSnapshot | Form::Text | Form::AnnexText => None,
             };
             target != period && base != Some(period)

@@ -11,7 +11,7 @@ use lanternway_format::{Document, Period};
 
 use super::shared::DOCUMENTS_IN_MEMORY;
 use super::waiter::STALL;
-use super::{Archive, ArchiveError, HISTORY_DOCUMENTS, parent_period};
+use super::{Archive, ArchiveError, parent_period};
 
 /// How long the write of a document that is served already may hold up the building of replies.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -89,7 +89,7 @@ impl Archive {
         match index.parents.range(period..).count() {
             _ if index.parents.contains_key(&period) => None,
             ..DOCUMENTS_IN_MEMORY => Some(Place::Memory),
-            later => (later < HISTORY_DOCUMENTS).then_some(Place::Disk),
+            later => (later < index.depth()).then_some(Place::Disk),
         }
     }
 

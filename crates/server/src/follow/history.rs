@@ -14,7 +14,7 @@ use super::search::{Found, Search};
 use super::transfer::ANSWER_TIMEOUT;
 use super::{FIRST_RETRY, Follower, SourceError};
 use crate::archive::COMMON_LAG;
-use crate::{Archive, Gate, HISTORY_DOCUMENTS};
+use crate::{Archive, Gate, LONG_HISTORY_DOCUMENTS};
 
 /// Fetches the older documents that `archive` lacks, for a host that gets new ones by itself and
 /// has caught up. Opens `gate` once the archive has the document in use.
@@ -74,16 +74,16 @@ impl Follower {
         let (mut newest, mut tried, mut due) = (self.archive.subscribe(), None, Instant::now());
         loop {
             self.fetch_document_in_use().await;
-            if self.archive.orphan(HISTORY_DOCUMENTS) != tried || Instant::now() >= due {
+            if self.archive.orphan(LONG_HISTORY_DOCUMENTS) != tried || Instant::now() >= due {
                 // A slow source of old documents must not keep us from the one in use.
                 let lacks_it = async {
                     while newest.changed().await.is_ok() && !self.archive.lacks_document_in_use() {}
                 };
                 tokio::select! {
-                    _ = self.fill(HISTORY_DOCUMENTS) => {}
+                    _ = self.fill(LONG_HISTORY_DOCUMENTS) => {}
                     () = lacks_it => continue,
                 }
-                let left = self.archive.orphan(HISTORY_DOCUMENTS);
+                let left = self.archive.orphan(LONG_HISTORY_DOCUMENTS);
                 if std::mem::replace(&mut tried, left) != left {
                     retry.reset();
                 }
