@@ -17,8 +17,6 @@ use crate::holding::OnlyMap;
 use crate::mirrors::Lease;
 use lanternway_download::{Outsized, Receiver, Rejection};
 
-/// No sound network has signed a document further ahead of the true time than this.
-pub(crate) const MAX_PERIODS_AHEAD: u64 = 2;
 /// A document that a cache already has in use is waited for, if it is valid as soon as this.
 pub(crate) const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
 
@@ -172,7 +170,7 @@ impl<'a> Assembler<'a> {
     fn must_wait(&self, document: &LeanDocument) -> bool {
         let body = document.body();
         let missed = body.parent.map(|parent| parent.period) > self.newest;
-        self.client.is_far_ahead(body.period, self.wanted)
+        self.client.judge().is_far_ahead(body.period, self.wanted)
             || missed
                 && self.newest < Some(self.wanted)
                 && body.period > self.wanted

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
-use crate::clock::Clock;
 use crate::derived::Derivations;
 use crate::holding::Holding;
 use crate::opening::Found;
 use crate::pins::Pins;
 use crate::store::Store;
+use crate::time::Clock;
 use crate::{Client, Mirror, Progress, Reach, Roots, Source};
 use lanternway_download::Policy;
 use lanternway_net::{Direct, Endpoint, Transport, system_time};

@@ -4,7 +4,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
-use lanternway_net::time::Instant;
 use tokio::sync::{Notify, watch};
 
 use crate::builder::{Builder, Settings};
@@ -14,8 +13,8 @@ use crate::mirrors::Mirrors;
 use crate::opening::Found;
 use crate::path_guards::PathGuards;
 use crate::saving::{Saved, extent_of};
-use crate::settlement::Settlement;
 use crate::split::Splits;
+use crate::time::Doubts;
 use crate::waiting::Queue;
 use crate::{Directory, Reach, Unusable};
 use lanternway_download::{Caches, Prefix};
@@ -59,9 +58,7 @@ pub(crate) struct Held {
     pub reach: Reach,
     /// It comes into force with the next save, which draws guards for it.
     pub next_reach: Reach,
-    /// Until then the witnesses aren't asked again about the time.
-    pub next_doubt: Option<Instant>,
-    pub settlement: Option<Settlement>,
+    pub doubts: Doubts,
     /// The latest period of which a list was given up.
     latest_forsaken: Option<Period>,
     /// The documents after this period have been given up, and their files are still to be removed.
@@ -133,8 +130,7 @@ impl Client {
             guarded: None,
             next_reach: reach.clone(),
             reach,
-            next_doubt: None,
-            settlement: None,
+            doubts: Doubts::default(),
             latest_forsaken: None,
             forsaken_after: None,
             parent_sought_of: None,

@@ -9,10 +9,10 @@ use lanternway_format::{
     Advice, AgeError, Entries, Fingerprint, LeanDocument, LeanEntry, Network, Period, Role,
 };
 
-use crate::clock::Clock;
 use crate::derived::Derived;
 use crate::path_guards::PathGuards;
 use crate::pins::Pins;
+use crate::time::Clock;
 use crate::{Hop, Reach};
 
 /// A verified list. Every use checks its age, so one that is kept too long refuses to serve.

@@ -58,7 +58,7 @@ impl Client {
             });
         }
         let present = self.schedule().period_at(now);
-        if self.is_far_ahead(period, present) {
+        if self.judge().is_far_ahead(period, present) {
             self.schedule()
                 .check_usable(period, now)
                 .map_err(ImportError::Early)?;

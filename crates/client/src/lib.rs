@@ -14,12 +14,10 @@ mod annex;
 mod assembler;
 mod builder;
 mod client;
-mod clock;
 mod derived;
 mod directory;
 mod error;
 mod follow;
-mod future;
 mod holding;
 mod import;
 mod lists;
@@ -37,11 +35,10 @@ mod responsible;
 mod retrial;
 mod runtime;
 mod saving;
-mod settlement;
 mod split;
 mod store;
 mod target;
-mod testimony;
+mod time;
 mod waiting;
 
 use lanternway_download::random;
@@ -50,7 +47,6 @@ pub use annex::AnnexError;
 pub use assembler::Via;
 pub use builder::Builder;
 pub use client::Client;
-pub use clock::WrongClock;
 pub use directory::Directory;
 pub use error::{NoList, RefreshError, Unusable};
 pub use import::{ImportError, Imported};
@@ -69,6 +65,7 @@ pub use reach::{Family, Reach};
 pub use refresh::{Progress, Refresh};
 pub use split::Split;
 pub use target::{ProofError, Target};
+pub use time::WrongClock;
 
 /// How a download is set up, and its account of what happened.
 pub mod download {

@@ -10,9 +10,9 @@ use lanternway_net::time::{Instant, sleep};
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
-use crate::clock::Moment;
 use crate::mirrors::Lease;
 use crate::saving::extent_of;
+use crate::time::Moment;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
@@ -272,15 +272,6 @@ impl Client {
         began: Moment,
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
-        self.hear_of_expiry(&report.times).await;
-        let settled = self.hear_dispute(&report).await;
-        let (settled, heard) = (
-            settled.or_else(|| self.settled_time(&report.times)),
-            Instant::now(),
-        );
-        self.retry_unheard_guards(&report).await;
-        let (directory, unsaved) = self.directory_soon().await;
-        self.tell_of_splits();
         let named = report
             .faults
             .iter()
@@ -289,31 +280,30 @@ impl Client {
                 _ => None,
             });
         let newest_named = named.max().filter(|named| Some(*named) > report.held);
-        let newest = newest_named.or(report.held);
-        let settled = settled.map(|time| time + heard.elapsed());
-        let clock =
-            (settings.clock).diagnose(settled, &report.times, began, self.schedule(), newest);
-        // The path can replay an old introduction, so it counts only if no server has told the time.
-        let introduced_in = report.introduced_in.filter(|_| report.times.is_empty());
-        let clock = clock.or_else(|| settings.clock.differs_from(self.schedule(), introduced_in?));
+        let (clock, clock_settled) =
+            (self.weigh_times(&report, began, newest_named.or(report.held))).await;
+        self.retry_unheard_guards(&report).await;
+        let (directory, unsaved) = self.directory_soon().await;
+        self.tell_of_splits();
         match directory {
             Ok(directory) => Ok(Refresh {
                 directory,
                 via,
                 clock,
-                clock_settled: settled.is_some(),
+                clock_settled,
                 report,
                 unsaved,
             }),
             Err(held) => Err(RefreshError::NoList(Box::new(NoList {
                 held,
                 clock,
-                clock_settled: settled.is_some(),
+                clock_settled,
                 clock_checked: !report.times.is_empty(),
                 elsewhere: newest_named
                     .and_then(|period| self.schedule().check_usable(period, self.now()).err()),
                 faults: report.faults,
-                was_reached: introduced_in.is_some() || report.times.iter().any(|it| it.is_sealed),
+                was_reached: report.introduced_in.is_some() && report.times.is_empty()
+                    || report.times.iter().any(|it| it.is_sealed),
                 from_network_file: settings.only.is_none(),
                 network_starts: Some(self.schedule().genesis).filter(|start| *start > self.now()),
             }))),

@@ -10,7 +10,7 @@ use lanternway_net::time::{Instant, sleep};
 
 use crate::Client;
 use crate::annex::next_to_end;
-use crate::settlement::{LAST_PERIOD, Nothing};
+use crate::time::{LAST_PERIOD, Nothing};
 
 /// The witness must answer this often, a patience apart. That gives the guards five of its round trips, and time to
 /// repeat a lost handshake.

@@ -169,8 +169,7 @@ impl Client {
             // One whose own time says that there is a later list has merely fallen behind.
             is_denied |= seems_late
                 && (watches.is_some()
-                    || spent.is_some()
-                        && !self.all_say_begun(attempt.wanted, &brought.report.times));
+                    || spent.is_some() && !self.all_say_begun(attempt.wanted, &brought.report));
             let interval = match seems_late && watches.is_some() && party != Party::Servers {
                 true => poll_interval(self.schedule()),
                 false => SLOW,

@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use lanternway_download::pace::Try;
-use lanternway_download::{Offence, Outcome, Report, ServerTime, Watches};
-use lanternway_format::{Period, Timestamp};
+use lanternway_download::{Offence, Outcome, Report, Watches};
+use lanternway_format::Period;
 
 use super::race::Haul;
-use crate::clock::{DATE_TOLERANCE, brought_forward};
 use crate::refresh::joined;
+use crate::time::words;
 use crate::{Client, Mirror, Via};
 
 /// An honest mirror needs no more in one download: for a list that is refused as too far ahead of the clock, for the
@@ -43,55 +43,37 @@ impl Client {
                 break;
             }
         }
-        self.go_by_dates(&haul.report.times);
+        self.go_by_dates(&haul.report);
         (haul.via, haul.report)
     }
 
     /// Whether to look for a later list than the one `held`, though that is the one that the clock asked for.
     fn may_lack_later(&self, held: Period, haul: &Haul) -> bool {
-        let is_over = self
-            .possible_times(&haul.report.times)
-            .any(|it| self.says_begun(held.next(), it));
-        let is_named = (haul.newest_named).is_some_and(|it| it > held && self.proves_slow(it));
-        is_over || is_named || self.proves_slow(held) && haul.report.times.is_empty()
+        let judge = self.judge();
+        let latest = judge.possible_times(&words(&haul.report)).pop();
+        latest.is_some_and(|it| judge.says_begun(held.next(), it))
+            || (haul.newest_named).is_some_and(|it| it > held && judge.proves_slow(it))
+            || judge.proves_slow(held) && haul.report.times.is_empty()
     }
 
-    /// Whether this period has begun by a `date` that is later than the machine's.
-    fn says_begun(&self, period: Period, date: Timestamp) -> bool {
-        date > self.0.settings.clock.machine_time() + DATE_TOLERANCE
-            && date >= self.schedule().valid_after(period)
+    /// Whether somebody has told the time, and each says that this period has begun.
+    pub(super) fn all_say_begun(&self, period: Period, report: &Report) -> bool {
+        let judge = self.judge();
+        (judge.possible_times(&words(report)).first())
+            .is_some_and(|it| judge.says_begun(period, *it))
     }
 
-    /// Whether somebody has told the time, and each says so.
-    pub(super) fn all_say_begun(&self, period: Period, said: &[ServerTime]) -> bool {
-        (self.possible_times(said).min()).is_some_and(|it| self.says_begun(period, it))
-    }
-
-    /// The time goes no further than the newest list's top, so no `Date` can take a list away.
-    fn go_by_dates(&self, said: &[ServerTime]) {
-        let (schedule, newest) = (self.schedule(), self.held().lists.newest_period());
-        let mut lag = Duration::ZERO;
-        if let Some(newest) = newest.filter(|it| self.proves_slow(*it))
-            && let Some(date) = self.possible_times(said).min()
+    fn go_by_dates(&self, report: &Report) {
+        let (judge, mut lag) = (self.judge(), Duration::ZERO);
+        if let Some(&date) = judge.possible_times(&words(report)).first()
+            && let Some(time) = judge.towards(date).filter(|_| judge.is_proven_slow())
         {
-            (self.0.settings.clock).advance_to(date.min(schedule.valid_after(newest)));
-            if date < schedule.valid_until(newest) {
+            self.0.settings.clock.advance_to(time);
+            if date < time + judge.schedule.length {
                 lag = date.since(self.now());
             }
         }
         self.held().mirrors.lag = lag;
-    }
-
-    /// Whether a list of this period can't exist by the machine's clock, even if that and its signers' are a skew off.
-    fn proves_slow(&self, period: Period) -> bool {
-        let schedule = self.schedule();
-        self.0.settings.clock.machine_time() + schedule.skew() * 2 < schedule.cut(period)
-    }
-
-    /// Those that no list rules out.
-    fn possible_times(&self, said: &[ServerTime]) -> impl Iterator<Item = Timestamp> {
-        let clock = &self.0.settings.clock;
-        (said.iter().filter(|it| !clock.is_disputed_by(it))).map(brought_forward)
     }
 }
 

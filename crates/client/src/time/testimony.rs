@@ -15,7 +15,7 @@ impl Client {
     /// The median of most authorities' signed times, asked for directly or `through` a server.
     ///
     /// It is counted on from the question. So whoever holds an answer back can't make the time early.
-    pub(crate) async fn hear_testimonies(&self, through: Option<&Endpoint>) -> Option<Timestamp> {
+    pub(super) async fn hear_testimonies(&self, through: Option<&Endpoint>) -> Option<Timestamp> {
         let (settings, trust) = (&self.0.settings, self.trust());
         let (committee, schedule) = (trust.committee(), self.schedule());
         // The proven time is what is in doubt, and the client goes back no further than its own clock.

@@ -1,0 +1,81 @@
+//! The time that lists are judged by.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use lanternway_format::{Period, Schedule, Timestamp};
+use lanternway_net::time::Instant;
+
+/// The machine's clock, but never earlier than signed documents prove the time to be.
+#[derive(Clone)]
+pub(crate) struct Clock {
+    machine: Arc<dyn Fn() -> Timestamp + Send + Sync>,
+    /// A time that had been reached at an instant. It advances with the monotonic clock.
+    proven: Arc<Mutex<(Timestamp, Instant)>>,
+}
+
+/// A reading of both of the machine's clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub instant: Instant,
+    machine: Timestamp,
+}
+
+impl Clock {
+    pub fn new(machine: Arc<dyn Fn() -> Timestamp + Send + Sync>) -> Self {
+        let proven = Arc::new(Mutex::new((Timestamp(0), Instant::now())));
+        Self { machine, proven }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.machine_time().max(self.proven())
+    }
+
+    pub fn machine_time(&self) -> Timestamp {
+        (self.machine)()
+    }
+
+    pub fn proven(&self) -> Timestamp {
+        let (time, at) = *self.proof();
+        time + at.elapsed()
+    }
+
+    pub fn moment(&self) -> Moment {
+        let (instant, machine) = (Instant::now(), self.machine_time());
+        Moment { instant, machine }
+    }
+
+    /// The monotonic clock stands still while the machine sleeps.
+    pub fn slept_since(&self, then: Moment) -> Duration {
+        (self.machine_time().since(then.machine)).saturating_sub(then.instant.elapsed())
+    }
+
+    /// Nobody signs a period's document before its cut, by a clock that is at most the skew fast.
+    pub fn handle_verified(&self, schedule: &Schedule, period: Period) {
+        self.advance_to(schedule.cut(period) - schedule.skew());
+    }
+
+    /// Counts on from a time that has been `reached`, unless a later one has.
+    pub fn advance_to(&self, reached: Timestamp) {
+        self.revise(|proven| proven.max(reached));
+    }
+
+    /// Takes back whatever documents have proved beyond `time`.
+    pub fn limit_proven_time(&self, time: Timestamp) {
+        self.revise(|proven| proven.min(time));
+    }
+
+    fn revise(&self, revise: impl FnOnce(Timestamp) -> Timestamp) {
+        let mut proof = self.proof();
+        let proven = proof.0 + proof.1.elapsed();
+        let revised = revise(proven);
+        // Each new start would lose a fraction of a millisecond.
+        if revised != proven {
+            *proof = (revised, Instant::now());
+        }
+    }
+
+    fn proof(&self) -> MutexGuard<'_, (Timestamp, Instant)> {
+        self.proven.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
