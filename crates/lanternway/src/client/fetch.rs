@@ -8,19 +8,18 @@ use std::time::Duration;
 use clap::Args;
 use lanternway_client::download::{Policy, Way};
 use lanternway_client::{Client, Directory, Source, Via};
-use lanternway_format::{Digest, Document, LeanDocument, Period};
+use lanternway_format::{Digest, LeanDocument, Period};
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 use tokio::sync::watch;
 
+use super::annexes::Annexes;
 use super::out::{Held, Out};
 use super::view::Summary;
 use crate::output::Output;
 
 /// Timers stand still while a machine sleeps, and ignore a clock that is set.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
-/// Before an annex is asked for again. It doubles from there.
-const MAX_FIRST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct Options {
@@ -115,6 +114,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     // Remove an expired `--out` file before the refresh, in case we are killed during it. Check again if the
     // refresh fails, since the list may have expired meanwhile.
     let out = options.out(&client);
+    let annexes = Annexes::of(out.as_ref());
     withdraw_if_expired(out.as_ref()).await?;
     let refresh = client.refresh().await;
     if refresh.is_err() {
@@ -125,9 +125,9 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     warn_if_no_map(options, &refresh.directory);
     // Write the list first. Otherwise a server could keep an old list in the file by withholding the annex.
     let delivered = deliver(&refresh.directory, out.as_ref()).await?;
-    let annex = match (&out, &delivered) {
-        (Some(out), Some(list)) if out.has_annex => deliver_annex(out, list, &mut None).await,
-        _ => false,
+    let annex = match annexes.zip(delivered.as_ref()) {
+        Some((mut annexes, list)) => annexes.deliver(list).await,
+        None => false,
     };
     // The wait for the annex may have outlasted the list.
     let schedule = client.network().schedule();
@@ -181,6 +181,13 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
     crate::spool::start()?;
     let client = options.client()?;
     let (out, delivered) = (options.out(&client), watch::Sender::new(None));
+    let annexes = Annexes::of(out.as_ref());
+    let deliver_annexes = async {
+        match annexes {
+            Some(annexes) => annexes.deliver_each(delivered.subscribe()).await,
+            None => std::future::pending().await,
+        }
+    };
     let deliver_lists = async {
         loop {
             match deliver_each(&client, out.as_ref(), &delivered, output).await {
@@ -199,7 +206,7 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
         never = warn => match never {},
         never = client.clone().follow() => match never {},
         failure = deliver_lists => match failure? {},
-        failure = deliver_annexes(out.as_ref(), delivered.subscribe()) => match failure? {},
+        failure = deliver_annexes => match failure? {},
     }
 }
 
@@ -245,38 +252,6 @@ async fn deliver_each(
     }
 }
 
-/// Apart from the lists, so that a server that withholds an annex delays none of them.
-async fn deliver_annexes(
-    out: Option<&Out<'_>>,
-    mut delivered: watch::Receiver<Option<LeanDocument>>,
-) -> anyhow::Result<Infallible> {
-    let mut whole = None;
-    while let Some(out) = out.filter(|out| out.has_annex) {
-        let document = delivered.borrow_and_update().clone();
-        let deliver = async {
-            if let Some(document) = &document {
-                if is_stale(out.client, document) {
-                    // Let the refresh start first. If it finds a later list, nobody has this one's annex.
-                    tokio::time::sleep(MAX_SLEEP).await;
-                }
-                // A stale list's annex can be asked for only once a second source has confirmed the list.
-                let mut pause = (out.client.network().schedule().length / 8).min(MAX_FIRST_PAUSE);
-                while !deliver_annex(out, document, &mut whole).await {
-                    tokio::time::sleep(pause).await;
-                    pause = pause.saturating_mul(2);
-                }
-            }
-            std::future::pending::<Infallible>().await
-        };
-        tokio::select! {
-            biased;
-            changed = delivered.changed() => changed?,
-            never = deliver => match never {},
-        }
-    }
-    std::future::pending().await
-}
-
 async fn withdraw_if_expired(out: Option<&Out<'_>>) -> anyhow::Result<()> {
     match out {
         Some(out) => out.withdraw_if_expired().await,
@@ -293,29 +268,6 @@ async fn deliver(
         Some(out) => out.deliver().await,
         None => Ok(directory.document().ok().cloned()),
     }
-}
-
-/// Returns whether the annex is now beside the list. The list is usable without it.
-async fn deliver_annex(
-    out: &Out<'_>,
-    document: &LeanDocument,
-    held: &mut Option<Document>,
-) -> bool {
-    if out.has_annex_of(document) {
-        return true;
-    }
-    let in_use = out.client.directory().ok();
-    let Some(directory) = in_use.filter(|it| it.period() == document.period()) else {
-        return false;
-    };
-    let delivered = match out.client.with_annex(&directory, held.as_ref()).await {
-        Ok(whole) => out.deliver_annex(held.insert(whole)).await,
-        Err(error) => Err(error.into()),
-    };
-    delivered.unwrap_or_else(|error| {
-        tracing::warn!("{error:#}");
-        false
-    })
 }
 
 fn evidence(client: &Client) -> Vec<Evidence> {

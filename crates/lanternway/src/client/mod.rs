@@ -1,5 +1,6 @@
 //! The client's commands: `fetch`, `follow`, `import`, `verify` and `show`.
 
+mod annexes;
 mod fetch;
 mod import;
 mod out;

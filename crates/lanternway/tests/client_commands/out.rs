@@ -114,6 +114,29 @@ fn another_lists_annex_goes_before_the_new_list_comes() {
 }
 
 #[test]
+fn a_later_run_fetches_only_what_has_changed_in_the_annex_unless_its_files_are_damaged() {
+    let site = Site::new(HOUR);
+    let (dir, line) = (site.folder.path(), format!("{FETCH} --annex"));
+    let annex = dir.join("list.txt.annex");
+    let longest_reply = |list: lanternway_format::Document| {
+        site.taps.iter().for_each(|tap| drop(tap.take()));
+        succeed(dir, &line);
+        assert!(std::fs::read(&annex).unwrap() == list.annex_text());
+        let replies = site.taps.iter().flat_map(|tap| tap.take());
+        let length = |seen| match seen {
+            crate::tap::Seen::Stream { reply, .. } => reply.len(),
+            _ => 0,
+        };
+        replies.map(length).max().unwrap()
+    };
+    let whole = longest_reply(site.publish(8, 1000));
+    let changes = longest_reply(site.publish(9, 1000));
+    assert!(changes * 5 < whole, "{changes} of {whole}");
+    std::fs::write(&annex, "damaged").unwrap();
+    assert!(longest_reply(site.publish(10, 1000)) > changes * 5);
+}
+
+#[test]
 fn a_list_sent_to_standard_output_in_a_file_is_all_that_is_there() {
     let site = Site::new(HOUR);
     let (dir, list) = (site.folder.path(), site.publish(10, 5));
