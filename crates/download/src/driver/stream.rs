@@ -66,7 +66,7 @@ async fn ask<'a>(
         }
     };
     let question = (route.transport.agree(&key)?).seal(&outbox.mailbox.ask(held, 0, range));
-    sealed(Pipeline::new(stream, server), route, held, question, period).await
+    sealed(Pipeline::new(stream, server), route, question, period).await
 }
 
 /// Connects, and tells the machine.
@@ -101,7 +101,6 @@ pub(super) fn post(question: &Question, waits: bool) -> http::Request<Bytes> {
 async fn sealed<'a>(
     mut sealed: Pipeline,
     route: &Route<'a>,
-    held: u64,
     question: Question,
     range_of: Option<u64>,
 ) -> Result<Option<Carrier<'a>>, Offence> {
@@ -109,11 +108,8 @@ async fn sealed<'a>(
     // One busy server may merely be popular. After that, a place in a line beats another handshake.
     let was_refused = &outbox.mailbox.stream_was_refused;
     let request = post(&question, was_refused.load(Relaxed));
-    // Only an outline is followed by more requests.
-    match held {
-        0 => sealed.send(&request),
-        _ => sealed.send_last(request),
-    }
+    // Even if ranges may follow. The path would otherwise see that a question names no period.
+    sealed.send_last(request);
     let reply = sealed.head().await?;
     let round_trip = sent.elapsed();
     portal::check_head(reply.status, &reply.headers)?;

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf as _, Bytes, BytesMut};
 use http::Request;
-use http::header::CONNECTION;
+use http::header::{CONNECTION, CONTENT_LENGTH};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::Body;
@@ -71,22 +71,21 @@ impl Turns {
 }
 
 impl Wire {
+    /// The headers are in the order that Hyper gives a lone request's, so that the path can't tell the two apart.
     fn add(&mut self, request: &Request<Bytes>) {
-        let (method, path, body) = (request.method(), request.uri(), request.body());
-        let mut start = format!("{method} {path} HTTP/1.1\r\nhost: {}\r\n", self.host);
-        if !body.is_empty() {
-            start += &format!("content-length: {}\r\n", body.len());
+        let (body, mut headers) = (request.body(), request.headers().clone());
+        let connection = headers.remove(CONNECTION).map(|it| (CONNECTION, it));
+        let length = (!body.is_empty()).then(|| (CONTENT_LENGTH, body.len().into()));
+        let mut add = |parts: &[&[u8]]| parts.iter().for_each(|it| self.unsent.extend(*it));
+        add(&[format!("{} {} HTTP/1.1\r\n", request.method(), request.uri()).as_bytes()]);
+        for (name, value) in &headers {
+            add(&[name.as_ref(), b": ", value.as_ref(), b"\r\n"]);
         }
-        let headers = request.headers().iter();
-        let headers = headers
-            .flat_map(|(name, value)| [name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"]);
-        for part in [start.as_bytes()]
-            .into_iter()
-            .chain(headers)
-            .chain([&b"\r\n"[..], body])
-        {
-            self.unsent.extend_from_slice(part);
+        add(&[b"host: ", self.host.as_bytes(), b"\r\n"]);
+        for (name, value) in connection.into_iter().chain(length) {
+            add(&[name.as_ref(), b": ", value.as_ref(), b"\r\n"]);
         }
+        add(&[b"\r\n", body]);
         self.is_flushed = false;
     }
 
