@@ -225,9 +225,8 @@ impl Documents {
         if let Some(in_use) = in_use {
             let is_usable = |period: &Period| self.client.now() <= schedule.usable_until(*period);
             for period in prover.missed(in_use.period()).into_iter().filter(is_usable) {
-                match crate::missed::fetch(&self.client, &in_use, period).await {
-                    Ok(list) => return Some(list),
-                    Err(error) => debug!("no key proof for period {period} yet: {error}"),
+                if let Some(list) = crate::missed::fetch(&self.client, &in_use, period).await {
+                    return Some(list);
                 }
             }
         }

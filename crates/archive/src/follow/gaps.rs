@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use anyhow::{Context, ensure};
+use lanternway_fetch::get;
 use lanternway_format::limits::MAX_ANNEX_BYTES;
 use lanternway_format::{MAX_DOCUMENT_BYTES, Period, Trust, UnverifiedDocument};
 use lanternway_net::Endpoint;
@@ -10,7 +11,7 @@ use lanternway_net::wire::{self, BEFORE_PREFIX, EVIDENCE_PREFIX, MAX_UPDATE_BYTE
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use super::{Want, check_votes, download, get, keep};
+use super::{Want, check_votes, download, keep};
 use crate::daemon::{Shared, UPKEEP_PAUSE};
 use crate::{MAX_VOTES_BYTES, PERIOD_PREFIX};
 

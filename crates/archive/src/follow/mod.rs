@@ -24,7 +24,6 @@ use crate::daemon::Shared;
 use crate::{Store, locked};
 pub(crate) use progress::Progress;
 use requests::download;
-pub use requests::get;
 pub(crate) use wants::Want;
 
 /// Each source has a task, so that a slow one holds up no other.

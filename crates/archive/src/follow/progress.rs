@@ -150,11 +150,6 @@ impl Progress {
         self.turns.end(source, is_whole, now);
     }
 
-    /// How long a reply may take on this link, going by the source's last ones.
-    pub fn usual_time(&self, source: &Endpoint) -> Duration {
-        self.turns.usual_time(source)
-    }
-
     /// Notes that a source has denied having it, or else has failed.
     pub fn note_miss(&mut self, want: Want, source: &Endpoint, is_denial: bool, at: Instant) {
         self.turns.end(source, false, at);

@@ -11,22 +11,22 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::join_all;
 use lanternway_archive::Store;
-pub use lanternway_archive::get;
+use lanternway_fetch::{Link, Rank, Search, open_patiently};
 use lanternway_files::config;
 use lanternway_format::{
     Committee, Document, DocumentId, LeanDocument, MAX_DOCUMENT_BYTES, Network, Period, Trust,
     UnverifiedDocument, UnverifiedLean,
 };
 use lanternway_monitor::{MAX_EVIDENCE_BYTES, NoPass, newest_period};
-use lanternway_net::http::{HttpError, within};
+use lanternway_net::http::{self, HttpError, within};
 use lanternway_net::wire::{BEFORE_PREFIX, EVIDENCE_PREFIX, NOW_QUERY};
 use lanternway_net::{Endpoint, Tcp, wire};
 use serde::de::DeserializeOwned;
@@ -35,6 +35,10 @@ use super::{Split, table::printable};
 use archived::Pointers;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a server has to itself before the next is asked too.
+const HEAD_START: Duration = Duration::from_secs(3);
+/// An audit has no deadline, and its link may be slow. So a reply that should end within this time keeps the link.
+const AUDIT_PATIENCE: Duration = Duration::from_secs(120);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 
 const ANNEX: &str = "annex";
@@ -79,10 +83,18 @@ pub struct Source<'a> {
     servers: Vec<(Endpoint, Period)>,
     /// The one that the user has named, which may be an archive.
     named: Option<&'a Endpoint>,
-    /// Whether each has failed, and the whole seconds of its slowest reply. They are asked in this order.
-    demerits: RefCell<HashMap<Endpoint, (bool, u64)>>,
+    /// How long a reply that is on course may keep the link to itself.
+    patience: Duration,
+    /// Those with none are asked first.
+    demerits: RefCell<HashMap<Endpoint, Demerit>>,
     faults: RefCell<Vec<String>>,
     pointers: RefCell<Pointers>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Demerit {
+    Overtaken,
+    Failed,
 }
 
 impl Servers {
@@ -124,19 +136,19 @@ pub async fn newest_of_committee(trust: &Trust) -> anyhow::Result<Document> {
     let members = trust.committee().members().iter();
     let servers = Vec::from_iter(members.filter_map(|member| member.url.parse().ok()));
     let mut source = Source::new(trust.network().clone(), None, None);
-    source.meet(&servers).await;
     // The caller has little time, and the furthest may be liars that send slowly.
-    let attempts = (0..=trust.committee().liars()).map(|skipped| {
-        let mut rest = Source::new(source.network.clone(), None, None);
-        rest.servers = Vec::from_iter(source.servers.iter().skip(skipped).cloned());
-        Box::pin(async move {
-            if !rest.servers.is_empty() {
-                tokio::time::sleep(REPORT_TIMEOUT * skipped as u32).await;
-            }
-            rest.newest().await
-        })
-    });
-    Ok(select_ok(attempts).await?.0)
+    source.patience = Duration::ZERO;
+    source.meet(&servers).await;
+    source.newest().await
+}
+
+/// The body at one server's path, or `None` if it doesn't have it.
+pub async fn get(
+    server: &Endpoint,
+    path: &str,
+    limit_bytes: usize,
+) -> anyhow::Result<Option<Bytes>> {
+    Ok(lanternway_fetch::get(server, path, limit_bytes).await?)
 }
 
 /// One of an authority's JSON replies.
@@ -234,6 +246,7 @@ impl<'a> Source<'a> {
             archive: None,
             servers: Vec::new(),
             named: None,
+            patience: AUDIT_PATIENCE,
             demerits: RefCell::default(),
             faults: RefCell::default(),
             pointers: RefCell::default(),
@@ -482,32 +495,37 @@ impl<'a> Source<'a> {
         limit_bytes: usize,
         check: impl Fn(&[u8], Period) -> anyhow::Result<Option<T>>,
     ) -> anyhow::Result<Option<T>> {
-        let (mut faults, mut found) = (Vec::new(), None);
-        let mut servers = Vec::from_iter(&self.servers);
-        servers.sort_by_key(|(server, _)| {
-            self.demerits
-                .borrow()
-                .get(server)
-                .copied()
-                .unwrap_or_default()
-        });
-        for (server, claim) in servers {
-            let asked = Instant::now();
-            let got = get(server, path, limit_bytes).await;
-            let seconds = asked.elapsed().as_secs();
-            let got = got.and_then(|bytes| bytes.map_or(Ok(None), |bytes| check(&bytes, *claim)));
-            let mut demerits = self.demerits.borrow_mut();
-            let worst = demerits.entry(server.clone()).or_default();
-            *worst = (got.is_err(), seconds).max(*worst);
-            match got {
-                Ok(None) => {}
-                Ok(good) => {
-                    found = good;
-                    break;
-                }
-                Err(error) if error.is::<config::FileError>() => return Err(error),
-                Err(error) => faults.push(printable(format_args!("{server}{path}: {error:#}"))),
+        let (link, check) = (&Link::new(HEAD_START).sparing(self.patience), &check);
+        let fetch = async |server: &Endpoint| {
+            let open = || open_patiently(server, http::get(path));
+            let Some(mut transfer) = link.begin(Rank::Chosen, open).await? else {
+                return Ok(None);
+            };
+            let claim = self.servers.iter().find(|(it, _)| it == server);
+            let bytes = transfer.read(limit_bytes, |_| {}).await?;
+            check(&bytes, claim.expect("only those are asked").1)
+        };
+        let mut search = Search::new(|server| async move {
+            match fetch(&server).await {
+                // A fault of this machine's ends the search.
+                Err(error) if error.is::<config::FileError>() => Ok(Some(Err(error))),
+                answer => answer.map(|found| found.map(Ok)),
             }
+        });
+        let mut order = Vec::from_iter(self.answered().cloned());
+        order.sort_by_key(|server| self.demerits.borrow().get(server).copied());
+        let found = search.exhaust(order, HEAD_START).await;
+        let found = found.map(|(_, found)| found).transpose()?;
+        let mut faults = Vec::new();
+        for (server, error) in search.failures {
+            faults.push(printable(format_args!("{server}{path}: {error:#}")));
+            self.demerits.borrow_mut().insert(server, Demerit::Failed);
+        }
+        for server in search.open {
+            if found.is_none() {
+                faults.push(format!("{server}{path}: its reply didn't end"));
+            }
+            (self.demerits.borrow_mut().entry(server)).or_insert(Demerit::Overtaken);
         }
         let is_settled = faults.is_empty() || 2 * faults.len() < self.servers.len();
         ensure!(found.is_some() || is_settled, "{}", faults.join("; "));

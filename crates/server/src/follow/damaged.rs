@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
+use lanternway_fetch::Search;
 use lanternway_format::{Document, Network, Period};
 use tokio::time::{sleep, timeout};
 
-use super::search::Search;
-use super::{Follower, Patience};
+use super::{Answer, Follower, Patience};
 use crate::archive::log_failure;
 use crate::{Archive, Gate};
 
@@ -61,14 +61,14 @@ impl Follower {
     }
 
     async fn fetch_again(&self, period: Period, reach: impl Fn(Period)) -> Option<Document> {
-        let (held, transfers) = (self.learn_newest(), &self.transfers());
+        let (held, link) = (self.learn_newest(), &self.link());
         let (held, order) = (held.as_ref(), self.sources().search(&mut rand::rng()));
         // Keys that have expired could make another document for the period.
         let is_sure = |it: &Document| !self.archive.trust().may_be_forged(it, self.current());
         let mut search = Search::new(move |source| {
             let ask = async move {
-                let newest = self.ask_next(transfers, &source, held, Patience::None);
-                Ok((newest.await?).filter(|it| it.period() >= period && is_sure(it)))
+                let newest = self.ask_next(link, &source, held, Patience::None);
+                Answer::Ok((newest.await?).filter(|it| it.period() >= period && is_sure(it)))
             };
             ask.boxed()
         });

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
+use lanternway_fetch::Search;
 use lanternway_format::{Document, Network, Period};
 use lanternway_net::Endpoint;
 use tokio::time::Instant;
 
-use super::search::Search;
 use super::{Follower, Patience, period_of};
 use crate::{Archive, Gate};
 
@@ -79,9 +79,9 @@ impl Follower {
         unheard: &mut BTreeSet<Endpoint>,
         tell: &impl Fn(FallbackNews),
     ) -> Option<Document> {
-        let transfers = &self.transfers();
+        let link = &self.link();
         let mut search = Search::new(move |cache| {
-            async move { (self.ask_after(transfers, &cache, held, Patience::None)).await }.boxed()
+            async move { (self.ask_after(link, &cache, held, Patience::None)).await }.boxed()
         });
         let mut told = None;
         loop {

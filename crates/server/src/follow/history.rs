@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use futures_util::FutureExt as _;
 use http::StatusCode;
+use lanternway_fetch::{ANSWER_TIMEOUT, Search, SourceError};
 use lanternway_format::{Document, Network};
 use lanternway_net::wire::BEFORE_PREFIX;
 use lanternway_net::{Backoff, Endpoint};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::search::{Found, Search};
-use super::transfer::ANSWER_TIMEOUT;
-use super::{FIRST_RETRY, Follower, SourceError};
+use super::{FIRST_RETRY, Follower};
 use crate::archive::COMMON_LAG;
 use crate::{Archive, Gate, LONG_HISTORY_DOCUMENTS};
 
@@ -122,17 +121,14 @@ impl Follower {
         &self,
         child: &Document,
         order: &[Endpoint],
-    ) -> Result<Found, Filled> {
-        let (path, transfers) = (
-            format!("{BEFORE_PREFIX}{}", child.period()),
-            self.transfers(),
-        );
-        let (path, transfers) = (&path, &transfers);
+    ) -> Result<(Endpoint, Document), Filled> {
+        let (path, link) = (format!("{BEFORE_PREFIX}{}", child.period()), self.link());
+        let (path, link) = (&path, &link);
         let mut search = Search::new(move |source| {
             let is_parent = |document: &Document| Some(document.id()) == child.body().parent;
             let ask = async move {
                 let base = Some(child);
-                match (self.ask(transfers, &source, path, ANSWER_TIMEOUT, base, is_parent)).await {
+                match (self.ask(link, &source, path, ANSWER_TIMEOUT, base, is_parent)).await {
                     Err(SourceError::Status(StatusCode::NOT_FOUND)) => Ok(None),
                     answer => answer,
                 }

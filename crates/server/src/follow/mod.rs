@@ -3,9 +3,7 @@
 pub(crate) mod damaged;
 pub(crate) mod fallbacks;
 pub(crate) mod history;
-mod search;
 pub(crate) mod sources;
-mod transfer;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -14,22 +12,19 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::select_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt as _, StreamExt as _};
-use http::StatusCode;
-use lanternway_codec::DecodeError;
-use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust, VerifyError};
-use lanternway_net::http::HttpError;
+use lanternway_fetch::{ANSWER_TIMEOUT, Link, Rank, Search, SourceError};
+use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust};
 use lanternway_net::wire::NOW_QUERY;
-use lanternway_net::{Backoff, Endpoint, wire};
+use lanternway_net::{Backoff, Endpoint, Tcp, Transport, http, wire};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Archive, Gate};
-use search::{Answer, Search};
 use sources::{Kind, Sources, glances, search_step};
-use transfer::{ANSWER_TIMEOUT, Request, Transfers};
 
 /// How long one source's word that it has a document counts against those that say there is none.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(30);
@@ -44,7 +39,10 @@ pub struct Follower {
     archive: Archive,
     gate: Gate,
     own_address: Option<Endpoint>,
+    transport: Arc<dyn Transport>,
     trust: Mutex<Trust>,
+    /// Held while a body is checked. Several sources send the same one at once, and the first good copy ends the rest.
+    checking: tokio::sync::Mutex<()>,
     /// Set once a whole search has found nothing newer, and a source has said so, or the clock did
     /// when the search began or ended.
     confirmed: watch::Sender<bool>,
@@ -53,27 +51,7 @@ pub struct Follower {
     has_heard: watch::Sender<bool>,
 }
 
-#[derive(Debug, thiserror::Error)]
-enum SourceError {
-    #[error(transparent)]
-    Http(#[from] HttpError),
-    #[error("it answered {0}")]
-    Status(StatusCode),
-    #[error("it is busy")]
-    Busy,
-    #[error("its reply can't be decoded: {0}")]
-    Decode(#[from] DecodeError),
-    #[error("its delta doesn't fit the document held: {0}")]
-    Misfit(DecodeError),
-    #[error("its document is refused: {0}")]
-    Verify(#[from] VerifyError),
-    #[error("it sent period {0}, which was not asked for")]
-    Unwanted(Period),
-    #[error(
-        "it sent period {0}, which is far ahead of this machine's clock; either that is wrong, or the authorities' clocks were"
-    )]
-    FarAhead(Period),
-}
+type Answer = Result<Option<Document>, SourceError>;
 
 /// Whether a source that has nothing newer should wait until it has.
 #[derive(Clone, Copy)]
@@ -94,7 +72,9 @@ impl Follower {
             archive,
             gate,
             own_address: own_address.map(Endpoint::from),
+            transport: Arc::new(Tcp),
             trust: Mutex::new(Trust::new(network)),
+            checking: tokio::sync::Mutex::default(),
             confirmed: watch::Sender::new(false),
             has_heard: watch::Sender::new(false),
         }
@@ -113,17 +93,17 @@ impl Follower {
     async fn follow(&self) -> Infallible {
         loop {
             let held = self.learn_newest();
-            let (sources, transfers) = (self.sources(), self.transfers());
+            let (sources, link) = (self.sources(), self.link());
             let kinds = sources.waits(held.is_some(), &mut rand::rng());
             let waits_on_authority = kinds.contains(&Kind::Authority);
             let waits = kinds
                 .into_iter()
-                .map(|kind| Box::pin(self.wait_on(&transfers, kind, &sources, held.as_ref())));
+                .map(|kind| Box::pin(self.wait_on(&link, kind, &sources, held.as_ref())));
             let document = tokio::select! {
                 (document, ..) = select_all(waits) => document,
-                Some(document) = self.glance(&transfers, &sources, held.as_ref()) => document,
-                document = self.wait_when_overdue(&transfers, &sources, held.as_ref()), if !waits_on_authority => document,
-                document = self.search_when_overdue(&transfers, &sources, held.as_ref()) => document,
+                Some(document) = self.glance(&link, &sources, held.as_ref()) => document,
+                document = self.wait_when_overdue(&link, &sources, held.as_ref()), if !waits_on_authority => document,
+                document = self.search_when_overdue(&link, &sources, held.as_ref()) => document,
             };
             tracing::info!(period = document.period().0, digest = %document.digest(), "serving a new document");
             self.store_newest(document).await;
@@ -145,7 +125,7 @@ impl Follower {
     /// Long-polls one source of this kind after another, until one has something newer.
     async fn wait_on(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         kind: Kind,
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
@@ -156,7 +136,7 @@ impl Follower {
                 return pending().await;
             };
             let asked = Instant::now();
-            let answer = self.ask_next(transfers, source, held, Patience::LongPoll);
+            let answer = self.ask_next(link, source, held, Patience::LongPoll);
             if let Ok(Some(document)) = answer.await {
                 return document;
             }
@@ -172,13 +152,12 @@ impl Follower {
     /// Searches are half a period apart, and the caches that it waits on may all be silent.
     async fn wait_when_overdue(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
     ) -> Document {
         self.sleep_until_due(held).await;
-        self.wait_on(transfers, Kind::Authority, sources, held)
-            .await
+        self.wait_on(link, Kind::Authority, sources, held).await
     }
 
     /// Until it has caught up, the next document is due at once.
@@ -193,7 +172,7 @@ impl Follower {
     /// Asks other caches between the next document's cut and its deadline.
     async fn glance(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
     ) -> Option<Document> {
@@ -203,7 +182,7 @@ impl Follower {
         let ask = |time: Timestamp| async move {
             sleep(time.since(now)).await;
             let source = sources.pick(Kind::Cache, &mut rand::rng())?;
-            (self.ask_next(transfers, source, held, Patience::None).await).ok()?
+            (self.ask_next(link, source, held, Patience::None).await).ok()?
         };
         let coming = times.map(|time| cut + time).filter(|time| *time > now);
         let mut asking = FuturesUnordered::from_iter(coming.map(ask));
@@ -216,7 +195,7 @@ impl Follower {
 
     async fn search_when_overdue(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
     ) -> Document {
@@ -229,15 +208,23 @@ impl Follower {
             sleep(step).await;
         }
         let mut search = Search::new(move |source| {
-            async move { (self.ask_next(transfers, &source, held, Patience::None)).await }.boxed()
+            async move { (self.ask_next(link, &source, held, Patience::None)).await }.boxed()
         });
         loop {
             let order = sources.search(&mut rand::rng());
             if let Some((_, document)) = search.pass(order, step, !self.is_caught_up()).await {
                 return document;
             }
-            let is_expected = self.expects_document(&(&search.open | &search.busy), search.began);
-            if !is_expected {
+            let is_busy = |(_, error): &(_, &_)| matches!(error, SourceError::Busy(_));
+            let mut claimants = search.open.clone();
+            claimants.extend(
+                search
+                    .failures
+                    .iter()
+                    .filter(is_busy)
+                    .map(|it| it.0.clone()),
+            );
+            if !self.expects_document(&claimants, search.began) {
                 let is_denied = !search.denials.is_empty();
                 if !is_denied {
                     tracing::warn!("no authority or cache has answered");
@@ -272,12 +259,12 @@ impl Follower {
     /// was given it. Refusing it costs less: at worst, this one cache falls behind.
     async fn ask_next(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         source: &Endpoint,
         held: Option<&Document>,
         patience: Patience,
     ) -> Answer {
-        let document = self.ask_after(transfers, source, held, patience).await?;
+        let document = self.ask_after(link, source, held, patience).await?;
         let period = period_of(document.as_ref());
         if document.is_some() || self.authorities().contains(source) {
             self.archive.note_published(period);
@@ -293,7 +280,7 @@ impl Follower {
 
     async fn ask_after(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         source: &Endpoint,
         held: Option<&Document>,
         patience: Patience,
@@ -305,7 +292,7 @@ impl Follower {
                 Patience::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
             };
             let is_newer = |document: &Document| document.period() > period_of(held);
-            (self.ask(transfers, source, &path, patience, base, is_newer)).await
+            (self.ask(link, source, &path, patience, base, is_newer)).await
         };
         match ask_from(held).await {
             // The source may hold another document of that period. A liar gains nothing by this, since it
@@ -318,59 +305,52 @@ impl Follower {
     /// `None` if the source has nothing to send. `patience` is for the reply's head.
     async fn ask(
         &self,
-        transfers: &Transfers,
+        link: &Link,
         source: &Endpoint,
         path: &str,
         patience: Duration,
         base: Option<&Document>,
         is_wanted: impl Fn(&Document) -> bool,
     ) -> Answer {
+        let rank = match self.authorities().contains(source) {
+            true => Rank::Chosen,
+            false => Rank::Anyone,
+        };
+        let open = || lanternway_fetch::open(&*self.transport, source, http::get(path), patience);
         let answer = async {
-            let limit_bytes = self.limit_bytes(source, base);
-            let kind = match self.authorities().contains(source) {
-                true => Kind::Authority,
-                false => Kind::Cache,
-            };
-            let request = Request {
-                source,
-                kind,
-                path,
-                patience,
-                limit_bytes: limit_bytes.min(wire::MAX_UPDATE_BYTES),
-            };
-            let Some(bytes) = transfers.download(request).await? else {
+            let Some(mut transfer) = link.begin(rank, open).await? else {
                 return Ok(None);
             };
-
-            let _turn = transfers.checking.lock().await;
-            let (base, trust) = (base.cloned(), self.trust().clone());
-            let check = move |archive: &Archive| {
-                let decoded = lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes);
-                let from = lanternway_codec::peek(&bytes)?.base;
-                let document = match base.is_some_and(|base| Some(base.period()) == from) {
-                    true => decoded.map_err(SourceError::Misfit)?,
-                    false => decoded?,
-                };
-                let is_newer = Some(document.period()) > archive.newest_period();
-                let before_doubt = archive.trust_before_doubt().filter(|_| is_newer);
-                Ok::<_, SourceError>(before_doubt.unwrap_or(trust).verify(document)?)
-            };
-            let document = self.archive.work(check).await?;
-            if is_wanted(&document) {
-                Ok(Some(document))
-            } else {
-                Err(SourceError::Unwanted(document.period()))
-            }
+            let limit_bytes = self.limit_bytes(source, base);
+            let bytes = transfer.read(limit_bytes.min(wire::MAX_UPDATE_BYTES), |_| {});
+            (self.check(bytes.await?, base, limit_bytes, is_wanted).await).map(Some)
         };
-        answer.await.inspect_err(|error| match error {
-            SourceError::Http(_)
-            | SourceError::Status(_)
-            | SourceError::Busy
-            | SourceError::Misfit(_) => {
-                tracing::debug!(%source, "{error}")
-            }
-            _ => tracing::warn!(%source, "{error}"),
+        answer.await.inspect_err(|error| match error.is_ordinary() {
+            true => tracing::debug!(%source, "{error}"),
+            false => tracing::warn!(%source, "{error}"),
         })
+    }
+
+    async fn check(
+        &self,
+        bytes: Bytes,
+        base: Option<&Document>,
+        limit_bytes: usize,
+        is_wanted: impl Fn(&Document) -> bool,
+    ) -> Result<Document, SourceError> {
+        let _turn = self.checking.lock().await;
+        let (base, trust) = (base.cloned(), self.trust().clone());
+        let check = move |archive: &Archive| {
+            let document = lanternway_fetch::rebuild(base.as_deref(), &bytes, limit_bytes)?;
+            let is_newer = Some(document.period()) > archive.newest_period();
+            let before_doubt = archive.trust_before_doubt().filter(|_| is_newer);
+            Ok::<_, SourceError>(before_doubt.unwrap_or(trust).verify(document)?)
+        };
+        let document = self.archive.work(check).await?;
+        match is_wanted(&document) {
+            true => Ok(document),
+            false => Err(SourceError::Unwanted(document.period())),
+        }
     }
 
     async fn store(&self, document: Document) -> bool {
@@ -443,8 +423,8 @@ impl Follower {
         search_step(self.archive.schedule().length)
     }
 
-    fn transfers(&self) -> Transfers {
-        Transfers::new(self.step() * SNAPSHOT_STEPS)
+    fn link(&self) -> Link {
+        Link::new(self.step() * SNAPSHOT_STEPS)
     }
 
     fn current(&self) -> Period {

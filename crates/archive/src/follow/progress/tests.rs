@@ -182,5 +182,5 @@ fn a_stall_is_no_sign_of_a_slow_link() {
             && progress.note_bytes(gap.want, source, 1, start + TICK)
     );
     progress.note_miss(gap.want, source, false, start + 3 * PERIOD);
-    assert_eq!(progress.usual_time(source), 2 * TICK);
+    assert_eq!(progress.turns.usual_time(source), 2 * TICK);
 }
