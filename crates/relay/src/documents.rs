@@ -143,7 +143,8 @@ impl Documents {
         Some(refresh.ok()?.directory)
     }
 
-    pub async fn follow(&self) -> Infallible {
+    /// Follows the lists, and their annexes as soon as `annex_is_wanted`.
+    pub async fn follow(&self, annex_is_wanted: impl Future<Output = ()>) -> Infallible {
         // A network that has published nothing yet still takes uploads, so no list is at first no fault.
         let period = self.client.network().schedule().length;
         let mut quiet_until = Instant::now() + 2 * period;
@@ -164,6 +165,7 @@ impl Documents {
             }
         });
         let annexes = async {
+            annex_is_wanted.await;
             loop {
                 let held = self.newest().map(|document| document.period());
                 // The list in use is an earlier one once the client has given up void ones.
@@ -178,6 +180,17 @@ impl Documents {
         tokio::select! {
             never = following => never,
             never = annexes => never,
+        }
+    }
+
+    /// Waits until the newest list is in the folder, so that the next run needs only a delta. Lists must be followed meanwhile.
+    pub async fn stored(&self) {
+        loop {
+            let shown = self.client.lists().last().map(|list| list.id());
+            if shown.map(|list| list.period) >= self.client.trust().newest().map(|it| it.period) {
+                return;
+            }
+            self.client.lists_changed(shown).await;
         }
     }
 
@@ -345,7 +358,7 @@ mod tests {
         let mut newest = documents.newest.subscribe();
         tokio::select! {
             never = serve => never,
-            never = documents.follow() => match never {},
+            never = documents.follow(async {}) => match never {},
             _ = timeout(3 * PERIOD, newest.changed()) => {}
         }
         assert_eq!(documents.newest().unwrap().id(), list.id());

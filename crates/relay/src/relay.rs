@@ -18,6 +18,7 @@ use lanternway_format::{
     Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -27,6 +28,11 @@ use crate::folder::Folder;
 use crate::key_watch::{await_other_identity, follow_keys};
 use crate::proofs::Prover;
 use crate::{KeyProofs, RelayError, Settings, keys, read_evidence};
+
+/// Several times what a receipt usually takes.
+const UNTROUBLED_TIME: Duration = Duration::from_secs(5);
+/// A receipt isn't kept from its owner for longer by a slow disk.
+const STORING_TIME: Duration = Duration::from_secs(2);
 
 /// One relay's folder and key.
 pub struct Relay {
@@ -156,8 +162,15 @@ impl Relay {
         settings: &Settings,
         limit: Duration,
     ) -> Result<Outcome, RelayError> {
-        self.serve(settings, |agent| self.first_receipt(agent, limit))
-            .await
+        // The annex is a third of a snapshot, and isn't stored. Only an upload that meets trouble has use for it.
+        let trouble = &Arc::new(Notify::new());
+        let annex_is_wanted = async { drop(timeout(UNTROUBLED_TIME, trouble.notified()).await) };
+        let work = |agent| async move {
+            let outcome = self.first_receipt(agent, limit, trouble.clone()).await;
+            let _ = timeout(STORING_TIME, self.documents()?.stored()).await;
+            outcome
+        };
+        self.serve(settings, annex_is_wanted, work).await
     }
 
     /// Keeps the relay listed, and tells `report` of each receipt.
@@ -178,8 +191,10 @@ impl Relay {
             }
             ControlFlow::Continue(())
         };
-        self.serve(settings, |agent| agent.run(|| self.newest(), handle))
-            .await
+        self.serve(settings, async {}, |agent| {
+            agent.run(|| self.newest(), handle)
+        })
+        .await
     }
 
     /// Takes the relay out of use: until it is started again, or with [`Standing::Retired`] for good.
@@ -243,8 +258,8 @@ impl Relay {
             is_leaving(standing) && listed.is_some_and(|it| is_leaving(it.profile.standing));
         let agent = self.agent(farewell.into())?;
         let outcome = tokio::select! {
-            never = documents.follow() => match never {},
-            outcome = self.first_receipt(agent, limit) => outcome,
+            never = documents.follow(async {}) => match never {},
+            outcome = self.first_receipt(agent, limit, Arc::default()) => outcome,
         };
         outcome.map_err(|error| match error {
             RelayError::TimedOut { .. } => RelayError::Unsettled(error.into()),
@@ -257,6 +272,7 @@ impl Relay {
     async fn serve<T, F>(
         &self,
         settings: &Settings,
+        annex_is_wanted: impl Future<Output = ()>,
         work: impl FnOnce(Agent) -> F,
     ) -> Result<T, RelayError>
     where
@@ -292,7 +308,7 @@ impl Relay {
         let result = tokio::select! {
             never = probes => match never {},
             never = self.documents()?.keep_proved(prover) => match never {},
-            never = self.documents()?.follow() => match never {},
+            never = self.documents()?.follow(annex_is_wanted) => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_keys(keys, &description, &log, period) => match never {},
             error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
@@ -394,11 +410,18 @@ impl Relay {
         )
     }
 
-    async fn first_receipt(&self, agent: Agent, limit: Duration) -> Result<Outcome, RelayError> {
+    /// Tells `trouble` of each authority that gives none.
+    async fn first_receipt(
+        &self,
+        agent: Agent,
+        limit: Duration,
+        trouble: Arc<Notify>,
+    ) -> Result<Outcome, RelayError> {
         // The first try may outlast the limit, though authorities have answered, even with a receipt.
         let (note, failures) = mpsc::channel();
         let agent = agent.noting_failures(move |name, error| {
             let _ = note.send((error.to_string(), name.to_string()));
+            trouble.notify_one();
         });
         let mut cause = None;
         let handle = |event: Event<'_>| match event {
