@@ -1,6 +1,6 @@
 //! Puts an archive's parts together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -9,13 +9,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
-use lanternway_format::{DocumentId, Network, Trust};
+use lanternway_format::{Network, Trust};
 use lanternway_net::{Endpoint, accept, system_time};
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place, yield_now};
 use tokio::time::{Instant, sleep};
 
-use crate::follow::Progress;
+use crate::follow::{Progress, Replies, Signatures};
 use crate::{Index, Store, follow, locked, serve};
 
 const TICKS_PER_PERIOD: u32 = 8;
@@ -38,10 +38,10 @@ pub(crate) struct Shared {
     progress: Mutex<Progress>,
     /// When it last got a list from behind its newest.
     pub filled_at: Mutex<Option<Instant>>,
-    /// Held while a reply that fills a gap is decoded.
+    /// Held while a reply is decoded.
     pub decoding: tokio::sync::Mutex<()>,
-    /// Those of recent lists, so that each is rebuilt once for all sources.
-    pub etags: tokio::sync::Mutex<BTreeMap<DocumentId, String>>,
+    pub signatures: Signatures,
+    pub replies: Replies,
     /// Held with any reply of unusual length.
     pub long_reply: Arc<tokio::sync::Mutex<()>>,
 }
@@ -55,6 +55,7 @@ impl Archive {
         named: Vec<Endpoint>,
     ) -> anyhow::Result<Self> {
         let progress = Progress::new(Trust::new(network.clone()), named.clone(), tick(&network));
+        let replies = Replies::new(tick(&network));
         let store = Arc::new(Store::open(folder, network)?);
         let listener = accept::listen(listen);
         let shared = Shared {
@@ -64,7 +65,8 @@ impl Archive {
             progress: Mutex::new(progress),
             filled_at: Mutex::default(),
             decoding: tokio::sync::Mutex::default(),
-            etags: tokio::sync::Mutex::default(),
+            signatures: Signatures::default(),
+            replies,
             long_reply: Arc::default(),
         };
         Ok(Self {

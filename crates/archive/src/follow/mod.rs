@@ -22,8 +22,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::daemon::Shared;
 use crate::{Store, locked};
+pub(crate) use newest::Replies;
 pub(crate) use progress::Progress;
 use requests::download;
+pub(crate) use twins::Signatures;
 pub(crate) use wants::Want;
 
 /// Each source has a task, so that a slow one holds up no other.

@@ -1,25 +1,49 @@
 //! Asks a source for each new list. One copy would do, but a twin, or a list that will be passed over, may reach
 //! only one of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_format::{Document, DocumentId, Period, Trust, UnverifiedDocument};
+use lanternway_fetch::{Link, Rank, SourceError, open_patiently, rebuild};
+use lanternway_format::{Digest, Document, DocumentId, Period, Trust, UnverifiedDocument};
+use lanternway_net::http::{self, HttpError};
 use lanternway_net::wire::{self, MAX_UPDATE_BYTES, NOW_QUERY};
 use lanternway_net::{Backoff, Endpoint};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
+use super::requests::USUAL_REPLY_BYTES;
 use super::{download, keep, twins};
 use crate::{daemon::Shared, locked};
+
+/// Sources are seldom more than a few lists apart.
+const REMEMBERED_REPLIES: usize = 16;
+
+/// What spares an archive the work of getting one list from every source.
+pub struct Replies {
+    /// For the sources that share no list with it yet, and so would each send a snapshot.
+    snapshots: Link,
+    /// The stored lists that recent replies gave, by their base and the digest of all before their signatures.
+    decoded: Mutex<VecDeque<((Option<DocumentId>, Digest), DocumentId)>>,
+}
+
+impl Replies {
+    pub fn new(tick: Duration) -> Self {
+        Self {
+            snapshots: Link::new(tick).sparing(8 * tick),
+            decoded: Mutex::default(),
+        }
+    }
+}
 
 pub async fn watch(shared: &Shared, server: &Endpoint, is_named: bool) -> Infallible {
     let known = Mutex::default();
     tokio::select! {
         never = follow(shared, server, &known) => never,
-        // Another archive has no `etag`, and would send every list whole.
+        // Another archive ignores ranges, and would send every list whole.
         never = twins::search(shared, server, &known), if !is_named => never,
     }
 }
@@ -31,12 +55,16 @@ async fn follow(shared: &Shared, server: &Endpoint, known: &Mutex<BTreeSet<Perio
     let mut failures = 0_u32;
     loop {
         seen = seen.filter(|list| shared.store.catalog().holds(*list));
-        let is_done = match fetch_after(shared, server, seen).await {
+        let fetched = match seen {
+            Some(_) => fetch_after(shared, server, seen).await,
+            None => fetch_first(shared, server).await,
+        };
+        let is_done = match fetched {
             Ok(None) => true,
             Ok(Some(list)) => {
-                let is_kept = block_in_place(|| keep(shared, &list));
-                seen = is_kept.then_some(list.id()).or(seen);
-                locked(known).extend(is_kept.then_some(list.period()));
+                let is_kept = shared.store.catalog().holds(list);
+                seen = is_kept.then_some(list).or(seen);
+                locked(known).extend(is_kept.then_some(list.period));
                 is_kept
             }
             Err(error) => {
@@ -55,28 +83,88 @@ async fn follow(shared: &Shared, server: &Endpoint, known: &Mutex<BTreeSet<Perio
     }
 }
 
-/// The server's newest list, if that is after `base`.
+/// The archive's newest list if the server shows that it has that too, and otherwise the server's newest.
+async fn fetch_first(shared: &Shared, server: &Endpoint) -> anyhow::Result<Option<DocumentId>> {
+    let (link, same) = (&shared.replies.snapshots, &Mutex::new(None));
+    let rank = match shared.progress().is_chosen(server) {
+        true => Rank::Chosen,
+        false => Rank::Anyone,
+    };
+    let open = || async move {
+        link.room(rank).await;
+        if let Some(newest) = shared.store.catalog().newest()
+            && let Ok(Some(true)) = twins::has_same(shared, server, newest).await
+        {
+            shared.progress().note_offer(server, newest.period);
+            *locked(same) = Some(newest);
+            return Ok(None);
+        }
+        open_patiently(server, http::get(&path_after(None))).await
+    };
+    let Some(mut transfer) = link.begin(rank, open).await? else {
+        return Ok(*locked(same));
+    };
+    match transfer.read(USUAL_REPLY_BYTES, |_| {}).await {
+        Err(SourceError::Http(HttpError::TooLarge { .. })) => {
+            fetch_after(shared, server, None).await
+        }
+        snapshot => take(shared, server, None, &snapshot?).await.map(Some),
+    }
+}
+
+/// The server's newest list, if that is after `base`. It is stored, unless the disk has failed.
 async fn fetch_after(
     shared: &Shared,
     server: &Endpoint,
     mut base: Option<DocumentId>,
-) -> anyhow::Result<Option<Document>> {
+) -> anyhow::Result<Option<DocumentId>> {
     loop {
-        let path = wire::next_path(base.map_or(0, |base| base.period.0));
-        let path = format!("{path}?{NOW_QUERY}");
+        let path = path_after(base);
         let Some(delta) = download(shared, server, &path, MAX_UPDATE_BYTES, |_| true).await? else {
             return Ok(None);
         };
-        let decoded = block_in_place(|| {
-            let base = base.and_then(|base| shared.store.list(base));
-            lanternway_codec::decode_within(base.as_deref(), &delta, usize::MAX)
-        });
-        match decoded {
+        match take(shared, server, base, &delta).await {
             // It may hold a twin of the base.
-            Err(_) if base.take().is_some() => {}
-            list => return verify(shared, server, list?).map(Some),
+            Err(error) if error.is::<SourceError>() && base.take().is_some() => {}
+            list => return list.map(Some),
         }
     }
+}
+
+fn path_after(base: Option<DocumentId>) -> String {
+    format!(
+        "{}?{NOW_QUERY}",
+        wire::next_path(base.map_or(0, |base| base.period.0))
+    )
+}
+
+/// Rebuilds, checks and stores a list, unless another source has sent the same but for the signatures.
+async fn take(
+    shared: &Shared,
+    server: &Endpoint,
+    base: Option<DocumentId>,
+    reply: &[u8],
+) -> anyhow::Result<DocumentId> {
+    let common_bytes = lanternway_codec::signatures_offset(reply).unwrap_or(reply.len());
+    let (name, decoded) = (
+        (base, Digest::of(&reply[..common_bytes])),
+        &shared.replies.decoded,
+    );
+    let _turn = shared.decoding.lock().await;
+    let known = (locked(decoded).iter()).find_map(|(it, list)| (*it == name).then_some(*list));
+    if let Some(list) = known.filter(|list| shared.store.catalog().holds(*list)) {
+        shared.progress().note_offer(server, list.period);
+        return Ok(list);
+    }
+    block_in_place(|| {
+        let base = base.and_then(|base| shared.store.list(base));
+        let list = verify(shared, server, rebuild(base.as_deref(), reply, usize::MAX)?)?;
+        keep(shared, &list);
+        let mut decoded = locked(decoded);
+        decoded.push_front((name, list.id()));
+        decoded.truncate(REMEMBERED_REPLIES);
+        Ok(list.id())
+    })
 }
 
 /// The list of the latest period decides what the chain is. So one that would be that must pass as it would with a

@@ -138,6 +138,11 @@ impl Progress {
         })
     }
 
+    /// Whether it is an authority, or a server that the operator has named.
+    pub fn is_chosen(&self, source: &Endpoint) -> bool {
+        self.named.contains(source) || self.authorities().any(|it| it == *source)
+    }
+
     /// Tells whether this source waits for another. Any number of fallbacks may lie, so they hold up only each other.
     fn holds_up(&self, source: &Endpoint) -> impl Fn(&Endpoint) -> bool + use<> {
         let chosen = BTreeSet::from_iter(self.authorities().chain(self.named.iter().cloned()));

@@ -4,14 +4,14 @@ use anyhow::Context as _;
 use bytes::Bytes;
 use lanternway_fetch::{SourceError, open_patiently};
 use lanternway_net::Endpoint;
-use lanternway_net::http::{self, HttpError, StatusCode, header::IF_NONE_MATCH};
+use lanternway_net::http::{self, HttpError};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Duration, timeout};
 
 use crate::daemon::Shared;
 
 /// What every source may make it hold at once. The votes of 8,000 relays have a fiftieth of this.
-const USUAL_REPLY_BYTES: usize = 16 << 20;
+pub const USUAL_REPLY_BYTES: usize = 16 << 20;
 /// A longer reply keeps others of its kind waiting, so it has only this and a period.
 const LONG_REPLY_TIME: Duration = Duration::from_secs(120);
 
@@ -50,15 +50,5 @@ pub async fn download(
             Ok(body.map(|body| Bytes::from_owner(Long { body, _turn })))
         }
         usual => Ok(usual?),
-    }
-}
-
-/// Whether the server has a body at this path that may not be the one with this `etag`.
-pub async fn has_other(server: &Endpoint, path: &str, etag: &str) -> anyhow::Result<bool> {
-    let mut request = http::get(path);
-    request.headers_mut().insert(IF_NONE_MATCH, etag.parse()?);
-    match open_patiently(server, request).await {
-        Err(SourceError::Status(StatusCode::NOT_MODIFIED)) => Ok(false),
-        reply => Ok(reply?.is_some()),
     }
 }

@@ -1,18 +1,27 @@
 //! Looks for twins among the lists that a source published while the archive wasn't watching it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Mutex;
 
 use anyhow::Context;
+use lanternway_fetch::{SourceError, open_patiently};
 use lanternway_format::{DocumentId, Period};
+use lanternway_net::http::{self, HttpError, header::RANGE};
 use lanternway_net::{Endpoint, wire};
-use lanternway_server::{HISTORY_DOCUMENTS, etag};
+use lanternway_server::HISTORY_DOCUMENTS;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::{gaps::fetch_list, requests::has_other};
+use super::gaps::fetch_list;
 use crate::{daemon::Shared, locked};
+
+/// The end of a list's text that is asked for. It has every signature of fifteen seats.
+const TAIL_BYTES: usize = 4096;
+
+/// The signature lines of recent lists, so that each is rebuilt once for all sources.
+#[derive(Default)]
+pub struct Signatures(tokio::sync::Mutex<BTreeMap<DocumentId, BTreeSet<Vec<u8>>>>);
 
 /// `known` has the periods whose lists the source has shown. Nothing of it is stored, so each start asks again.
 pub async fn search(
@@ -43,23 +52,51 @@ pub async fn search(
 
 /// Returns whether the store now has the source's list of that period, if there is one.
 async fn compare(shared: &Shared, server: &Endpoint, list: DocumentId) -> anyhow::Result<bool> {
-    let path = wire::document_path(list.period.0);
-    if !has_other(server, &path, &etag_of(shared, list).await?).await? {
+    if has_same(shared, server, list).await? != Some(false) {
         return Ok(true);
     }
     Ok(fetch_list(shared, server, list.period, |_| true).await? != Some(false))
 }
 
-async fn etag_of(shared: &Shared, list: DocumentId) -> anyhow::Result<String> {
-    let mut etags = shared.etags.lock().await;
-    if let Some(known) = etags.get(&list) {
-        return Ok(known.clone());
+/// Whether the source's list of that period is shown to be this one. `None` if it has none.
+///
+/// Sources differ in whose signatures they have, but any two quorums share some, and a server keeps none that isn't
+/// for its list. So the end of its text tells as much as the whole.
+pub async fn has_same(
+    shared: &Shared,
+    server: &Endpoint,
+    list: DocumentId,
+) -> anyhow::Result<Option<bool>> {
+    let mut request = http::get(&wire::document_path(list.period.0));
+    (request.headers_mut()).insert(RANGE, format!("bytes=-{TAIL_BYTES}").parse()?);
+    let Some(mut reply) = open_patiently(server, request).await? else {
+        return Ok(None);
+    };
+    let theirs = match reply.read(TAIL_BYTES, |_| true).await {
+        // It has ignored the range.
+        Err(SourceError::Http(HttpError::TooLarge { .. })) => return Ok(Some(false)),
+        tail => signature_lines(&tail?),
+    };
+    let mut known = shared.signatures.0.lock().await;
+    if !known.contains_key(&list) {
+        let text = block_in_place(|| Some(shared.store.list(list)?.to_text()));
+        let text = text.context("the archive has lost a list")?;
+        if known.len() == HISTORY_DOCUMENTS {
+            known.pop_first();
+        }
+        known.insert(
+            list,
+            signature_lines(&text[text.len().saturating_sub(TAIL_BYTES)..]),
+        );
     }
-    let made = block_in_place(|| Some(etag(&shared.store.list(list)?.to_text())));
-    let made = made.context("the archive has lost a list")?;
-    etags.insert(list, made.clone());
-    if etags.len() > HISTORY_DOCUMENTS {
-        etags.pop_first();
-    }
-    Ok(made)
+    Ok(Some(!known[&list].is_disjoint(&theirs)))
+}
+
+/// The first line may be only the end of one, which could say anything.
+fn signature_lines(tail: &[u8]) -> BTreeSet<Vec<u8>> {
+    let lines = tail.split(|byte| *byte == b'\n').skip(1);
+    (lines
+        .filter(|line| line.starts_with(b"signature "))
+        .map(Vec::from))
+    .collect()
 }
