@@ -73,6 +73,13 @@ pub const CACHES: HeaderName = HeaderName::from_static("lanternway-caches");
 /// How many milliseconds the server expects to pass before it starts on this reply's body.
 /// On a sealed request, how many the client will wait.
 pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
+/// On a request for [`NEXT_PREFIX`] from nothing: where the asker listens, or `none`. The asker takes bytes that nobody has
+/// checked, deltas after the snapshot, and a referral to other [`CACHES`] in place of either.
+pub const STARTER: HeaderName = HeaderName::from_static("lanternway-starter");
+/// On a reply to that, the lengths of the snapshot and of each delta, with commas between them.
+pub const PARTS: HeaderName = HeaderName::from_static("lanternway-parts");
+/// On the same, the length of the list's body, which bounds what a stranger may send in its place.
+pub const LIST_BYTES: HeaderName = HeaderName::from_static("lanternway-list-bytes");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
 /// On a probe or a test download, the name of the authority that sends it.
@@ -91,6 +98,8 @@ pub const SMALL_BYTES: usize = 16 * 1024;
 pub const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 /// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.
 pub const LONG_POLL: Duration = Duration::from_secs(20);
+/// How long a server refers [starters](STARTER) to one that it has fed, and how long a starter lets itself be referred.
+pub const REFERRAL_TIME: Duration = Duration::from_secs(30);
 /// The longest wait that a server promises a large reply, and that a client believes. A client
 /// that is refused keeps asking and keeps no place, so a queue is better even at this length.
 pub const MAX_PROMISE: Duration = Duration::from_secs(60);

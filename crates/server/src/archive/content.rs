@@ -1,4 +1,4 @@
-//! What a reply is sent from: memory, or a [`Text`].
+//! What a reply is sent from: memory, a [`Text`] or a [`Feed`].
 
 use std::io;
 use std::ops::Range;
@@ -7,9 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Either, Ready, ok};
 
-use super::{Padded, Text};
+use super::{Feed, Padded, Text};
 
-/// Bytes that may have to come from the disk.
+/// Bytes that may have to come from the disk, or from another server.
 pub(crate) type Taking = Either<Ready<io::Result<Bytes>>, BoxFuture<'static, io::Result<Bytes>>>;
 
 /// A body, or what is left of one. Cloning is cheap.
@@ -17,13 +17,15 @@ pub(crate) type Taking = Either<Ready<io::Result<Bytes>>, BoxFuture<'static, io:
 pub(crate) enum Content {
     Memory(Padded),
     Text(Arc<Text>, Range<usize>),
+    /// The last field shows others that the reply hasn't ended.
+    Feed(Arc<Feed>, Range<usize>, Arc<()>),
 }
 
 impl Content {
     pub(crate) fn len(&self) -> usize {
         match self {
             Self::Memory(bytes) => bytes.len(),
-            Self::Text(_, range) => range.len(),
+            Self::Text(_, range) | Self::Feed(_, range, _) => range.len(),
         }
     }
 
@@ -33,6 +35,11 @@ impl Content {
             Self::Text(text, Range { start, .. }) => {
                 Self::Text(text.clone(), start + part.start..start + part.end)
             }
+            Self::Feed(feed, Range { start, .. }, reply) => Self::Feed(
+                feed.clone(),
+                start + part.start..start + part.end,
+                reply.clone(),
+            ),
         }
     }
 
@@ -48,6 +55,12 @@ impl Content {
                 let bytes = text.clone().read(range.start..range.start + length);
                 range.start += length;
                 Either::Right(Box::pin(bytes))
+            }
+            Self::Feed(feed, range, _) => {
+                range.start += length;
+                Either::Right(Box::pin(
+                    feed.clone().read(range.start - length..range.start),
+                ))
             }
         }
     }

@@ -8,6 +8,7 @@
 mod content;
 mod disk;
 mod doubt;
+mod feed;
 mod hints;
 mod maps;
 mod padded;
@@ -37,6 +38,7 @@ use tokio::sync::{oneshot, watch};
 
 pub(crate) use content::{Content, Taking};
 use disk::Disk;
+pub(crate) use feed::{Feed, Head, Offer};
 pub(crate) use hints::Hints;
 pub(crate) use padded::Padded;
 pub use replies::etag;

@@ -261,6 +261,7 @@ impl Replies {
                 .map_or(0, |finished| match &finished.content {
                     Content::Memory(_) => finished.bytes.len(),
                     Content::Text(text, _) => text.memory_bytes(),
+                    Content::Feed(..) => 0,
                 })
         };
         let counted = self.slots.iter().filter(|(item, _)| counts(**item));

@@ -59,6 +59,7 @@ pub(super) struct Index {
     pub(super) last_old: Option<UnverifiedDocument>,
     /// The older document that a reply last led to. Such replies are built in groups.
     pub(super) old_target: Option<Arc<OldTarget>>,
+    pub(super) feeds: super::feed::Feeds,
     pub(super) maps: Maps,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,

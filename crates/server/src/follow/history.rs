@@ -53,6 +53,7 @@ impl Follower {
         }
         self.fetch_document_in_use().await;
         self.gate.open();
+        self.end_feed();
         tracing::info!(documents = self.archive.periods().len(), "caught up");
         self.fill_gaps().await
     }
@@ -94,7 +95,7 @@ impl Follower {
 
     /// Fetches missing parents of the newest `depth` documents.
     async fn fill(&self, depth: usize) -> Filled {
-        let mut order = self.sources().search(&mut rand::rng());
+        let mut order = self.history_sources(self.archive.orphan(depth.min(COMMON_LAG)).is_some());
         while let Some(child) = self.archive.orphan(depth) {
             let Some(child) = self
                 .archive
@@ -103,12 +104,17 @@ impl Follower {
             else {
                 return Filled::Failed;
             };
-            let (source, parent) = match self.fetch_parent(&child, &order).await {
-                Ok(found) => found,
-                Err(failure) => return failure,
+            let parent = match self.fed_parent(&child).await {
+                Some(parent) => parent,
+                None => match self.fetch_parent(&child, &order).await {
+                    Ok((source, parent)) => {
+                        // Whoever was quickest is asked first for the next.
+                        order.sort_by_key(|each| *each != source);
+                        parent
+                    }
+                    Err(failure) => return failure,
+                },
             };
-            // Whoever was quickest is asked first for the next.
-            order.sort_by_key(|each| *each != source);
             if !self.store(parent).await {
                 // Waiting for a disk that takes nothing would keep clients from what is in memory.
                 return Filled::Denied;

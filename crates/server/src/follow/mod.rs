@@ -4,6 +4,7 @@ pub(crate) mod damaged;
 pub(crate) mod fallbacks;
 pub(crate) mod history;
 pub(crate) mod sources;
+mod start;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -25,11 +26,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Archive, Gate};
 use sources::{Kind, Sources, glances, search_step};
+use start::Start;
 
 /// How long one source's word that it has a document counts against those that say there is none.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(30);
 /// A whole snapshot gets this many steps of a search before another source is asked for it.
 const SNAPSHOT_STEPS: u32 = 8;
+/// How long an empty cache reads one body alone. A feed in a crowd needs about half of this, however short the period.
+const FEED_PATIENCE: Duration = Duration::from_secs(8);
 const SPARE_BYTES: usize = 1 << 20;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(30);
@@ -41,6 +45,7 @@ pub struct Follower {
     own_address: Option<Endpoint>,
     transport: Arc<dyn Transport>,
     trust: Mutex<Trust>,
+    start: Mutex<Start>,
     /// Held while a body is checked. Several sources send the same one at once, and the first good copy ends the rest.
     checking: tokio::sync::Mutex<()>,
     /// Set once a whole search has found nothing newer, and a source has said so, or the clock did
@@ -60,6 +65,17 @@ enum Patience {
     None,
 }
 
+impl Patience {
+    /// The path that asks for what follows `held`, and how long the reply's head may take.
+    fn for_next(self, held: Period) -> (String, Duration) {
+        let path = wire::next_path(held.0);
+        match self {
+            Self::LongPoll => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
+            Self::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
+        }
+    }
+}
+
 impl Follower {
     /// A follower that opens `gate` once it has caught up, and never asks `own_address`.
     pub fn new(
@@ -74,15 +90,23 @@ impl Follower {
             own_address: own_address.map(Endpoint::from),
             transport: Arc::new(Tcp),
             trust: Mutex::new(Trust::new(network)),
+            start: Mutex::default(),
             checking: tokio::sync::Mutex::default(),
             confirmed: watch::Sender::new(false),
             has_heard: watch::Sender::new(false),
         }
     }
 
+    /// Reaches other servers by `transport`, as a simulation must.
+    #[must_use]
+    pub fn over(self, transport: Arc<dyn Transport>) -> Self {
+        Self { transport, ..self }
+    }
+
     /// Follows new documents, and fetches the history behind them.
     pub async fn run(&self) -> Infallible {
         self.archive.doubt_clock();
+        self.allow_feed();
         tokio::select! {
             biased;
             never = self.follow() => never,
@@ -93,7 +117,10 @@ impl Follower {
     async fn follow(&self) -> Infallible {
         loop {
             let held = self.learn_newest();
-            let (sources, link) = (self.sources(), self.link());
+            let link = held
+                .as_ref()
+                .map_or_else(|| Link::new(FEED_PATIENCE), |_| self.link());
+            let sources = self.sources();
             let kinds = sources.waits(held.is_some(), &mut rand::rng());
             let waits_on_authority = kinds.contains(&Kind::Authority);
             let waits = kinds
@@ -264,7 +291,10 @@ impl Follower {
         held: Option<&Document>,
         patience: Patience,
     ) -> Answer {
-        let document = self.ask_after(link, source, held, patience).await?;
+        let document = match held.is_none() && self.wants_feed() {
+            true => self.ask_for_feed(link, source, patience).await?,
+            false => self.ask_after(link, source, held, patience).await?,
+        };
         let period = period_of(document.as_ref());
         if document.is_some() || self.authorities().contains(source) {
             self.archive.note_published(period);
@@ -286,11 +316,7 @@ impl Follower {
         patience: Patience,
     ) -> Answer {
         let ask_from = async |base: Option<&Document>| {
-            let path = wire::next_path(period_of(base).0);
-            let (path, patience) = match patience {
-                Patience::LongPoll => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
-                Patience::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
-            };
+            let (path, patience) = patience.for_next(period_of(base));
             let is_newer = |document: &Document| document.period() > period_of(held);
             (self.ask(link, source, &path, patience, base, is_newer)).await
         };
@@ -409,12 +435,10 @@ impl Follower {
         self.authorities().contains(source) || self.fallbacks().contains(source)
     }
 
-    /// Anyone can run a listed cache, so what it sends, and what is rebuilt from that, may be only
-    /// about twice as long as the list.
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
         let newest = self.archive.newest();
         match base.or(newest.as_ref()) {
-            Some(base) if !self.is_known(source) => 2 * base.body_bytes() + SPARE_BYTES,
+            Some(base) if !self.is_known(source) => limit_beside(base.body_bytes()),
             _ => usize::MAX,
         }
     }
@@ -442,6 +466,11 @@ impl Follower {
     fn longest_retry(&self) -> Duration {
         (self.archive.schedule().length / 12).clamp(FIRST_RETRY, LAST_RETRY)
     }
+}
+
+/// Anyone can run a cache, so what it sends, and what is rebuilt from that, may be only about twice as long as the list.
+fn limit_beside(list_bytes: usize) -> usize {
+    list_bytes.saturating_mul(2).saturating_add(SPARE_BYTES)
 }
 
 fn period_of(held: Option<&Document>) -> Period {

@@ -1,0 +1,150 @@
+//! What an empty cache needs before it can serve, in one body that can be passed on while it arrives.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use bytes::{Bytes, BytesMut};
+use futures_util::future::join_all;
+use http::HeaderMap;
+use lanternway_format::Period;
+use lanternway_net::wire;
+use tokio::sync::watch;
+
+use super::{Archive, COMMON_LAG};
+
+/// The deltas of a feed may be as long as its snapshot, or else this long.
+const SPARE_BYTES: usize = 512 << 10;
+
+/// A snapshot with its annex, and then the deltas that lead to its ancestors. Nobody may have checked it yet, so
+/// it is sent only to [those who know that](wire::STARTER).
+#[derive(Clone)]
+pub(crate) struct Feed {
+    pub(crate) head: Head,
+    so_far: watch::Receiver<BytesMut>,
+}
+
+/// What a feed says of itself.
+#[derive(Clone)]
+pub(crate) struct Head {
+    pub(crate) period: Period,
+    /// The length of each part.
+    pub(crate) parts: Vec<usize>,
+    /// The length of the list's body, if an authority or a fallback has stated it.
+    pub(crate) list_bytes: Option<u64>,
+}
+
+/// A feed that this cache is receiving. It is on offer until this is dropped, which also ends the replies that are
+/// waiting for more of it.
+pub(crate) struct Offer {
+    _feed: Arc<Feed>,
+    so_far: watch::Sender<BytesMut>,
+}
+
+/// The feeds that an archive knows of. Each lives only as long as it is in use.
+#[derive(Default)]
+pub(super) struct Feeds {
+    coming: Weak<Feed>,
+    own: Weak<Feed>,
+}
+
+impl Archive {
+    pub(crate) fn offer(&self, head: Head) -> Offer {
+        let (sender, so_far) = watch::channel(BytesMut::new());
+        let feed = Arc::new(Feed { head, so_far });
+        self.shared.index().feeds.coming = Arc::downgrade(&feed);
+        Offer {
+            _feed: feed,
+            so_far: sender,
+        }
+    }
+
+    /// The feed that is on offer, or else one of the documents held.
+    pub(crate) async fn feed(&self) -> Option<Arc<Feed>> {
+        if let Some(coming) = self.shared.index().feeds.coming.upgrade() {
+            // A copy, or the replies would keep it on offer.
+            return Some(Arc::new(Feed::clone(&coming)));
+        }
+        let newest = self.newest()?;
+        let parents = (self.chain().into_iter().take(COMMON_LAG)).map_while(|it| self.before(it));
+        let items = Vec::from_iter(self.after(Period(0)).into_iter().chain(parents));
+        let period = items.first()?.target;
+        let built = join_all(items.into_iter().map(|item| self.finished(item))).await;
+        let own = &mut self.shared.index().feeds.own;
+        if let Some(feed) = own.upgrade().filter(|it| it.head.period == period) {
+            return Some(feed);
+        }
+        let snapshot_bytes = built.first()?.as_ref()?.bytes.len();
+        let (mut bytes, mut parts) = (BytesMut::new(), Vec::new());
+        for part in built.iter().map_while(Option::as_ref) {
+            if bytes.len() + part.bytes.len() > snapshot_bytes + snapshot_bytes.max(SPARE_BYTES) {
+                break;
+            }
+            bytes.extend_from_slice(&part.bytes);
+            parts.push(part.bytes.len());
+        }
+        let list_bytes = Some(newest.body_bytes() as u64);
+        let feed = Arc::new(Feed {
+            head: Head {
+                period,
+                parts,
+                list_bytes,
+            },
+            so_far: watch::channel(bytes).1,
+        });
+        *own = Arc::downgrade(&feed);
+        Some(feed)
+    }
+
+    /// Whether its host is there to serve downloads, as a cache is and an authority isn't.
+    pub(crate) fn is_a_caches(&self) -> bool {
+        self.shared.index().builds_ahead
+    }
+}
+
+impl Offer {
+    /// `so_far` is all that has come.
+    pub(crate) fn grow_to(&self, so_far: &[u8]) {
+        (self.so_far).send_modify(|held| held.extend_from_slice(&so_far[held.len()..]));
+    }
+}
+
+impl Feed {
+    /// Waits until these bytes have come.
+    pub(super) async fn read(self: Arc<Self>, range: Range<usize>) -> io::Result<Bytes> {
+        let mut so_far = self.so_far.clone();
+        let held = so_far.wait_for(|held| held.len() >= range.end).await;
+        let held = held.map_err(|_| io::ErrorKind::UnexpectedEof)?;
+        Ok(Bytes::copy_from_slice(&held[range]))
+    }
+}
+
+impl Head {
+    /// That of a reply of this length. One that names no parts, or wrong ones, is taken for a bare snapshot.
+    pub(crate) fn read(headers: &HeaderMap, length: usize) -> Self {
+        let named = || {
+            let parts = headers.get(wire::PARTS)?.to_str().ok()?.split(',');
+            let parts = parts.take(1 + COMMON_LAG).map(|it| it.parse::<u32>().ok());
+            let parts = parts
+                .map(|it| Some(it? as usize))
+                .collect::<Option<Vec<_>>>();
+            parts.filter(|parts| parts.iter().sum::<usize>() == length)
+        };
+        Self {
+            period: Period(wire::number(headers, &wire::PERIOD).unwrap_or(0)),
+            parts: named().unwrap_or_else(|| vec![length]),
+            list_bytes: wire::number(headers, &wire::LIST_BYTES),
+        }
+    }
+
+    pub(crate) fn length(&self) -> usize {
+        self.parts.iter().sum()
+    }
+
+    pub(crate) fn write(&self, headers: &mut HeaderMap) {
+        let parts = Vec::from_iter(self.parts.iter().map(usize::to_string)).join(",");
+        headers.insert(wire::PARTS, parts.try_into().expect("digits and commas"));
+        headers.insert(wire::PERIOD, self.period.0.into());
+        headers.extend(self.list_bytes.map(|it| (wire::LIST_BYTES, it.into())));
+    }
+}

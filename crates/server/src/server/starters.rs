@@ -1,0 +1,104 @@
+//! Feeds a few empty caches at once, and refers the others to those.
+//!
+//! Each of them does the same with the bytes that it is receiving. So a crowd of empty caches forms a tree under each
+//! authority, and all download at once.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use http::header::CACHE_CONTROL;
+use http::request::Parts;
+use http::{Method, Response};
+use lanternway_format::Period;
+use lanternway_net::wire;
+use tokio::time::Instant;
+
+use super::NO_STORE;
+use super::body::Paced;
+use super::downloads::Downloads;
+use super::precedence;
+use super::scheduler::Party;
+use crate::archive::{Content, Feed, Form, Item};
+
+/// A server feeds as many at once as its link can within this time. Fewer would make the tree deep.
+const FEED_TIME: Duration = Duration::from_secs(3);
+/// With more, nine authorities would send over a twentieth of what 2,000 caches need.
+const MAX_PLACES: usize = 8;
+
+/// The caches that a server is feeding.
+#[derive(Default)]
+pub(super) struct Starters(Mutex<Vec<Place>>);
+
+struct Place {
+    address: SocketAddr,
+    period: Period,
+    since: Instant,
+    /// Lives as long as the reply.
+    reply: Weak<()>,
+}
+
+impl Downloads {
+    /// The reply to a request for the newest snapshot, if it is a [starter's](wire::STARTER) and there is a feed.
+    pub(super) async fn feed(&self, request: &Parts, party: Party) -> Option<Response<Paced>> {
+        let claimed =
+            (request.headers.get(wire::STARTER)).filter(|_| request.method == Method::GET)?;
+        // Nobody may have others sent to a host that isn't its own.
+        let address = (claimed.to_str().ok().and_then(|it| it.parse().ok()))
+            .filter(|it: &SocketAddr| is_at(party, it));
+        let feed = self.archive.feed().await?;
+        let (period, length, reply) = (feed.head.period, feed.head.length(), Arc::new(()));
+        let mut places = self.starters.0.lock().expect("no panic under the lock");
+        // An authority's places stay taken, or it would feed all of a crowd that comes over several seconds.
+        let is_sent = |place: &Place| self.archive.is_a_caches() && place.reply.strong_count() == 0;
+        places.retain(|it| {
+            it.since.elapsed() < wire::REFERRAL_TIME && Some(it.address) != address && !is_sent(it)
+        });
+        let room = FEED_TIME.div_duration_f64(self.uplink.time_for(length)) as usize;
+        if places.len() >= room.clamp(1, MAX_PLACES) {
+            return Some(self.refer(&feed, &places));
+        }
+        let item = Item {
+            target: period,
+            form: Form::WholeFrom(None),
+        };
+        let (party, class) = precedence::of_body(item, length, request, party, &self.roll);
+        let Ok(transfer) = self.uplink.admit(party, class) else {
+            return Some(self.refer(&feed, &places));
+        };
+        places.extend(address.map(|address| Place {
+            address,
+            period,
+            since: Instant::now(),
+            reply: Arc::downgrade(&reply),
+        }));
+        self.metrics.snapshots.inc();
+        let content = Content::Feed(feed.clone(), 0..length, reply);
+        let body = Paced::new(content, Some(transfer), self.metrics.sent_bytes.clone());
+        let mut reply = Response::new(body);
+        feed.head.write(reply.headers_mut());
+        reply.headers_mut().insert(CACHE_CONTROL, NO_STORE);
+        Some(reply)
+    }
+
+    /// It isn't counted as shed, since it says nothing of the load.
+    fn refer(&self, feed: &Feed, places: &[Place]) -> Response<Paced> {
+        let mut reply = self.unavailable(wire::BUSY, false);
+        let headers = reply.headers_mut();
+        feed.head.write(headers);
+        let oldest = places.iter().map(|it| it.period).min();
+        headers.extend(oldest.map(|it| (wire::PERIOD, it.0.into())));
+        let fed = wire::format_hints(places.iter().map(|it| it.address));
+        headers.insert(wire::CACHES, fed.try_into().expect("printable ASCII"));
+        reply
+    }
+}
+
+fn is_at(party: Party, address: &SocketAddr) -> bool {
+    match party {
+        Party::Client(peer) | Party::Cache(peer) | Party::Fallback(peer, _) => {
+            peer.to_canonical() == address.ip().to_canonical()
+        }
+        Party::Unproved => false,
+    }
+}
