@@ -28,12 +28,15 @@ struct World {
     epoch: Epoch,
     /// The documents that it serves, as text.
     published: Vec<Document>,
+    serves_clients: bool,
     folder: TempDir,
     family_key: Option<&'static str>,
     /// The revision that it tells the first run.
     first: u32,
     /// That for this run. It is a minute less each time, so the agent counts on from its folder.
     told: AtomicU32,
+    /// How often it has been asked for a snapshot or an annex.
+    long_downloads: AtomicU32,
 }
 
 impl World {
@@ -51,9 +54,11 @@ impl World {
             gives_receipts: true.into(),
             epoch: Epoch(0),
             published: Vec::new(),
+            serves_clients: false,
             family_key: None,
             first,
             told: first.into(),
+            long_downloads: 0.into(),
             folder: tempfile::tempdir().unwrap(),
         }
     }
@@ -107,6 +112,18 @@ impl World {
             let period = newest.map_or(0, |it| it.period.0);
             let header = format!("{}: {period}\r\n", wire::PERIOD);
             return request.answer(204, &header, &[]).await;
+        }
+        let is_for_snapshot = request.path == wire::update_path(0);
+        if is_for_snapshot || request.path.starts_with(wire::ANNEX_UPDATE_PREFIX) {
+            self.long_downloads.fetch_add(1, Relaxed);
+        }
+        if let Some(list) = self
+            .published
+            .last()
+            .filter(|_| self.serves_clients && is_for_snapshot)
+        {
+            let snapshot = lanternway_codec::encode_without_annex(None, list);
+            return request.answer(200, "", &snapshot).await;
         }
         let mut reply = request.nonce().map(|nonce| {
             let testimony = Testimony {
@@ -308,4 +325,16 @@ async fn a_mistyped_family_key_takes_no_relay_out_of_its_family() {
         world.family_key = on_purpose;
         world.run(Standing::Active).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_repeated_run_fetches_neither_a_snapshot_nor_an_annex() {
+    let mut world = World::new().await;
+    let relays = (0..8000).map(testing::entry).collect();
+    world.published = vec![world.net.sign(world.net.body(Period(1), None, relays))];
+    world.serves_clients = true;
+    world.run(Standing::Active).await.unwrap();
+    assert_ne!(world.long_downloads.swap(0, Relaxed), 0);
+    world.run(Standing::Active).await.unwrap();
+    assert_eq!(world.long_downloads.load(Relaxed), 0);
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
-use lanternway_format::testing::TestNetwork;
+use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Document, Period, Timestamp};
 use lanternway_net::{http, system_time};
 use serde_json::json;
@@ -167,4 +167,30 @@ fn a_twin_from_while_the_archive_was_stopped_is_found() {
     scene
         .start("")
         .await_json("/v1/archive", |it| it["splits"] == json!([2]));
+}
+
+/// Only one source has a snapshot of the true list. The others show which they have by the end of its text.
+#[test]
+fn a_source_whose_signatures_show_the_list_held_is_asked_for_no_snapshot_and_one_with_a_twin_is() {
+    let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
+    let (net, [first, same, apart, ..]) = (&scene.net, &scene.authorities);
+    let body = |relay| net.body(Period(2), None, vec![testing::entry(relay)]);
+    let sign = |relay, seats| net.trust().verify(net.sign_by(body(relay), seats)).unwrap();
+    let (list, resigned, twin) = (sign(1, 0..6), sign(1, 3..9), sign(2, 0..6));
+    let next = net.sign(net.body(Period(3), Some(&list), Vec::new()));
+    for (server, list) in [(same, &resigned), (apart, &twin)] {
+        let text = list.to_text();
+        server.serve("/v1/document/2", &text[text.len().saturating_sub(4096)..]);
+    }
+    first.serve_newest(&list);
+    let archive = scene.start("");
+    archive.await_json("/v1/archive", |it| it["lists"] == 1);
+    apart.serve_newest(&twin);
+    same.serve(
+        "/v1/next/2",
+        lanternway_codec::encode_from(Some(&list), &next),
+    );
+    archive.await_json("/v1/archive", |it| {
+        it["newest"] == 3 && it["splits"] == json!([2])
+    });
 }

@@ -1,0 +1,87 @@
+//! What a server gives an empty cache, and what that passes on.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use http::{Request, StatusCode};
+use lanternway_format::Period;
+use lanternway_net::http::{get, send};
+use lanternway_net::{Tcp, wire};
+use lanternway_server::Limits;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+
+use crate::following::{authorities_at, follow, listener};
+use crate::support::*;
+
+fn as_starter(claim: &str) -> Request<Bytes> {
+    let mut request = get("/v1/next/0?now");
+    (request.headers_mut()).insert(wire::STARTER, claim.parse().unwrap());
+    request
+}
+
+#[tokio::test]
+async fn a_ninth_starter_is_referred_but_never_to_a_host_that_did_not_ask() {
+    let test = network_at(3, |_| {});
+    let documents = chain(&test, 1..=3, relays(10));
+    let host = Host::open(&test, &documents, Limits::default());
+    let own = |port| SocketAddr::from(([127, 0, 0, 1], port));
+    let claims = (1..=8).map(|port| [format!("127.0.0.2:{port}"), own(port).to_string()]);
+    for claim in claims.flatten() {
+        let reply = ask(host.address, as_starter(&claim)).await;
+        assert_eq!(
+            reply.headers()[wire::PARTS]
+                .to_str()
+                .unwrap()
+                .split(',')
+                .count(),
+            3
+        );
+        assert_eq!(reply.status(), StatusCode::OK);
+    }
+    let referral = ask(host.address, as_starter("127.0.0.1:9")).await;
+    assert_eq!(referral.status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert!(wire::hints(referral.headers()).eq((1..=8).map(own)));
+    // A cache of an earlier release doesn't say that it is one.
+    assert_rebuilds(
+        &fetch(host.address, "/v1/next/0").await,
+        None,
+        &documents[2],
+    );
+}
+
+#[tokio::test]
+async fn unchecked_bytes_go_to_starters_as_they_come_and_to_nobody_else() {
+    let (liar, address) = listener().await;
+    let test = network_at(1, |file| authorities_at(address, file));
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    let (mut stream, _) = liar.accept().await.unwrap();
+    let _request = stream.read(&mut [0; 1024]).await.unwrap();
+    let head = b"HTTP/1.1 200 OK\r\ncontent-length: 200000\r\n\r\n";
+    let half = [7; 100_000];
+    stream
+        .write_all(&[&head[..], &half].concat())
+        .await
+        .unwrap();
+
+    let server = cache.address.into();
+    let start = async || send(&Tcp, &server, as_starter("none")).await.unwrap();
+    eventually("it is on offer", async || start().await.status() == 200).await;
+    let first = start().await.into_body().chunk().await.unwrap().unwrap();
+    assert!(half.starts_with(&first));
+    for path in [
+        "next/0?now",
+        "update/0",
+        "snapshot/1",
+        "outline",
+        "document",
+    ] {
+        let reply = fetch(cache.address, &format!("/v1/{path}")).await;
+        assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE, "{path}");
+    }
+
+    stream.write_all(&half).await.unwrap();
+    eventually("it is withdrawn", async || start().await.status() == 503).await;
+    assert_eq!(cache.archive.periods(), [Period(0); 0]);
+    following.abort();
+}
