@@ -26,9 +26,12 @@ const REMEMBERED_REPLIES: usize = 16;
 pub struct Replies {
     /// For the sources that share no list with it yet, and so would each send a snapshot.
     snapshots: Link,
-    /// The stored lists that recent replies gave, by their base and the digest of all before their signatures.
-    decoded: Mutex<VecDeque<((Option<DocumentId>, Digest), DocumentId)>>,
+    /// The stored lists that recent replies gave.
+    decoded: Mutex<VecDeque<(ReplyName, DocumentId)>>,
 }
+
+/// A reply's base, and the digest of all before its signatures.
+type ReplyName = (Option<DocumentId>, Digest);
 
 impl Replies {
     pub fn new(tick: Duration) -> Self {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::future::join_all;
@@ -21,7 +21,13 @@ const SPARE_BYTES: usize = 512 << 10;
 #[derive(Clone)]
 pub(crate) struct Feed {
     pub(crate) head: Head,
-    so_far: watch::Receiver<BytesMut>,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    Built(Vec<Bytes>),
+    Coming(watch::Receiver<BytesMut>),
 }
 
 /// What a feed says of itself.
@@ -41,59 +47,39 @@ pub(crate) struct Offer {
     so_far: watch::Sender<BytesMut>,
 }
 
-/// The feeds that an archive knows of. Each lives only as long as it is in use.
-#[derive(Default)]
-pub(super) struct Feeds {
-    coming: Weak<Feed>,
-    own: Weak<Feed>,
-}
-
 impl Archive {
     pub(crate) fn offer(&self, head: Head) -> Offer {
-        let (sender, so_far) = watch::channel(BytesMut::new());
-        let feed = Arc::new(Feed { head, so_far });
-        self.shared.index().feeds.coming = Arc::downgrade(&feed);
-        Offer {
-            _feed: feed,
-            so_far: sender,
-        }
+        let (so_far, receiver) = watch::channel(BytesMut::new());
+        let body = Body::Coming(receiver);
+        let _feed = Arc::new(Feed { head, body });
+        self.shared.index().coming = Arc::downgrade(&_feed);
+        Offer { _feed, so_far }
     }
 
     /// The feed that is on offer, or else one of the documents held.
-    pub(crate) async fn feed(&self) -> Option<Arc<Feed>> {
-        if let Some(coming) = self.shared.index().feeds.coming.upgrade() {
-            // A copy, or the replies would keep it on offer.
-            return Some(Arc::new(Feed::clone(&coming)));
+    pub(crate) async fn feed(&self) -> Option<Feed> {
+        if let Some(coming) = self.shared.index().coming.upgrade() {
+            return Some(Feed::clone(&coming));
         }
-        let newest = self.newest()?;
+        let list_bytes = Some(self.newest()?.body_bytes() as u64);
+        let snapshot = self.after(Period(0))?;
         let parents = (self.chain().into_iter().take(COMMON_LAG)).map_while(|it| self.before(it));
-        let items = Vec::from_iter(self.after(Period(0)).into_iter().chain(parents));
-        let period = items.first()?.target;
-        let built = join_all(items.into_iter().map(|item| self.finished(item))).await;
-        let own = &mut self.shared.index().feeds.own;
-        if let Some(feed) = own.upgrade().filter(|it| it.head.period == period) {
-            return Some(feed);
-        }
-        let snapshot_bytes = built.first()?.as_ref()?.bytes.len();
-        let (mut bytes, mut parts) = (BytesMut::new(), Vec::new());
-        for part in built.iter().map_while(Option::as_ref) {
-            if bytes.len() + part.bytes.len() > snapshot_bytes + snapshot_bytes.max(SPARE_BYTES) {
-                break;
-            }
-            bytes.extend_from_slice(&part.bytes);
-            parts.push(part.bytes.len());
-        }
-        let list_bytes = Some(newest.body_bytes() as u64);
-        let feed = Arc::new(Feed {
-            head: Head {
-                period,
-                parts,
-                list_bytes,
-            },
-            so_far: watch::channel(bytes).1,
-        });
-        *own = Arc::downgrade(&feed);
-        Some(feed)
+        let items = [snapshot].into_iter().chain(parents);
+        let built = join_all(items.map(|item| self.finished(item))).await;
+        let snapshot_bytes = built[0].as_ref()?.bytes.len();
+        let mut left_bytes = snapshot_bytes + snapshot_bytes.max(SPARE_BYTES);
+        let parts = Vec::from_iter(built.into_iter().map_while(|part| {
+            let bytes = part?.bytes.clone();
+            left_bytes = left_bytes.checked_sub(bytes.len())?;
+            Some(bytes)
+        }));
+        let head = Head {
+            period: snapshot.target,
+            parts: parts.iter().map(Bytes::len).collect(),
+            list_bytes,
+        };
+        let body = Body::Built(parts);
+        Some(Feed { head, body })
     }
 
     /// Whether its host is there to serve downloads, as a cache is and an authority isn't.
@@ -112,10 +98,23 @@ impl Offer {
 impl Feed {
     /// Waits until these bytes have come.
     pub(super) async fn read(self: Arc<Self>, range: Range<usize>) -> io::Result<Bytes> {
-        let mut so_far = self.so_far.clone();
-        let held = so_far.wait_for(|held| held.len() >= range.end).await;
-        let held = held.map_err(|_| io::ErrorKind::UnexpectedEof)?;
-        Ok(Bytes::copy_from_slice(&held[range]))
+        match &self.body {
+            Body::Built(parts) => {
+                let (mut bytes, mut start) = (BytesMut::with_capacity(range.len()), 0);
+                for part in parts {
+                    let within = |offset: usize| offset.saturating_sub(start).min(part.len());
+                    bytes.extend_from_slice(&part[within(range.start)..within(range.end)]);
+                    start += part.len();
+                }
+                Ok(bytes.freeze())
+            }
+            Body::Coming(so_far) => {
+                let mut so_far = so_far.clone();
+                let held = so_far.wait_for(|held| held.len() >= range.end).await;
+                let held = held.map_err(|_| io::ErrorKind::UnexpectedEof)?;
+                Ok(Bytes::copy_from_slice(&held[range]))
+            }
+        }
     }
 }
 

@@ -59,7 +59,8 @@ pub(super) struct Index {
     pub(super) last_old: Option<UnverifiedDocument>,
     /// The older document that a reply last led to. Such replies are built in groups.
     pub(super) old_target: Option<Arc<OldTarget>>,
-    pub(super) feeds: super::feed::Feeds,
+    /// The feed that an empty cache is receiving.
+    pub(super) coming: std::sync::Weak<super::Feed>,
     pub(super) maps: Maps,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,

@@ -46,7 +46,7 @@ impl Downloads {
         // Nobody may have others sent to a host that isn't its own.
         let address = (claimed.to_str().ok().and_then(|it| it.parse().ok()))
             .filter(|it: &SocketAddr| is_at(party, it));
-        let feed = self.archive.feed().await?;
+        let feed = Arc::new(self.archive.feed().await?);
         let (period, length, reply) = (feed.head.period, feed.head.length(), Arc::new(()));
         let mut places = self.starters.0.lock().expect("no panic under the lock");
         // An authority's places stay taken, or it would feed all of a crowd that comes over several seconds.
