@@ -64,7 +64,7 @@ pub struct Pull {
     pub bytes_per_s: u32,
     /// How much more will be asked for after these runs. The server counts it in its promises.
     pub later_bytes: u32,
-    /// The round trip to this server, up to 255 ms. Near clients let far ones pass in its queue.
+    /// The round trip to this server, up to 255 ms. Only servers of release 0.5 heed it.
     pub round_trip_ms: u8,
     /// Asks for a status at once.
     pub status_now: bool,

@@ -119,6 +119,11 @@ impl Sender {
         (!self.runs.is_empty()).then_some(sent + pause.min(MAX_PAUSE))
     }
 
+    /// Where in the body the next burst begins.
+    pub fn next_offset(&self) -> Option<usize> {
+        self.runs.front().map(|run| run.start as usize)
+    }
+
     /// How much is asked for and not yet sent.
     pub fn left_bytes(&self) -> usize {
         self.runs.iter().map(|run| run.length as usize).sum()

@@ -31,6 +31,8 @@ pub(super) struct Paced {
     transfer: Option<Transfer>,
     sent_bytes: Option<IntCounter>,
     progress: Option<Arc<Progress>>,
+    /// If it is part of a snapshot: where it ends in that, and the length of all.
+    pub(super) of_snapshot: Option<(usize, usize)>,
     /// Held until the body has gone.
     pub(super) slot: Option<Arc<Slot>>,
     /// Runs while a peer that has closed its side is tested for having hung up.
@@ -43,6 +45,7 @@ impl Paced {
             ready: bytes,
             left: Bytes::new().into(),
             taking: None,
+            of_snapshot: None,
             slot: None,
             writer: None,
             transfer: None,
@@ -143,7 +146,12 @@ impl Paced {
             return Poll::Ready(None);
         }
         let turn = match &mut self.transfer {
-            Some(transfer) => transfer.poll_turn(context, self.left.len()),
+            Some(transfer) => {
+                if let Some((end, body_bytes)) = self.of_snapshot {
+                    transfer.go_to(end - self.left.len(), body_bytes);
+                }
+                transfer.poll_turn(context, self.left.len())
+            }
             None => Poll::Ready(self.left.len()),
         };
         match turn {

@@ -186,6 +186,13 @@ impl Transfer {
         companion
     }
 
+    /// Says that the next turn begins at `offset` in a snapshot. One that has been asked for keeps its place.
+    pub(super) fn go_to(&mut self, offset: usize, body_bytes: usize) {
+        if !self.waiting {
+            self.ticket.go_to(offset, body_bytes);
+        }
+    }
+
     /// Whether it has had all that one place is good for, of a body of this length.
     pub(super) fn is_spent(&self, body_bytes: usize) -> bool {
         self.taken_bytes > BODIES_PER_PLACE * body_bytes

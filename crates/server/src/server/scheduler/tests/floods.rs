@@ -311,36 +311,43 @@ fn heads_go_first_again_as_soon_as_a_flood_is_over() {
 }
 
 #[test]
-fn four_pulls_that_claim_slow_lines_cost_a_stream_only_a_few_times_their_length() {
-    let took_s = stream_beside_pulls_that_claim(0);
-    assert!(took_s < 4.5, "{took_s}");
+fn four_downloads_that_are_replaced_as_they_end_cost_any_part_only_a_few_times_their_length() {
+    for start in [0, GROWN_BYTES / 2, GROWN_BYTES / 12 * 11] {
+        let (mut link, mut others, mut part) = (Link::new(), [None; 4], 0);
+        link.run(6000, |link, tick| {
+            for other in &mut others {
+                if other.is_none_or(|it| link.took_s(it).is_finite()) {
+                    *other = Some(link.ask_for_part(0..GROWN_BYTES, GROWN_BYTES));
+                }
+            }
+            if tick == 1000 {
+                part = link.ask_for_part(start..start + GROWN_BYTES / 12, GROWN_BYTES);
+            }
+        });
+        assert!(link.took_s(part) < 4.5, "{}", link.took_s(part));
+    }
+}
+
+/// Gives how long a snapshot takes in so many parts, while others fill the link with the first bytes of theirs.
+fn snapshot_beside_starters_s(parts: usize) -> f64 {
+    let (mut link, mut asked, bytes) = (Link::new(), Vec::new(), GROWN_BYTES / parts);
+    link.run(15_000, |link, tick| {
+        while link.scheduler.backlog_bytes() < GROWN_BYTES + SNAPSHOT_BYTES {
+            link.ask_for_part(0..20_000, GROWN_BYTES);
+        }
+        if tick == 100 {
+            let starts = (0..GROWN_BYTES).step_by(bytes);
+            asked.extend(starts.map(|it| link.ask_for_part(it..it + bytes, GROWN_BYTES)));
+        }
+    });
+    (asked.into_iter().map(|it| link.took_s(it))).fold(0.0, f64::max)
 }
 
 #[test]
-#[should_panic(expected = "the lie gained")]
-fn pulls_gain_nothing_by_claiming_slow_lines() {
-    let [slow_s, fast_s] = [0, !0].map(stream_beside_pulls_that_claim);
-    assert!(slow_s <= fast_s, "the lie gained {} s", slow_s - fast_s);
-}
-
-fn stream_beside_pulls_that_claim(rate: u32) -> f64 {
-    const GROWN_BYTES: usize = 3_000_000;
-    let (mut link, mut pulls, mut stream) = (Link::new(), [None; 4], 0);
-    link.now = Duration::from_secs(60);
-    link.run(6000, |link, tick| {
-        for pull in &mut pulls {
-            if pull.is_none_or(|it| link.took_s(it).is_finite()) {
-                let party = link.stranger();
-                let mut ticket = link.scheduler.admit(link.now, party, Class::Large).unwrap();
-                ticket.start_early(GROWN_BYTES, rate);
-                *pull = Some(link.enter(ticket, GROWN_BYTES));
-            }
-        }
-        if tick == 1000 {
-            stream = link
-                .ask_as_stranger(Class::Large, GROWN_BYTES / 12)
-                .unwrap();
-        }
-    });
-    link.took_s(stream)
+fn asking_in_parts_gains_nothing_and_others_hold_a_snapshot_only_to_a_slow_lines_pace() {
+    let [whole_s, split_s] = [1, 50].map(snapshot_beside_starters_s);
+    assert!(
+        whole_s < 13.0 && split_s > whole_s - 0.1,
+        "{whole_s}, {split_s}"
+    );
 }

@@ -11,6 +11,7 @@ use super::*;
 
 const CAPACITY_KB_S: u32 = 12_500;
 const SNAPSHOT_BYTES: usize = 460_000;
+const GROWN_BYTES: usize = 3_000_000;
 const DELTA_BYTES: usize = 4500;
 
 /// A scheduler in virtual time, whose readers all keep up.
@@ -27,6 +28,8 @@ struct Reply {
     ticket: Ticket,
     bytes: usize,
     left_bytes: usize,
+    /// Where it ends in its snapshot, and the length of that, if it says.
+    of_snapshot: (usize, usize),
     asked: Duration,
     took_s: Option<f64>,
 }
@@ -60,10 +63,27 @@ impl Link {
     }
 
     fn enter(&mut self, ticket: Ticket, bytes: usize) -> usize {
+        self.enter_part(ticket, 0..bytes, 0)
+    }
+
+    fn ask_for_part(&mut self, part: std::ops::Range<usize>, snapshot_bytes: usize) -> usize {
+        let party = self.stranger();
+        let ticket = self.scheduler.admit(self.now, party, Class::Large);
+        self.enter_part(ticket.unwrap(), part, snapshot_bytes)
+    }
+
+    fn enter_part(
+        &mut self,
+        ticket: Ticket,
+        part: std::ops::Range<usize>,
+        snapshot_bytes: usize,
+    ) -> usize {
+        let bytes = part.len();
         self.replies.push(Reply {
             ticket,
             bytes,
             left_bytes: bytes,
+            of_snapshot: (part.end, snapshot_bytes),
             asked: self.now,
             took_s: None,
         });
@@ -83,8 +103,12 @@ impl Link {
 
     fn request(&mut self, index: usize) {
         let Reply {
-            ticket, left_bytes, ..
+            ticket,
+            left_bytes,
+            of_snapshot: (end, snapshot_bytes),
+            ..
         } = &mut self.replies[index];
+        ticket.go_to(*end - *left_bytes, *snapshot_bytes);
         if let Some(bytes) = self.scheduler.request(self.now, ticket, *left_bytes, index) {
             self.send(index, bytes);
         }

@@ -57,6 +57,6 @@ fn questions_pass_snapshots_which_keep_an_eighth_of_the_processor() {
         let turns = run(slices);
         f64::from(turns[Class::Large as usize]) / f64::from(turns.iter().sum::<u32>())
     });
-    assert!((0.027..0.035).contains(&in_a_rush), "{in_a_rush}");
+    assert!(in_a_rush < 0.001, "{in_a_rush}");
     assert!((0.11..0.14).contains(&lasting), "{lasting}");
 }

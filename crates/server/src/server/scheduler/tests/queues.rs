@@ -48,7 +48,7 @@ fn long_deltas_pass_snapshots_which_stand_back_in_a_rush_and_all_finish_when_pro
     asked.push(ask(Class::Large, SNAPSHOT_BYTES));
     link.idle(2000);
     let large_s = link.sent_s(|ticket| ticket.class == Class::Large);
-    assert!((0.06..0.08).contains(&large_s), "{large_s}");
+    assert!(large_s < 0.02, "{large_s}");
     link.idle(5000);
     for index in asked {
         let promised_s = link.replies[index].ticket.expected_wait.as_secs_f64();
@@ -170,49 +170,41 @@ fn unproved_questions_that_have_had_an_idle_link_keep_their_share_beside_snapsho
     assert!(asked.into_iter().all(|index| link.took_s(index) < 0.01));
 }
 
-#[test]
-fn a_near_client_lets_a_far_one_pass_only_by_what_its_round_trips_cost() {
-    let mut link = Link::new();
-    link.ask_as_stranger(Class::Large, 40 * SNAPSHOT_BYTES)
-        .unwrap();
-    let mut ask = |round_trip_ms, then_ms| {
-        let party = link.stranger();
-        let mut ticket = (link.scheduler.admit(link.now, party, Class::Large)).unwrap();
-        ticket.give_way(Duration::from_millis(round_trip_ms));
-        link.idle(then_ms);
-        ticket.order
-    };
-    let [near, far, later] = [ask(50, 550), ask(250, 100), ask(1000, 0)];
-    assert!(far < near && near < later);
+/// A hundred ask for a grown snapshot within a second. Says when the last, whose line is slow, has all of it.
+fn last_of_a_crowd_ends_s(goes_by_offset: bool) -> f64 {
+    const SLOW_BYTES_PER_MS: usize = 200;
+    let (mut link, mut last) = (Link::new(), 0);
+    link.run(1000, |link, tick| {
+        if tick % 10 == 0 {
+            last = link.ask_for_part(0..GROWN_BYTES, GROWN_BYTES * usize::from(goes_by_offset));
+        }
+    });
+    // It can be sent more at once than its line carries, so this is a bound.
+    let mut ends_ms = 0;
+    link.run(30_000, |link, tick| match link.replies[last].left_bytes {
+        0 => {}
+        left_bytes => ends_ms = ends_ms.max(tick + left_bytes / SLOW_BYTES_PER_MS),
+    });
+    ends_ms as f64 / 1000.0
 }
 
 #[test]
-fn a_slow_line_passes_a_fast_one_by_what_the_snapshot_takes_it_and_a_liar_by_little_more() {
-    let mut link = Link::new();
-    let mut ask = |at_ms: u64, line_bytes_per_s| {
-        let (now, party) = (Duration::from_millis(60_000 + at_ms), link.stranger());
-        let mut ticket = link.scheduler.admit(now, party, Class::Large).unwrap();
-        ticket.expected_wait = MAX_PROMISE;
-        ticket.start_early(SNAPSHOT_BYTES, line_bytes_per_s);
-        ticket.order
-    };
-    let fast = ask(0, u32::MAX);
-    assert!(ask(1900, 230_000) < fast && fast < ask(2100, 230_000) && fast < ask(3700, 0));
+fn a_slow_line_that_comes_last_in_a_crowd_ends_soon_after_the_link_has_sent_all() {
+    let all_s = (100 * GROWN_BYTES) as f64 / Link::new().scheduler.bytes_per_s;
+    let [by_arrival_s, by_offset_s] = [false, true].map(last_of_a_crowd_ends_s);
+    assert!(by_arrival_s > all_s + 13.0, "{by_arrival_s}");
+    assert!(by_offset_s < all_s + 3.0, "{by_offset_s}");
 }
 
 #[test]
-fn a_head_start_does_not_end_a_rush() {
+fn short_snapshots_go_in_order_of_arrival() {
     let mut link = Link::new();
-    link.now = Duration::from_secs(60);
-    (0..200).for_each(|_| _ = link.ask_as_stranger(Class::Medium, 130_000).unwrap());
-    let index = link.ask_as_stranger(Class::Large, 3_000_000).unwrap();
-    let ticket = &mut link.replies[index].ticket;
-    link.scheduler.cancel(ticket).unwrap();
-    ticket.expected_wait = MAX_PROMISE;
-    ticket.start_early(3_000_000, 0);
-    link.request(index);
+    let asked = [(); 20].map(|()| link.ask_for_part(0..SNAPSHOT_BYTES, SNAPSHOT_BYTES));
     link.idle(1000);
-    assert!(link.sent_s(|ticket| ticket.class == Class::Large) < 0.04);
+    let one_s = SNAPSHOT_BYTES as f64 / link.scheduler.bytes_per_s;
+    for (index, ahead) in asked.into_iter().zip(1..) {
+        assert!(link.took_s(index) < one_s * f64::from(ahead) + 0.01);
+    }
 }
 
 #[test]
