@@ -5,7 +5,7 @@ mod params;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -36,6 +36,11 @@ pub struct Config {
     pub listen: Endpoint,
     /// The port for other authorities.
     pub peer_listen: Endpoint,
+    /// A port for the operator's own monitoring, which answers while the public one is flooded.
+    pub private_listen: Option<Endpoint>,
+    /// The proxies in front of the public port, whose `X-Forwarded-For` says who asks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proxies: Vec<IpAddr>,
     /// The share of the uplink for downloads, in kB/s.
     pub download_capacity: Option<u32>,
     /// The most connections open on the public port.
@@ -89,6 +94,8 @@ impl Config {
             runtime_dir: None,
             listen: listen.into(),
             peer_listen: peer_listen.into(),
+            private_listen: None,
+            proxies: Vec::new(),
             download_capacity: None,
             max_connections: None,
             bandwidth_file: None,
@@ -228,6 +235,8 @@ impl Config {
                 config.runtime_dir.clone(),
                 config.listen.clone(),
                 config.peer_listen.clone(),
+                config.private_listen.clone(),
+                config.proxies.clone(),
                 limits,
             )
         };

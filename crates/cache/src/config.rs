@@ -1,5 +1,6 @@
 //! A cache's configuration file.
 
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
@@ -23,6 +24,11 @@ pub struct Config {
     /// Where clients reach it, if that isn't `listen`: one place, or one for each IP version.
     #[serde(default, deserialize_with = "one_or_several")]
     pub address: Option<Vec<Endpoint>>,
+    /// A port for the operator's own monitoring, which answers while the public one is flooded.
+    pub private_listen: Option<Endpoint>,
+    /// The proxies in front of `listen`, whose `X-Forwarded-For` says who asks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proxies: Vec<IpAddr>,
     /// Its name in the list.
     pub nickname: Option<Nickname>,
     /// The uplink that it may fill, in kB/s.

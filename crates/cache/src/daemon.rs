@@ -20,8 +20,8 @@ use lanternway_format::{Member, Network, PublicKey, Role, Trust};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
-    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Metrics, Server,
-    only_when_woken, text_reply,
+    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Metrics, PrivatePort,
+    Server, only_when_woken, text_reply,
 };
 
 use crate::Config;
@@ -93,11 +93,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
     archive.build_ahead();
     let mut limits = Limits::default();
     limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
-    let listen = listen_address(&config.listen.to_string()).await;
-    let listen = listen.map_err(|cause| CacheError::Resolve {
-        endpoint: config.listen.clone(),
-        cause,
-    })?;
+    let listen = resolve(&config.listen).await?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let server = Server::bind(listen, archive.clone(), limits)
         .map_err(|cause| CacheError::Listen {
@@ -105,6 +101,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
             cause,
         })?
         .with_key(sealing_key)
+        .behind(&config.proxies)
         .with_cores(cores.min(USEFUL_CORES));
     tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
 
@@ -171,6 +168,14 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         courier: Courier::of_a_cache(),
         metrics: server.metrics(),
     });
+    let _private_port = match &config.private_listen {
+        Some(endpoint) => {
+            let (address, routes) = (resolve(endpoint).await?, routes.clone());
+            let opened = PrivatePort::open(address, move |uri| routes.monitoring(uri.path()));
+            Some(opened.map_err(|cause| CacheError::Listen { address, cause })?)
+        }
+        None => None,
+    };
     let upkeep = async {
         tokio::select! {
             never = follower.run() => never,
@@ -184,6 +189,14 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         never = server.serve(move |request| routes.clone().reply(request)) => Ok(never),
         never = only_when_woken(upkeep) => Ok(never),
     }
+}
+
+async fn resolve(endpoint: &Endpoint) -> Result<SocketAddr, CacheError> {
+    let address = listen_address(&endpoint.to_string()).await;
+    address.map_err(|cause| CacheError::Resolve {
+        endpoint: endpoint.clone(),
+        cause,
+    })
 }
 
 /// Keeps a second cache out, whose start would clear away this one's drafts.
@@ -228,12 +241,7 @@ struct Routes {
 impl Routes {
     async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
         match request.uri().path() {
-            "/" => typed("text/html; charset=utf-8", self.status.page()),
-            wire::HEALTH_PATH => match self.status.health() {
-                (true, text) => text_reply(StatusCode::OK, text),
-                (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
-            },
-            wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
+            path if let Some(reply) = self.monitoring(path) => reply,
             path if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) => {
                 let peer: SocketAddr = *(request.extensions().get()).expect("the server adds it");
                 let (member, own) = (|identity| self.member(identity), |_: &_| not_found());
@@ -241,6 +249,18 @@ impl Routes {
             }
             _ => self.probes.reply(&request).unwrap_or_else(not_found),
         }
+    }
+
+    fn monitoring(&self, path: &str) -> Option<Response<Bytes>> {
+        Some(match path {
+            "/" => typed("text/html; charset=utf-8", self.status.page()),
+            wire::HEALTH_PATH => match self.status.health() {
+                (true, text) => text_reply(StatusCode::OK, text),
+                (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
+            },
+            wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
+            _ => return None,
+        })
     }
 
     /// The member of the newest list's committee that has this identity.

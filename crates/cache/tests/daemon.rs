@@ -711,3 +711,21 @@ async fn a_question_for_a_member_is_passed_on_with_its_nonce_alone_and_only_so_o
     .await;
     assert!(heard.len() < 20, "{} were passed on", heard.len());
 }
+
+/// The test holds the thread of the public port, as a flood would.
+#[tokio::test]
+async fn the_private_port_answers_while_the_public_one_has_no_time_and_serves_no_download() {
+    let (test, private) = (network(1, free_address(), &[]), free_address());
+    let cache = Cache::start_at(free_address(), &test, &[], |config| {
+        config.private_listen = Some(private.into());
+    });
+    cache.first_answer("/metrics").await;
+    for (path, status) in [("/metrics", 200), ("/health", 503), ("/v1/update/0", 404)] {
+        let mut stream = std::net::TcpStream::connect(private).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let request = format!("GET {path} HTTP/1.0\r\n\r\n");
+        std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+        let reply = std::io::read_to_string(stream).unwrap();
+        assert!(reply.starts_with(&format!("HTTP/1.0 {status}")), "{reply}");
+    }
+}

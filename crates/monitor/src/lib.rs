@@ -123,21 +123,10 @@ impl Monitor {
 
     /// The reply to a `GET`, or `None` if the path is not one of these routes.
     pub async fn reply(self: &Arc<Self>, uri: &Uri, asker: IpAddr) -> Option<Response<Bytes>> {
-        let path = uri.path();
-        let route = match path {
-            HEALTH_PATH => return Some(self.health()),
-            STYLE_PATH => Route::Style,
-            page::SCRIPT_PATH => Route::Script,
-            "/" => Route::Page(page::query(uri), page::number(uri)),
-            METRICS_PATH => Route::Metrics,
-            STATUS_PATH => Route::Status,
-            _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
-                (EVIDENCE_PREFIX, period) => Route::Evidence(Period(period.parse().ok()?)),
-                (PROOF_PREFIX, id) => Route::Proof(id.parse().ok()?),
-                (ASSESSMENT_PREFIX, identity) => Route::Assessment(identity.parse().ok()?),
-                _ => return None,
-            },
-        };
+        if uri.path() == HEALTH_PATH {
+            return Some(self.health());
+        }
+        let route = Route::of(uri)?;
         let busy = || text_reply(StatusCode::SERVICE_UNAVAILABLE, "busy");
         if !self.allowance(&route).admit(asker) {
             return Some(busy());
@@ -156,6 +145,16 @@ impl Monitor {
                 .flatten()
                 .unwrap_or_else(busy),
         )
+    }
+
+    /// The same for the private port, which no allowance limits. The work is done on the caller's thread.
+    pub fn reply_privately(&self, uri: &Uri) -> Option<Response<Bytes>> {
+        match uri.path() {
+            HEALTH_PATH => Some(self.health()),
+            // Votes are sent from their files, which only the public port does.
+            path if path.starts_with(EVIDENCE_PREFIX) => None,
+            _ => Some(self.answer(&Route::of(uri)?)),
+        }
     }
 
     fn allowance(&self, route: &Route) -> &Allowance {
@@ -293,6 +292,25 @@ enum Route {
     Evidence(Period),
     Proof(Digest),
     Assessment(lanternway_format::PublicKey),
+}
+
+impl Route {
+    fn of(uri: &Uri) -> Option<Self> {
+        let path = uri.path();
+        Some(match path {
+            STYLE_PATH => Self::Style,
+            page::SCRIPT_PATH => Self::Script,
+            "/" => Self::Page(page::query(uri), page::number(uri)),
+            METRICS_PATH => Self::Metrics,
+            STATUS_PATH => Self::Status,
+            _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
+                (EVIDENCE_PREFIX, period) => Self::Evidence(Period(period.parse().ok()?)),
+                (PROOF_PREFIX, id) => Self::Proof(id.parse().ok()?),
+                (ASSESSMENT_PREFIX, identity) => Self::Assessment(identity.parse().ok()?),
+                _ => return None,
+            },
+        })
+    }
 }
 
 fn json(value: &impl Serialize) -> Response<Bytes> {

@@ -212,3 +212,29 @@ async fn a_lost_authority_serves_new_documents_while_it_waits_for_its_stamps() {
     network.stop_seat(6).await;
     network.document_where(0, "the same", is_new).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_reader_behind_a_proxy_costs_no_other_its_metrics_and_the_private_port_has_no_limit()
+{
+    let (mut network, mut ports) = (Network::start(0..0), lanternway_testnet::Ports::default());
+    let (private, file) = (ports.free().unwrap(), network.node(0).config_file());
+    let keys = format!("proxies = ['127.0.0.1']\nprivate_listen = '{private}'\n");
+    fs::write(&file, keys + &fs::read_to_string(&file).unwrap()).unwrap();
+    network.start_seat(0);
+    let scrape = async |asker: &str| {
+        let mut request = http::get(wire::METRICS_PATH);
+        (request.headers_mut()).insert("x-forwarded-for", asker.parse().unwrap());
+        network.request(0, request).await.status()
+    };
+    for _ in 0..5 {
+        while scrape("10.1.0.1").await == StatusCode::OK {}
+        for _ in 0..3 {
+            assert_eq!(scrape("10.2.0.1").await, StatusCode::OK);
+        }
+    }
+    for _ in 0..200 {
+        let (request, patience) = (http::get(wire::METRICS_PATH), Duration::from_secs(30));
+        let reply = http::exchange(&Tcp, &private.into(), request, 1 << 20, patience).await;
+        assert_eq!(reply.unwrap().status(), StatusCode::OK);
+    }
+}

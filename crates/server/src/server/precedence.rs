@@ -8,6 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use http::request::Parts;
 use lanternway_net::wire;
 
+use super::proxies::forwarded_for;
 use super::roll::Roll;
 use super::routes::Download;
 use super::scheduler::{Class, Party};
@@ -38,10 +39,13 @@ pub(super) fn of_body(
     // A busy cache that failed this test would lose its weight, and its clients would swamp the next.
     let claims_test = request.headers.contains_key(wire::PROBER);
     let party = match party {
-        // A proxy hides who asks, so all who claim this through one share what one server may have.
+        // A proxy that is not named hides who asks, so all who claim this through one share what one server may have.
         // Those for whom it vouches have a second such share, and no more, since it may pass on a forgery.
         Party::Client(address) if claims_test && is_own_host(address) => {
-            match forwarded_for(request).map(|it| roll.party(it)) {
+            match forwarded_for(&request.headers)
+                .next()
+                .map(|it| roll.party(it))
+            {
                 Some(Party::Fallback(..)) => Party::Fallback(Ipv4Addr::UNSPECIFIED.into(), 1),
                 _ => Party::Fallback(address, 1),
             }
@@ -69,17 +73,7 @@ pub(super) fn of_body(
     }
 }
 
-/// Whom the nearest proxy says that it asks for. It puts that after whatever it was sent.
-fn forwarded_for(request: &Parts) -> Option<IpAddr> {
-    let value = request
-        .headers
-        .get_all("x-forwarded-for")
-        .iter()
-        .next_back()?;
-    value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
-}
-
-fn is_server(party: Party) -> bool {
+pub(super) fn is_server(party: Party) -> bool {
     matches!(party, Party::Cache(_) | Party::Fallback(..))
 }
 

@@ -14,7 +14,8 @@ use super::uplink::Transfer;
 use crate::archive::Finished;
 
 pub(super) struct Progress {
-    pub(super) party: Party,
+    /// Whom the latest request is for. A proxy may ask for many on one connection.
+    party: Mutex<Party>,
     waiting: Arc<PeerWait>,
     replying: AtomicBool,
     last_exchange: AtomicBool,
@@ -34,7 +35,7 @@ impl Progress {
             Party::Fallback(..) => 2,
         });
         Arc::new(Self {
-            party,
+            party: party.into(),
             waiting,
             replying: AtomicBool::new(false),
             last_exchange: AtomicBool::new(false),
@@ -43,6 +44,14 @@ impl Progress {
             snapshot: Mutex::default(),
             place: Mutex::default(),
         })
+    }
+
+    pub(super) fn party(&self) -> Party {
+        *self.party.lock().expect("no panic under the lock")
+    }
+
+    pub(super) fn set_party(&self, party: Party) {
+        *self.party.lock().expect("no panic under the lock") = party;
     }
 
     pub(super) fn is_first_try(&self) -> bool {
@@ -106,7 +115,7 @@ impl Progress {
     /// That place, if it is good for a range of a body of this class and length.
     pub(super) fn take_place(&self, class: Class, body_bytes: usize) -> Option<Transfer> {
         let (place, _) = self.place().take()?;
-        let fits = (place.ticket.party, place.ticket.class) == (self.party, class);
+        let fits = (place.ticket.party, place.ticket.class) == (self.party(), class);
         (fits && !place.is_spent(body_bytes)).then_some(place)
     }
 

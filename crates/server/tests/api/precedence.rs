@@ -63,6 +63,10 @@ impl Port {
 
     /// A server of 100 kB/s.
     fn idle() -> Self {
+        Self::behind(&[])
+    }
+
+    fn behind(proxies: &[IpAddr]) -> Self {
         let test = network_at(NOW as u32, |file| {
             for (port, member) in (1..).zip(&mut file.authorities[1..]) {
                 member.url = format!("http://{}:{port}", IpAddr::from(SHARED_HOST));
@@ -83,7 +87,8 @@ impl Port {
         };
         let (port, arrivals) = mpsc::unbounded_channel();
         let carrier = Arc::new(Arrivals(arrivals.into()));
-        let server = Server::carried(carrier, (AUTHORITY, 9).into(), archive, limits, 1);
+        let server =
+            Server::carried(carrier, (AUTHORITY, 9).into(), archive, limits, 1).behind(proxies);
         server.gate().open();
         tokio::spawn(server.serve(|_| async { Response::new(vec![0; 1500].into()) }));
         tokio::spawn(async move {
@@ -300,6 +305,71 @@ async fn strangers_cost_a_cache_no_test_download_if_its_proxy_says_who_asks() {
     passes_tests_behind_a_proxy_beside(forged, || forwarded("127.0.0.1")).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn each_range_behind_a_proxy_has_its_own_share_if_the_proxy_is_named() {
+    let snapshot_for = |asker: &str| {
+        let mut request = get(&wire::update_path(0));
+        (request.headers_mut()).insert("x-forwarded-for", asker.parse().unwrap());
+        request
+    };
+    for proxies in [&[PROXY.into()][..], &[]] {
+        let port = Port::behind(proxies);
+        for _ in 0..50 {
+            let port = port.clone();
+            tokio::spawn(async move { port.ask(PROXY, snapshot_for("10.1.0.1")).await });
+        }
+        sleep(SECOND).await;
+        let is_served = port.serves_within(3 * SECOND, PROXY, snapshot_for("10.2.0.1"));
+        assert_eq!(is_served.await, !proxies.is_empty());
+    }
+}
+
+/// On real sockets and threads. Each stranger's request holds its thread for a while.
+#[tokio::test]
+async fn an_authoritys_request_does_not_wait_for_the_work_that_a_crowd_has_ready() {
+    const CROWD: usize = 400;
+    let (test, folder) = (network_at(1, |_| {}), TempDir::new().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let mut apart = tokio::runtime::Builder::new_multi_thread();
+    let apart = apart.worker_threads(1).enable_all().build().unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let (address, (note, mut served)) = (server.local_addr(), mpsc::unbounded_channel());
+    let all_have_come = Arc::new(tokio::sync::Barrier::new(CROWD + 1));
+    let barrier = all_have_come.clone();
+    let routes = move |request: Request<Bytes>| {
+        let (note, barrier) = (note.clone(), barrier.clone());
+        async move {
+            let asker = request.extensions().get::<SocketAddr>().unwrap().ip();
+            if asker == IpAddr::from(STRANGER) {
+                barrier.wait().await;
+                std::thread::sleep(SECOND / 200);
+            }
+            note.send(asker).unwrap();
+            Response::new(Bytes::new())
+        }
+    };
+    tokio::spawn(server.with_servers_on(apart.handle().clone()).serve(routes));
+    fetch(address, "/").await;
+    served.recv().await;
+
+    let _crowd = [STRANGER; CROWD].map(|host| ask_from(host, address));
+    all_have_come.wait().await;
+    let (_socket, mut ahead) = (ask_from(AUTHORITY, address), 0);
+    while served.recv().await.unwrap() != IpAddr::from(AUTHORITY) {
+        ahead += 1;
+    }
+    apart.shutdown_background();
+    assert!(ahead < CROWD * 3 / 4, "{ahead} went first");
+}
+
+fn ask_from(host: [u8; 4], server: SocketAddr) -> Socket {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((host, 0)).into()).unwrap();
+    socket.connect(&server.into()).unwrap();
+    socket.send(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+    socket
+}
+
 /// On real sockets, since the queue is the kernel's. The server can't run until all have connected.
 #[tokio::test]
 async fn an_authoritys_connection_passes_those_that_wait_to_be_accepted() {
@@ -316,13 +386,7 @@ async fn an_authoritys_connection_passes_those_that_wait_to_be_accepted() {
     fetch(address, "/").await;
     askers.recv().await;
 
-    let ask = |host| {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from((host, 0)).into()).unwrap();
-        socket.connect(&address.into()).unwrap();
-        socket.send(b"GET / HTTP/1.0\r\n\r\n").unwrap();
-        socket
-    };
+    let ask = |host| ask_from(host, address);
     let _sockets = ([STRANGER; 120].map(ask), ask(AUTHORITY));
     let mut ahead = 0;
     while askers.recv().await.unwrap() != IpAddr::from(AUTHORITY) {
