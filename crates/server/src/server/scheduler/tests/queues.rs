@@ -237,9 +237,8 @@ fn a_flood_of_probes_leaves_room_to_refuse_three_times_what_the_link_serves() {
     });
 }
 
-/// A known issue: the turn that opens a question sends nothing, and is still taken from its row's eighth.
+/// The turn that opens a question sends nothing, so it must not be taken from its row's eighth.
 #[test]
-#[should_panic(expected = "sealed replies had only")]
 fn sealed_streams_keep_their_eighth_beside_a_flood_of_refusals() {
     use lanternway_net::datagram::PART_BYTES;
     let (mut link, mut opening, mut replies) = (Link::new(), Vec::new(), Vec::new());
