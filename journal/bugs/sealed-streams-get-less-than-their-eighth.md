@@ -1,6 +1,6 @@
 # Sealed streams get less than their eighth beside a flood of refusals
 
-A tester, a model, left this as a lead. It is open.
+A tester, a model, left this as a lead.
 
 ## How it showed
 
@@ -15,3 +15,7 @@ The turn that opens a question sends nothing. `Scheduler::settle` gives its byte
 With that refund in `settle`, the row gets over 11%, and the scheduler's 46 other tests pass. It isn't kept. Every reply by datagram is settled too, so it changes how an overloaded cache divides its link, and it was not run against a herd.
 
 `sealed_streams_keep_their_eighth_beside_a_flood_of_refusals` is expected to fail.
+
+## The fix
+
+That refund is now kept, for every turn that is settled. The test passes. [The loads](../speed/an-order-without-claims.md) were run with it.

@@ -31,8 +31,8 @@ pub(super) struct Paced {
     transfer: Option<Transfer>,
     sent_bytes: Option<IntCounter>,
     progress: Option<Arc<Progress>>,
-    /// If it is part of a snapshot: where it ends in that, and the length of all.
-    pub(super) of_snapshot: Option<(usize, usize)>,
+    /// If it is part of a snapshot: where it ends in that.
+    pub(super) snapshot_end: Option<usize>,
     /// Held until the body has gone.
     pub(super) slot: Option<Arc<Slot>>,
     /// Runs while a peer that has closed its side is tested for having hung up.
@@ -45,7 +45,7 @@ impl Paced {
             ready: bytes,
             left: Bytes::new().into(),
             taking: None,
-            of_snapshot: None,
+            snapshot_end: None,
             slot: None,
             writer: None,
             transfer: None,
@@ -147,8 +147,8 @@ impl Paced {
         }
         let turn = match &mut self.transfer {
             Some(transfer) => {
-                if let Some((end, body_bytes)) = self.of_snapshot {
-                    transfer.go_to(end - self.left.len(), body_bytes);
+                if let Some(end) = self.snapshot_end {
+                    transfer.go_to(end - self.left.len());
                 }
                 transfer.poll_turn(context, self.left.len())
             }

@@ -187,9 +187,9 @@ impl Transfer {
     }
 
     /// Says that the next turn begins at `offset` in a snapshot. One that has been asked for keeps its place.
-    pub(super) fn go_to(&mut self, offset: usize, body_bytes: usize) {
+    pub(super) fn go_to(&mut self, offset: usize) {
         if !self.waiting {
-            self.ticket.go_to(offset, body_bytes);
+            self.ticket.go_to(offset);
         }
     }
 

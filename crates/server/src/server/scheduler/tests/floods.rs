@@ -317,37 +317,37 @@ fn four_downloads_that_are_replaced_as_they_end_cost_any_part_only_a_few_times_t
         link.run(6000, |link, tick| {
             for other in &mut others {
                 if other.is_none_or(|it| link.took_s(it).is_finite()) {
-                    *other = Some(link.ask_for_part(0..GROWN_BYTES, GROWN_BYTES));
+                    *other = Some(link.ask_for_part(0..GROWN_BYTES));
                 }
             }
             if tick == 1000 {
-                part = link.ask_for_part(start..start + GROWN_BYTES / 12, GROWN_BYTES);
+                part = link.ask_for_part(start..start + GROWN_BYTES / 12);
             }
         });
         assert!(link.took_s(part) < 4.5, "{}", link.took_s(part));
     }
 }
 
-/// Gives how long a snapshot takes in so many parts, while others fill the link with the first bytes of theirs.
+/// Gives how long a snapshot takes in so many parts, while others keep a line of 5 s with the first bytes of theirs.
 fn snapshot_beside_starters_s(parts: usize) -> f64 {
     let (mut link, mut asked, bytes) = (Link::new(), Vec::new(), GROWN_BYTES / parts);
     link.run(15_000, |link, tick| {
-        while link.scheduler.backlog_bytes() < GROWN_BYTES + SNAPSHOT_BYTES {
-            link.ask_for_part(0..20_000, GROWN_BYTES);
+        while link.scheduler.backlog_bytes() < 5 * link.scheduler.bytes_per_s as usize {
+            link.ask_for_part(0..20_000);
         }
         if tick == 100 {
             let starts = (0..GROWN_BYTES).step_by(bytes);
-            asked.extend(starts.map(|it| link.ask_for_part(it..it + bytes, GROWN_BYTES)));
+            asked.extend(starts.map(|it| link.ask_for_part(it..it + bytes)));
         }
     });
     (asked.into_iter().map(|it| link.took_s(it))).fold(0.0, f64::max)
 }
 
 #[test]
-fn asking_in_parts_gains_nothing_and_others_hold_a_snapshot_only_to_a_slow_lines_pace() {
+fn asking_in_parts_gains_nothing_and_first_bytes_less_than_double_a_snapshots_wait() {
     let [whole_s, split_s] = [1, 50].map(snapshot_beside_starters_s);
     assert!(
-        whole_s < 13.0 && split_s > whole_s - 0.1,
+        whole_s < 10.0 && split_s > whole_s - 0.1,
         "{whole_s}, {split_s}"
     );
 }

@@ -28,8 +28,8 @@ struct Reply {
     ticket: Ticket,
     bytes: usize,
     left_bytes: usize,
-    /// Where it ends in its snapshot, and the length of that, if it says.
-    of_snapshot: (usize, usize),
+    /// Where it ends in its snapshot, if it is part of one.
+    snapshot_end: Option<usize>,
     asked: Duration,
     took_s: Option<f64>,
 }
@@ -63,27 +63,21 @@ impl Link {
     }
 
     fn enter(&mut self, ticket: Ticket, bytes: usize) -> usize {
-        self.enter_part(ticket, 0..bytes, 0)
+        self.enter_part(ticket, bytes, None)
     }
 
-    fn ask_for_part(&mut self, part: std::ops::Range<usize>, snapshot_bytes: usize) -> usize {
+    fn ask_for_part(&mut self, part: std::ops::Range<usize>) -> usize {
         let party = self.stranger();
         let ticket = self.scheduler.admit(self.now, party, Class::Large);
-        self.enter_part(ticket.unwrap(), part, snapshot_bytes)
+        self.enter_part(ticket.unwrap(), part.len(), Some(part.end))
     }
 
-    fn enter_part(
-        &mut self,
-        ticket: Ticket,
-        part: std::ops::Range<usize>,
-        snapshot_bytes: usize,
-    ) -> usize {
-        let bytes = part.len();
+    fn enter_part(&mut self, ticket: Ticket, bytes: usize, snapshot_end: Option<usize>) -> usize {
         self.replies.push(Reply {
             ticket,
             bytes,
             left_bytes: bytes,
-            of_snapshot: (part.end, snapshot_bytes),
+            snapshot_end,
             asked: self.now,
             took_s: None,
         });
@@ -105,10 +99,10 @@ impl Link {
         let Reply {
             ticket,
             left_bytes,
-            of_snapshot: (end, snapshot_bytes),
+            snapshot_end,
             ..
         } = &mut self.replies[index];
-        ticket.go_to(*end - *left_bytes, *snapshot_bytes);
+        ticket.go_to(snapshot_end.map_or(0, |end| end - *left_bytes));
         if let Some(bytes) = self.scheduler.request(self.now, ticket, *left_bytes, index) {
             self.send(index, bytes);
         }

@@ -176,7 +176,10 @@ fn last_of_a_crowd_ends_s(goes_by_offset: bool) -> f64 {
     let (mut link, mut last) = (Link::new(), 0);
     link.run(1000, |link, tick| {
         if tick % 10 == 0 {
-            last = link.ask_for_part(0..GROWN_BYTES, GROWN_BYTES * usize::from(goes_by_offset));
+            last = match goes_by_offset {
+                true => link.ask_for_part(0..GROWN_BYTES),
+                false => link.ask_as_stranger(Class::Large, GROWN_BYTES).unwrap(),
+            };
         }
     });
     // It can be sent more at once than its line carries, so this is a bound.
@@ -197,9 +200,9 @@ fn a_slow_line_that_comes_last_in_a_crowd_ends_soon_after_the_link_has_sent_all(
 }
 
 #[test]
-fn short_snapshots_go_in_order_of_arrival() {
+fn a_short_line_of_snapshots_goes_in_order_of_arrival() {
     let mut link = Link::new();
-    let asked = [(); 20].map(|()| link.ask_for_part(0..SNAPSHOT_BYTES, SNAPSHOT_BYTES));
+    let asked = [(); 20].map(|()| link.ask_for_part(0..SNAPSHOT_BYTES));
     link.idle(1000);
     let one_s = SNAPSHOT_BYTES as f64 / link.scheduler.bytes_per_s;
     for (index, ahead) in asked.into_iter().zip(1..) {

@@ -1,0 +1,54 @@
+# An order without claims
+
+Figures are **simulated** p99 seconds on seed 1, unless said. `grown` is shrunk three times, with `--set clients.count=30`. Its cold figure rests on 291 clients, so differences under 2 s are noise.
+
+## The problem
+
+A pull got [a head start](a-head-start-needs-a-line.md) by the rate that it stated, and another by its round trip. So a lie passed others by up to 24 s, and a stream, which states nothing, got neither.
+A review's trial gained more by lifting the bound on head starts, which made the lie worth more.
+
+## The roofline
+
+A trace of each cache's turns shows the links full from 0.7 s after the top. Deltas fill them until 17 s, and snapshots until 36. Clients come until 10 s, and a slow phone needs 16 s for a snapshot.
+
+- **Cold.** In order of arrival, the last slow phone starts at 36 s and waits 42. In any order that puts deltas first, the first one starts at 17 s and waits 33. That is 1.37 floors. Less would take bytes from the deltas, and without claims every early client must get them, not only the slow tenth.
+- **Warm.** The last deltas end 7 s after the last arrival, which is 1.5 floors of 4.6 s. The floor excuses the neediest hundredth, starts at once and uses all of each link. By estimate those are worth 0.7, 0.5 and 0.5 s. Answers with outlines are 3% of the rush's bytes, and statuses and heads 1%.
+
+The 3% of headroom stays. The lab's links don't count Ethernet's preamble, checksum and gap, which are 1.9% of a full datagram, or IPv6's longer header, which is 1.6%. Taking it would gain only in the lab.
+
+## The order
+
+**A snapshot's byte is due when a line of 200 kB/s would need it, had it begun at its arrival.** That depends only on where the byte lies, so it is the same for pulls, streams and `curl`. A client needs the last byte too, so it gains nothing by splitting its request or by what it says.
+Fast lines are held to the slow ones' progress while the link is full, and lose nothing when it isn't.
+
+These have the client of the review's trial. Each cell is the median cold wait of those who came in the first and in the last two seconds, by datagram:
+
+| Order | Slow phones | Fast lines | All: median; p99 |
+|---|---|---|---|
+| By arrival | 32.8, 40.7 | 19.4, 27.0 | 25.3; 44.0 |
+| The trial's: claims without a bound, and a slow line's head start for streams | | | 26.4; 36.4 |
+| **By offset** | 32.1, 32.8 | 27.0, 28.1 | 28.9; 36.9 |
+
+So it does as well at p99 as unbounded claims, and costs the median 2.5 s. Its slowest were streams. It made no difference whether a client gave each cache a run of blocks, or every twelfth.
+
+**Short lines.** At first every byte gave way, and `default` went from 2.27 to 3.30 cold: equal jobs that share a link all end late. So a reply gives way by no more than its promised wait was over 2 s. That also bounds what a flood of first bytes can do: it can't double a wait.
+
+| Cold | Before | Every byte gives way | But for the last 500 kB | No longer than its promise | That, less 2 s |
+|---|---|---|---|---|---|
+| `default`, shrunk 4 times | 2.27 | 3.30 | 1.98 | 2.46 | 2.08 |
+| `many-relays` | 2.24 | | 2.91 | 2.50 | 2.08 |
+| `third-fails-behind`, shrunk 8 times | 13.3 | 12.5 | 12.3 | 12.2 | 12.2 |
+
+**Deltas first.** Snapshots kept a thirty-second of the link in a rush, and now keep nothing, for the same 20 s at most. With the client of that day, `grown` went from 8.83 to 8.19 warm and `third-fails-behind` from 5.76 to 5.38.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Any waiting delta makes a rush, so that one constant goes | Forged questions then starve snapshots for 20 s, which a test caught. A rush is 0.1 s of deltas, more than those can queue |
+| Ordering long deltas by offset too, with snapshots' eighth back after 12 s | Warm 8.45 to 8.83, and no gain cold |
+| Telling a pull the wait for its next byte, where it now hears 0 | 36.9 against 36.4 with the trial's client, and 48 against 44 with that of 0.5.1 |
+| Holding a pull to the rate that it claims | Only reasoned. A client that claims a slow line at twelve caches still gets twelve times that |
+| Counting what each pull has been sent, in place of the offset | Only reasoned. A cache sees a twelfth of a client's progress, and many short pulls would pass one long one |
+
+I had guessed that the 6% of idle link could be won at the caches. Half is the headroom, and the rest lies in the first second and around the failures.
