@@ -557,3 +557,31 @@ fn the_server_hears_of_each_loss_once_and_of_no_more_than_it_sent() {
     let bytes = burst.length - bytes;
     assert_eq!(sender.handle(at(300), &told), [Loss { age, bytes }]);
 }
+
+/// How long the pieces take that a sender, at 1,000 a second, sends at once at `now_ms`.
+fn sent_at_once_ms(sender: &mut Sender, now_ms: u64) -> u32 {
+    let (now, before) = (Duration::from_millis(now_ms), sender.sent_below());
+    while sender.due().is_some_and(|due| due <= now) {
+        sender.take(now);
+    }
+    sender.sent_below() - before
+}
+
+#[test]
+fn a_sender_makes_up_a_short_pause_but_not_a_wait_for_its_first_turn_or_for_a_pull() {
+    let pull = |serial, pieces: u32| Pull {
+        serial,
+        bytes_per_s: 1207 * 1000,
+        runs: vec![lanternway_net::pull::Run {
+            number: 0,
+            start: 0,
+            length: 1207 * pieces,
+        }],
+        ..Pull::default()
+    };
+    let mut sender = Sender::new(Duration::ZERO, &pull(1, 210));
+    let sent = [500, 590, 1000].map(|now_ms| sent_at_once_ms(&mut sender, now_ms));
+    assert_eq!(sent, [10, 90, 110]);
+    sender.handle(Duration::from_millis(1400), &pull(2, 1000));
+    assert_eq!(sent_at_once_ms(&mut sender, 1400), 10);
+}

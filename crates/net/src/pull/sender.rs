@@ -14,6 +14,8 @@ const BURST: Duration = Duration::from_millis(10);
 const MAX_BURST_PIECES: u32 = 12;
 /// The time of one piece at the lowest rate. After a deep cut, the last burst would take many seconds.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// How far it may fall behind its rate and still catch up. Quotas of processor time have this period.
+const MAX_MADE_UP: Duration = Duration::from_millis(100);
 /// Losses are traced to this many of the latest bursts, which bounds the work that one pull causes.
 const REMEMBERED_BURSTS: usize = 32;
 
@@ -31,6 +33,8 @@ pub struct Sender {
     bytes_per_s: u32,
     /// When the last burst went, and its length.
     last_burst: (Duration, u32),
+    /// Before then it had nothing to send, or had yet to get its first turn.
+    busy_since: Duration,
     owes_status: bool,
     /// What the client has said that it lost.
     lost_bytes: u32,
@@ -67,6 +71,7 @@ impl Sender {
             sent_below: 0,
             bytes_per_s: 0,
             last_burst: (now, 0),
+            busy_since: now,
             owes_status: false,
             lost_bytes: 0,
             bursts: VecDeque::new(),
@@ -82,6 +87,9 @@ impl Sender {
         }
         (self.serial, self.heard) = (pull.serial, now);
         self.bytes_per_s = pull.bytes_per_s.max(PIECE_BYTES);
+        if self.runs.is_empty() {
+            self.busy_since = now;
+        }
         self.runs = pull
             .runs
             .iter()
@@ -146,7 +154,7 @@ impl Sender {
         let (due, length) = (self.due()?, self.burst_bytes() as u32);
         let run = self.runs.pop_front()?;
         if self.sent_below == 0 {
-            self.heard = now;
+            (self.heard, self.busy_since) = (now, now);
         }
         let burst = Run { length, ..run };
         self.sent_below = burst.number + burst.pieces(self.piece_bytes);
@@ -159,8 +167,10 @@ impl Sender {
             number: burst.number,
             kept_bytes: length,
         });
-        // A timer that fires a little late is made up for, but a wait in the queue is not.
-        self.last_burst = (due.max(now.saturating_sub(BURST / 2)), length);
+        // A pause of the whole process is made up for, but not a time with nothing to send.
+        let owed_from =
+            (self.busy_since.saturating_sub(BURST / 2)).max(now.saturating_sub(MAX_MADE_UP));
+        self.last_burst = (due.max(owed_from), length);
         Some(burst)
     }
 
