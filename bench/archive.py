@@ -77,6 +77,12 @@ class Bench:
         print(f"{name}: passes on {size / 1000:.0f} kB after {passed_on - sent:.3f} s")
         self.ask_for_every_delta(name, before)
 
+    def ask_as_absentees(self, mode: str) -> str:
+        print_key = (self.command[0], "keys", "sealing", "--keys", self.folder / "keys")
+        key = subprocess.check_output(print_key, text=True).strip()
+        command = (PROGRAMS / "examples/absentees", self.cache, key, str(self.period), mode)
+        return subprocess.check_output(command, text=True).strip()
+
     def ask_for_every_delta(self, name: str, before: float) -> None:
         spent, deltas = [], {}
         for lag in range(1, HISTORY):
@@ -87,11 +93,8 @@ class Bench:
             if not delta or delta != fetch(self.origin, path):
                 raise SystemExit(f"{name}: {path} is not what the origin sends")
         if self.documents > HISTORY:
-            print_key = (self.command[0], "keys", "sealing", "--keys", self.folder / "keys")
-            key = subprocess.check_output(print_key, text=True).strip()
             for form in self.forms:
-                absentees = (PROGRAMS / "examples/absentees", self.cache, key, str(self.period), form)
-                print(f"{name}: {form}s in two steps:", subprocess.check_output(absentees, text=True).strip())
+                print(f"{name}: {form}s in two steps:", self.ask_as_absentees(form))
             spent.append(cpu_seconds(self.pid) - before)
         peak_kib = int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.pid}/status").read_text())[0])
         disk = sum(file.stat().st_size for file in (self.folder / "data").iterdir())
@@ -118,6 +121,9 @@ def measure(bench: Bench) -> None:
         print(f"a new cache: has its history after {own:.1f} s of CPU, and {source:.1f} s of its source's")
         bench.ask_for_every_delta("a new cache", 0)
         bench.follow("an ordinary hour", b"")
+        if bench.documents > HISTORY:
+            before, counts = cpu_seconds(bench.pid), bench.ask_as_absentees("goals")
+            print(f"updates to earlier lists: {counts}; {cpu_seconds(bench.pid) - before:.1f} s of CPU")
     with ExitStack() as run:
         bench.start(run, "a restart")
         bench.ask_for_every_delta("a restart", 0)

@@ -133,6 +133,13 @@ pub fn snapshot_query(period: u64) -> String {
     format!("{}?{PERIOD_QUERY}{period}", update_path(0))
 }
 
+/// The path of the outline of the snapshot in use, or if the server still has it, of that of `period`.
+pub fn outline_path(period: Option<u64>) -> String {
+    period.map_or(OUTLINE_PATH.into(), |it| {
+        format!("{OUTLINE_PATH}?{PERIOD_QUERY}{it}")
+    })
+}
+
 /// The path that waits for a document after period `held`, or for any if it is 0.
 pub fn next_path(held: u64) -> String {
     format!("{NEXT_PREFIX}{held}")

@@ -64,8 +64,11 @@ impl Archive {
         }
     }
 
+    /// An older document is taken to be like the newest, until it is read.
     pub(crate) fn has_map(&self, period: Period) -> bool {
-        self.shared.index().maps.has(period)
+        let newest = self.newest_period().unwrap_or_default();
+        let is_noted = period.0 + MAX_AGE as u64 >= newest.0;
+        (self.shared.index().maps).has(if is_noted { period } else { newest })
     }
 
     /// What is sent in place of a list's delta or snapshot to a client that asked for this form.

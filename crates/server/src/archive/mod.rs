@@ -3,14 +3,17 @@
 //! The newest two documents, the one in use and the next, stay in memory whole, and of the others
 //! [what changed](past). One thread builds each delta once: when it is first asked for, or in a cache
 //! ahead. So whatever is requested, a period costs at most one build for each document held. Clients that have been
-//! away for over a week are served in [two steps](steps), which keeps that small.
+//! away for over a week are served in [two steps](steps), which keeps that small. Updates to
+//! [older lists](bygone) have a share of their own.
 
+mod bygone;
 mod content;
 mod disk;
 mod doubt;
 mod feed;
 mod hints;
 mod maps;
+mod old_target;
 mod padded;
 mod past;
 mod reading;
@@ -36,6 +39,7 @@ use lanternway_net::Clock;
 use lanternway_net::seal::MAX_DIRECT_LAG;
 use tokio::sync::{oneshot, watch};
 
+use bygone::Reuse;
 pub(crate) use content::{Content, Taking};
 use disk::Disk;
 pub(crate) use feed::{Feed, Head, Offer};
@@ -375,15 +379,19 @@ impl Archive {
         self.shared.index().replies.bytes()
     }
 
-    /// The item's bytes, once built. `None` if a document that it needs is lost.
+    /// The item's bytes, once built. `None` if a document that it needs is lost, or [its share](bygone) is used up.
     pub(crate) async fn finished(&self, item: Item) -> Option<Arc<Finished>> {
-        let mut built = {
-            let replies = &mut self.shared.index().replies;
-            if let Some(finished) = replies.get(item) {
-                return Some(finished);
-            }
-            replies.request(item)
-        };
+        self.finished_with(item, Reuse::Hidden).await
+    }
+
+    async fn finished_with(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
+        if let Some(finished) = self.shared.index().replies.get(item) {
+            return Some(finished);
+        }
+        if self.is_bygone(item) {
+            return self.bygone(item, reuse).await;
+        }
+        let mut built = self.shared.index().replies.request(item);
         self.send(None);
         built.wait_for(Option::is_some).await.ok()?.clone()
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
 
+use super::bygone::Reuse;
 use super::steps::MILESTONE_PERIODS;
 use super::{Archive, Content, Finished, Form, Item};
 
@@ -59,27 +60,31 @@ impl From<Bytes> for Padded {
 }
 
 impl Archive {
-    /// The delta `item` before its signatures, padded to the longest of those from `bases`.
+    /// The delta `item` before its signatures, padded to the longest of those from `bases`, if they can be built.
     pub(crate) async fn padded(
         &self,
         item: Item,
         delta: &Finished,
         bases: RangeInclusive<u64>,
-    ) -> (Padded, Arc<Outline>) {
+    ) -> Option<(Padded, Arc<Outline>)> {
         let mut length = 0;
         for other in self.alike(item, bases) {
-            let finished = self.finished(other).await;
-            length = length.max(finished.map_or(0, |finished| split(other, &finished).0.len()));
+            let finished = self.finished_with(other, Reuse::Allowed).await?;
+            length = length.max(split(other, &finished).0.len());
         }
-        pad(item, delta, length)
+        Some(pad(item, delta, length))
     }
 
     /// Whether a reply like `item` can start from each document of these periods, up to the newest held.
     pub(crate) fn serves_all(&self, item: Item, periods: RangeInclusive<Period>) -> bool {
+        let is_any_base = matches!(item.form, Form::Steps(..)) || self.is_bygone(item);
         let index = self.shared.index();
-        let first = match item.form {
-            Form::Steps(..) => *periods.start(),
-            _ => index.week_start().max(*periods.start()),
+        if !index.has_first_steps(item, *periods.start()) {
+            return false;
+        }
+        let first = match is_any_base {
+            true => *periods.start(),
+            false => index.week_start().max(*periods.start()),
         };
         let mut previous = Period(0);
         for (&period, &parent) in index.parents.range(first..) {

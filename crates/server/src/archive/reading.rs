@@ -92,7 +92,9 @@ impl Shared {
     /// Comes when a period leaves the archive, and before it is stored again, since it may then have another document.
     pub(super) fn forget_past(&self, period: Period) {
         self.past().forget(period);
-        self.index().old_target.take_if(|it| it.period() == period);
+        let mut index = self.index();
+        index.old_target.take_if(|it| it.period() == period);
+        index.bygone.clear();
     }
 
     fn past(&self) -> MutexGuard<'_, Past> {

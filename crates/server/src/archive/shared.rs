@@ -11,11 +11,13 @@ use lanternway_format::{Document, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
 
+use super::bygone::Bygone;
 use super::disk::Disk;
 use super::maps::Maps;
+use super::old_target::OldTarget;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
-use super::steps::{OldTarget, milestone};
+use super::steps::milestone;
 use super::text::TextFiles;
 use super::waiter::{STALL, Waiter};
 use super::{HISTORY_DOCUMENTS, Hints, LONG_HISTORY_DOCUMENTS, Text};
@@ -64,6 +66,7 @@ pub(super) struct Index {
     pub(super) maps: Maps,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
+    pub(super) bygone: Bygone,
     pub(super) builds_ahead: bool,
     pub(super) has_long_history: bool,
     /// Whether no other server has yet shown how far the network has got.
@@ -119,7 +122,7 @@ impl Shared {
         }
     }
 
-    /// Keeps replies for the document in use and later ones, and each document's way to its parent.
+    /// Keeps replies for the document in use and those in memory, and each document's way to its parent.
     pub(super) fn drop_unwanted_replies(&self) {
         self.drop_replies_but(|_| false);
     }
@@ -138,7 +141,7 @@ impl Shared {
             Form::FirstStep(base, _) => milestone(parents, base) == Some(target),
             Form::Text | Form::AnnexText | Form::AnnexFrom(_) => recent.contains_key(&target),
             _ if is_spared(form) => true,
-            _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
+            _ => Some(target) == in_use || recent.contains_key(&target),
         });
     }
 
@@ -158,7 +161,9 @@ impl Shared {
                 Form::MapSnapshot | Form::MapDeltaFrom(_) => {
                     self.build_map(item.form.clients_base(), item.target)?
                 }
-                Form::Steps(base, asked) => return self.build_steps(base, item.target, asked),
+                Form::Steps(base, asked) => {
+                    return self.build_steps(base, item.target, asked, |last| self.obtain(last));
+                }
                 Form::FirstStep(base, asked) => self.build_first_step(base, item.target, asked)?,
                 Form::WholeFrom(base) => encode_from(whole(base)?.as_ref(), &target()?),
                 Form::AnnexFrom(base) => {

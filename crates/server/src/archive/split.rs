@@ -45,6 +45,7 @@ impl Archive {
         index.recent.remove(&period);
         index.unwritten.remove(&period);
         index.maps.remove(period);
+        index.bygone.clear();
         index.replies.retain(|Item { target, form }| {
             let base = match form {
                 Form::DeltaFrom(base) | Form::MapDeltaFrom(base) => Some(base),

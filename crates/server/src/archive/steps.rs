@@ -5,28 +5,18 @@
 //! leads on from there, and is shared by all the bases of that day.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use lanternway_codec::{TWO_STEPS, encode_map, encode_with_lean, join_signatures};
-use lanternway_format::parts::Map;
-use lanternway_format::{
-    Digest, Form as Asked, LeanBody, Period, UnverifiedDocument, UnverifiedLean,
-};
+use lanternway_codec::{TWO_STEPS, join_signatures};
+use lanternway_format::{Form as Asked, Period};
 
 use super::padded::split_signatures;
 use super::replies::AHEAD_BYTES;
-use super::shared::Shared;
+use super::shared::{Index, Shared};
 use super::{Archive, Finished, Form, Item, Padded};
 
 /// First steps grow with this, and there are fewer second ones. At a day, a month of each takes about as much memory.
 pub(super) const MILESTONE_PERIODS: u64 = 24;
-
-/// A document that has left memory, in the forms that replies to it are built from.
-pub(super) struct OldTarget {
-    document: UnverifiedDocument,
-    lean: Arc<LeanBody>,
-    map: OnceLock<Option<UnverifiedLean>>,
-}
 
 /// Where the first step from `base` leads, if both are held. Every server with that chain chooses the same.
 pub(super) fn milestone(held: &BTreeMap<Period, Period>, base: Period) -> Option<Period> {
@@ -45,6 +35,22 @@ impl Archive {
     }
 }
 
+impl Index {
+    /// Whether the first steps for replies like `item` are at hand, back to the `oldest` base. A cache builds them newest
+    /// first, and after a start that takes minutes. In an order of strangers' choosing, each would take a second.
+    pub(super) fn has_first_steps(&self, item: Item, oldest: Period) -> bool {
+        let Form::Steps(_, asked) = item.form else {
+            return true;
+        };
+        let is_built = |(&base, _): (&Period, _)| {
+            let form = Form::FirstStep(base, asked);
+            let via = milestone(&self.parents, base).filter(|it| *it < item.target);
+            via.is_none_or(|target| self.replies.is_built(Item { target, form }))
+        };
+        !self.builds_ahead || self.parents.range(oldest..).next().is_none_or(is_built)
+    }
+}
+
 impl Shared {
     /// It is a single delta if no milestone lies between, and the snapshot if there is no first step.
     pub(super) fn build_steps(
@@ -52,10 +58,14 @@ impl Shared {
         base: Period,
         target: Period,
         asked: Asked,
+        obtain_last: impl FnOnce(Item) -> Option<Arc<Finished>>,
     ) -> Option<Arc<Finished>> {
         let via = milestone(&self.index().parents, base).filter(|it| *it < target);
         let first = match via {
-            Some(via) => Some(self.obtain(via, Form::FirstStep(base, asked))?),
+            Some(via) => Some(self.obtain(Item {
+                target: via,
+                form: Form::FirstStep(base, asked),
+            })?),
             None => None,
         };
         let first = first.filter(|it| !it.bytes.is_empty());
@@ -64,10 +74,11 @@ impl Shared {
             (Some(_), None) => Form::Snapshot,
             (None, _) => Form::DeltaFrom(base),
         };
-        let last = match asked {
-            Asked::List => self.obtain(target, last)?,
-            Asked::Map => self.obtain(target, last.of_map())?,
+        let form = match asked {
+            Asked::List => last,
+            Asked::Map => last.of_map(),
         };
+        let last = obtain_last(Item { target, form })?;
         let (end, signatures) = split_signatures(&last.bytes, 0);
         let Some((start, earlier)) = first.map(|it| split_signatures(&it.bytes, 1)) else {
             return Some(Finished::steps(target, end.into(), signatures));
@@ -97,42 +108,12 @@ impl Shared {
         Some(delta.map_or(Vec::new(), |delta| [&[TWO_STEPS], &delta[..]].concat()))
     }
 
-    fn old_target(self: &Arc<Self>, period: Period) -> Option<Arc<OldTarget>> {
-        let known = self.index().old_target.clone();
-        known.filter(|it| it.period() == period).or_else(|| {
-            let target = Arc::new(OldTarget {
-                document: self.read(period)?,
-                lean: self.read_lean(period)?.0,
-                map: OnceLock::new(),
-            });
-            self.index().old_target = Some(target.clone());
-            Some(target)
-        })
-    }
-
     /// Builds a reply, unless that has been done.
-    fn obtain(self: &Arc<Self>, target: Period, form: Form) -> Option<Arc<Finished>> {
-        let item = Item { target, form };
+    pub(super) fn obtain(self: &Arc<Self>, item: Item) -> Option<Arc<Finished>> {
         if !self.index().replies.is_built(item) {
             self.index().replies.reserve(item);
             self.build(item);
         }
         self.index().replies.get(item)
-    }
-}
-
-impl OldTarget {
-    pub(super) fn period(&self) -> Period {
-        self.document.period()
-    }
-
-    /// `None` if its map is asked for, and it has none.
-    fn delta_from(&self, base: Option<(&LeanBody, Digest)>, asked: Asked) -> Option<Vec<u8>> {
-        if asked == Asked::List {
-            return Some(encode_with_lean(base, &self.lean, &self.document));
-        }
-        let map = (self.map.get_or_init(|| self.document.to_lean().to_map())).as_ref()?;
-        let base = base.map(|(list, digest)| (Map::of(list), digest));
-        Some(encode_map(base.as_ref().map(|it| (&it.0, it.1)), map))
     }
 }

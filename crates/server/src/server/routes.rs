@@ -7,7 +7,8 @@ use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY, PERIOD_QUERY};
 #[derive(Clone, Copy)]
 pub(super) enum Download {
     TextInUse,
-    Outline(Form),
+    /// With the period of a snapshot that the asker has begun.
+    Outline(Form, Option<Period>),
     Text(Period),
     AnnexText(Period),
     Update(Period, Form),
@@ -35,7 +36,7 @@ impl Download {
         Self::parse_as(Form::Map, &path, uri).filter(|download| {
             matches!(
                 download,
-                Self::Outline(_) | Self::Update(..) | Self::Snapshot(..) | Self::NoPeriod
+                Self::Outline(..) | Self::Update(..) | Self::Snapshot(..) | Self::NoPeriod
             )
         })
     }
@@ -44,13 +45,15 @@ impl Download {
         if path == wire::DOCUMENT_PATH {
             return Some(Self::TextInUse);
         }
+        let queried = uri.query().and_then(|it| it.strip_prefix(PERIOD_QUERY));
         if path == wire::OUTLINE_PATH {
-            return Some(Self::Outline(form));
+            let goal = queried.and_then(|it| it.parse().ok());
+            return Some(Self::Outline(form, goal.map(Period)));
         }
         let (prefix, number) = path.split_at(path.rfind('/')? + 1);
         let period = number.parse().ok().map(Period);
         let download = match prefix {
-            wire::UPDATE_PREFIX => match uri.query().and_then(|it| it.strip_prefix(PERIOD_QUERY)) {
+            wire::UPDATE_PREFIX => match queried {
                 Some(target) if period == Some(Period(0)) && form == Form::List => {
                     target.parse().ok().map(Period).map(Self::QueriedSnapshot)
                 }

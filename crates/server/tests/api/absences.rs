@@ -1,4 +1,4 @@
-//! Clients that have been away for over a week, at a server that keeps a month.
+//! Clients that have been away for over a week, or that finish an earlier update, at a server that keeps a month.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -8,9 +8,9 @@ use lanternway_codec::{encode_lean, peek, split_steps};
 use lanternway_format::testing::{self, TestNetwork, entry};
 use lanternway_format::{Body, Document, Form, Period, Role};
 use lanternway_net::http::post;
-use lanternway_net::seal::{AnswerKind, Ask, Extent, Question};
+use lanternway_net::seal::{AnswerKind, Ask, Extent, Outline, Question};
 use lanternway_net::{Clock, wire};
-use lanternway_server::{Archive, Follower, Gate, LONG_HISTORY_DOCUMENTS, Limits};
+use lanternway_server::{Archive, Follower, Gate, LONG_HISTORY_DOCUMENTS, Limits, Server};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -174,6 +174,34 @@ async fn a_map_whose_milestone_has_none_is_followed_by_the_snapshot() {
     assert_eq!((via, form), (Via::Snapshot, Form::Map));
 }
 
+#[tokio::test]
+async fn a_cache_that_starts_sends_snapshots_until_it_has_built_its_first_steps_unasked() {
+    let mut world = World::new([22, 24, 221], 221, |_, _| {});
+    let (folder, network) = (world.host.folder.path(), &world.test.network);
+    let (archive, worker) = Archive::open_stepped(folder, network, Clock::system()).unwrap();
+    archive.keep_long_history();
+    let server = Server::bind(free_address(), archive.clone(), Limits::default()).unwrap();
+    let server = server.with_key(server_key());
+    world.host.address = server.local_addr();
+    server.gate().open();
+    tokio::spawn(server.serve(|_| async { http::Response::default() }));
+    let work = async {
+        loop {
+            worker.catch_up();
+            tokio::task::yield_now().await;
+        }
+    };
+    let snapshot = wire::update_path(0);
+    tokio::select! {
+        _ = fetch(world.host.address, &snapshot) => {}
+        () = work => {}
+    }
+    archive.build_ahead();
+    assert!(world.answer(&after(22, 221)).await.0);
+    worker.catch_up();
+    assert!(!world.answer(&after(22, 221)).await.0);
+}
+
 /// A month of single deltas would fill a cache's memory, so no request may have one built.
 #[tokio::test]
 #[ignore = "long"]
@@ -207,4 +235,51 @@ async fn a_new_cache_fetches_the_month_from_another() {
         eventually("it has more", async || archive.periods().len() >= count).await;
     }
     following.abort();
+}
+
+fn to_goal(held: u64, goal: u64) -> Ask {
+    Ask {
+        goal: Some(goal),
+        ..after(held, if held == 0 { 0 } else { goal })
+    }
+}
+
+/// The bytes must be those that were sent when the goal was in use, or what a client has kept is of no use.
+#[tokio::test]
+#[ignore = "long"]
+async fn an_update_to_an_earlier_list_is_what_it_was_for_a_week() {
+    let now = World::of(1..=360);
+    for held in [100, 197, 199] {
+        let (_, delta, _) = now.answer(&to_goal(held, 200)).await;
+        assert!(delta == encode_lean(Some(now.document(held)), now.document(200)));
+    }
+    let [_, last] = split_steps(&now.answer(&to_goal(20, 200)).await.1)
+        .unwrap()
+        .unwrap();
+    assert!(last == encode_lean(Some(now.document(24)), now.document(200)));
+    let mut lengths = BTreeSet::new();
+    for held in 152..=175 {
+        lengths.insert(now.answer(&to_goal(held, 200)).await.2);
+    }
+    assert_eq!(lengths.len(), 1);
+    for (goal, period) in [(200, 200), (193, 193), (192, 360), (361, 360)] {
+        let outline = fetch(now.host.address, &wire::outline_path(Some(goal))).await;
+        assert_eq!(Outline::from_bytes(outline.body()).unwrap().period, period);
+    }
+    let snapshot = fetch(now.host.address, &wire::snapshot_path(200)).await;
+    assert!(*snapshot.body() == encode_lean(None, now.document(200)));
+}
+
+#[tokio::test]
+async fn a_goal_that_cannot_be_built_is_passed_over() {
+    let world = World::new([10, 20, 40], 40, |_, body| {
+        if body.period.0 != 20 {
+            testing::prove_keys(body);
+        }
+    });
+    let for_map = Ask {
+        form: Form::Map,
+        ..to_goal(10, 20)
+    };
+    assert_eq!(peek(&world.answer(&for_map).await.1).unwrap().period.0, 40);
 }
