@@ -557,12 +557,12 @@ fn nobody_goes_without_when_a_third_of_the_caches_fail_and_deltas_overfill_the_r
 
 /// A few clients with every kind of path, of which some hold lists that no cache keeps.
 const VARIED: &str = r#"
-run = { quick = true, periods = 1, relays = 600, history = 200, caches = 6, fallbacks = 4 }
+run = { quick = true, periods = 1, relays = 600, history = 800, caches = 6, fallbacks = 4 }
 caches = { uplinks = [300], popularity = "capacity" }
 [clients]
 count = 600
 cold = 0.1
-behind = [{ periods = [1, 12], share = 0.9 }, { periods = [190, 190], share = 0.1 }]
+behind = [{ periods = [1, 12], share = 0.9 }, { periods = [790, 790], share = 0.1 }]
 round_trip_ms = [40, 300]
 speeds = [{ downlink = 30, share = 0.3 }]
 packet_loss = 0.01
