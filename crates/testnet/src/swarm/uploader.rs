@@ -23,8 +23,8 @@ pub struct Uploader {
     trust: Trust,
     open: Semaphore,
     patience: Duration,
-    /// The authorities' last answer, and when it came.
-    told: Mutex<Option<(Told, Instant)>>,
+    /// The authorities' last answer, and when it came, unless each relay asks for itself.
+    told: Option<Mutex<Option<(Told, Instant)>>>,
     /// Each relay's last revision, as it was given and as it was signed.
     signed: std::sync::Mutex<HashMap<PublicKey, (u32, u32)>>,
 }
@@ -37,8 +37,16 @@ impl Uploader {
             trust,
             open: Semaphore::new(max_open),
             patience,
-            told: Mutex::default(),
+            told: Some(Mutex::default()),
             signed: Default::default(),
+        }
+    }
+
+    /// As if each relay had a machine of its own: it asks for the time itself, and waits for no other's upload.
+    pub fn separate(trust: Trust, patience: Duration) -> Self {
+        Self {
+            told: None,
+            ..Self::new(trust, Semaphore::MAX_PERMITS, patience)
         }
     }
 
@@ -90,13 +98,16 @@ impl Uploader {
     }
 
     async fn time(&self) -> Told {
-        let mut told = self.told.lock().await;
+        let ask = async { ask_time(&Tcp, &self.trust).await.map_err(Arc::new) };
+        let Some(shared) = &self.told else {
+            return ask.await;
+        };
+        let mut told = shared.lock().await;
         if told
             .as_ref()
             .is_none_or(|(_, at)| at.elapsed() >= TIME_IS_SHARED)
         {
-            let answer = ask_time(&Tcp, &self.trust).await;
-            *told = Some((answer.map_err(Arc::new), Instant::now()));
+            *told = Some((ask.await, Instant::now()));
         }
         told.as_ref().expect("it was just set").0.clone()
     }

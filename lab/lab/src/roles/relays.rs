@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_announce::NoReceipt;
+use lanternway_announce::{NoReceipt, PATIENCE};
 use lanternway_format::{
     MAX_DESCRIPTOR_BYTES, Network, Profile, Receipt, SignedDescriptor, Timestamp,
 };
@@ -28,6 +28,7 @@ const SIGNED_AHEAD: Duration = Duration::from_secs(1);
 struct Relays {
     network: Arc<Network>,
     uploader: Uploader,
+    signed_ahead: Duration,
     recorder: Recorder,
     acknowledged: Mutex<VecDeque<Bytes>>,
 }
@@ -54,13 +55,18 @@ pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Res
                 .is_some_and(|address| address.ip() == host)
         })
     };
+    let trust = crate::handovers::trust(stage)?;
+    let (uploader, signed_ahead) = match stage.scenario.run.separate_relays {
+        true => (Uploader::separate(trust, PATIENCE), Duration::ZERO),
+        false => (
+            Uploader::new(trust, MAX_OPEN_UPLOADS, PATIENCE),
+            SIGNED_AHEAD,
+        ),
+    };
     let relays = Arc::new(Relays {
         network: stage.network.clone(),
-        uploader: Uploader::new(
-            crate::handovers::trust(stage)?,
-            MAX_OPEN_UPLOADS,
-            lanternway_announce::PATIENCE,
-        ),
+        uploader,
+        signed_ahead,
         recorder,
         acknowledged: Mutex::default(),
     });
@@ -139,7 +145,7 @@ impl Relays {
             counts,
             bad,
         } = scheduled;
-        sleep_until(at - SIGNED_AHEAD).await;
+        sleep_until(at - self.signed_ahead).await;
         let (relay, mut has_failed) = (&upload.relay, false);
         let unsigned = relay.unsigned(&self.network, at);
         let failed = |failure: &_| self.refused(&relay.profile, at, failure, &mut has_failed);
@@ -152,7 +158,12 @@ impl Relays {
         // A wait for the time is part of the wait for the receipt.
         let due = async {
             sleep_until(at).await;
-            system_time()
+            // So is all that a separate relay's generator is late by.
+            if self.signed_ahead.is_zero() {
+                at
+            } else {
+                system_time()
+            }
         };
         let (Some(descriptor), sent_ms) = tokio::join!(signing, due) else {
             return;

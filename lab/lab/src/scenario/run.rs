@@ -30,6 +30,8 @@ pub struct Run {
     pub warm_up: Duration,
     pub authorities: usize,
     pub relays: usize,
+    /// Each relay asks for the time itself once its upload is due, and any number upload at once.
+    pub separate_relays: bool,
     pub caches: usize,
     pub fallbacks: usize,
     /// The least number of load generators on one machine, for clients that are much work each.
@@ -71,6 +73,7 @@ impl Default for Run {
             warm_up: Duration::from_secs(3),
             authorities: 9,
             relays: 8000,
+            separate_relays: false,
             caches: 3,
             fallbacks: 40,
             generators: 1,
