@@ -158,15 +158,19 @@ fn flip_and_open(name: &str, damaged: StoragePlace, is_killed: bool) {
 
 #[test]
 fn a_flipped_bit_in_the_records_costs_at_most_the_records() {
-    flip_and_open(DISK_FILE, StoragePlace::Disk, false);
-    flip_and_open(DISK_FILE, StoragePlace::Disk, true);
+    for name in [DISK_FILE, "records.changes"] {
+        flip_and_open(name, StoragePlace::Disk, false);
+        flip_and_open(name, StoragePlace::Disk, true);
+    }
 }
 
 #[test]
 #[ignore = "long"]
 fn a_journal_with_a_flipped_bit_is_whole_or_gone() {
-    flip_and_open(JOURNAL_FILE, StoragePlace::Journal, false);
-    flip_and_open(JOURNAL_FILE, StoragePlace::Journal, true);
+    for name in [JOURNAL_FILE, "journal.changes"] {
+        flip_and_open(name, StoragePlace::Journal, false);
+        flip_and_open(name, StoragePlace::Journal, true);
+    }
     flip_and_open(COUNT_FILE, StoragePlace::Journal, true);
 }
 
@@ -236,6 +240,7 @@ fn a_bit_that_flips_under_a_running_authority_stops_no_write_and_is_not_believed
             0 => (StoragePlace::Disk, folders.config.data_dir.join(DISK_FILE)),
             _ => (StoragePlace::Journal, folders.journal()),
         };
+        let path = [tail::path_of(&path), path][turn / 2 % 2].clone();
         let bit = draw_bit(&fs::read(&path).unwrap(), &mut rng);
         flip(&path, bit);
         for key in ["key-0", "key-2", "key-4"] {

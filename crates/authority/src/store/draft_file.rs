@@ -3,15 +3,7 @@
 //! The library syncs a new file about ten times as it grows, and each start makes one. Nothing reads that file before
 //! it has its name, so one sync just before is enough.
 
-use std::{
-    fs::File,
-    io,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-};
+use std::{fs::File, io, path::Path, sync::Arc};
 
 use redb::{BackendError, StorageBackend, backends::FileBackend};
 
@@ -25,32 +17,26 @@ thread_local! {
 #[derive(Clone, Debug)]
 pub struct DraftFile {
     file: Arc<FileBackend>,
-    is_finished: Arc<AtomicBool>,
 }
 
 impl DraftFile {
     pub fn create(path: &Path) -> io::Result<Self> {
         Ok(Self {
             file: Arc::new(FileBackend::new(File::create_new(path)?)),
-            is_finished: Arc::default(),
         })
     }
 
-    /// Makes it durable, and from now on every commit.
+    /// Makes it durable, once its database is closed.
     pub fn finish(&self) -> Result<(), BackendError> {
-        self.is_finished.store(true, SeqCst);
-        self.sync_data()
+        #[cfg(test)]
+        SYNCS.set(SYNCS.get() + 1);
+        self.file.sync_data()
     }
 }
 
 impl StorageBackend for DraftFile {
     fn sync_data(&self) -> Result<(), BackendError> {
-        if !self.is_finished.load(SeqCst) {
-            return Ok(());
-        }
-        #[cfg(test)]
-        SYNCS.set(SYNCS.get() + 1);
-        self.file.sync_data()
+        Ok(())
     }
 
     fn len(&self) -> Result<u64, BackendError> {
@@ -67,10 +53,6 @@ impl StorageBackend for DraftFile {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         self.file.write(offset, data)
-    }
-
-    fn close(&self) -> Result<(), BackendError> {
-        self.file.close()
     }
 }
 

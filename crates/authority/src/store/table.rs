@@ -1,12 +1,14 @@
-//! One file of keys and values, changed in durable transactions, and checked whole when opened.
+//! Keys and values that are changed in durable transactions, and checked whole when opened.
+//!
+//! They are in a database that is written once, and in its [tail] of changes.
 //!
 //! After a failed sync, Linux keeps the pages readable and never writes them. Later commits would rest on
-//! pages that a power cut takes away, and a new process can't tell that it happened. So a file is only ever
-//! changed by the run that made it, and until that run's first failure. Then a new one is written from memory.
+//! pages that a power cut takes away, and a new process can't tell that it happened. So a tail is only ever
+//! added to by the run that made it, and until that run's first failure. Then both files are written anew from memory.
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs::{self, File},
     io::ErrorKind,
     os::unix::fs::MetadataExt as _,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -23,18 +25,28 @@ use redb::{
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
-use super::{draft_file::DraftFile, folders, migrate};
+use super::{
+    draft_file::DraftFile,
+    folders, migrate,
+    tail::{self, Tail},
+};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
 /// Files of release 0.1 have none.
 const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+/// The id of its tail. Files up to release 0.5.1 have none.
+const TAIL: TableDefinition<(), &[u8]> = TableDefinition::new("tail");
 
 /// The folder beside a file in which its successor is made. No operator would choose this name.
 pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
 
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;
+
+/// The files are written anew once they hold twice the records' bytes and this much more. So that at most doubles what
+/// is written, and a small table is seldom held up by it.
+const SLACK_BYTES: usize = 8 << 20;
 
 /// By name, each single value that a file has beside its records.
 pub type Notes = BTreeMap<String, Vec<u8>>;
@@ -50,11 +62,11 @@ pub struct Label {
 }
 
 /// The library's own checksums aren't enough: a write copies a page without checking it, and gives
-/// any damage in it a fresh, valid checksum. This one is kept from what was meant to be written.
+/// any damage in it a fresh, valid checksum. This one is of what was meant to be written.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Summary {
     commits: u64,
-    /// The exclusive or of each record's digest, so that a change costs no more than its size.
+    /// The exclusive or of each record's digest.
     checksum: [u8; 32],
 }
 
@@ -69,15 +81,26 @@ impl Summary {
 
 pub struct Table {
     path: PathBuf,
-    /// With its file's inode. `None` until the first write, and after a failure.
-    database: Option<(Database, u64)>,
+    tail_path: PathBuf,
+    /// `None` until the first write, and after a failure.
+    files: Option<Files>,
     label: Option<Label>,
-    /// A copy of the file's content, from which it is written anew.
+    /// A copy of the files' content, from which they are written anew.
     records: BTreeMap<String, Bytes>,
-    summary: Summary,
+    /// Of their keys and values.
+    bytes: usize,
+    commits: u64,
     was_set_aside: bool,
     /// Those of the file that was opened, less its label and summary. None is written again.
     notes: Notes,
+}
+
+struct Files {
+    /// It is kept open, so that no other file gets its inode.
+    database: File,
+    tail: Tail,
+    /// Of the records that the two hold, replaced and forgotten ones included.
+    bytes: usize,
 }
 
 enum Failure {
@@ -91,17 +114,24 @@ impl Table {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let mut table = Self {
             path: path.into(),
-            database: None,
+            tail_path: tail::path_of(path),
+            files: None,
             label: None,
             records: BTreeMap::new(),
-            summary: Summary::default(),
+            bytes: 0,
+            commits: 0,
             was_set_aside: false,
             notes: Notes::new(),
         };
         match attempt(|| read(path)) {
-            Ok(content) => (table.label, table.records, table.summary, table.notes) = content,
+            Ok(content) => (table.label, table.records, table.commits, table.notes) = content,
             Err(failure) => table.recover(failure)?,
         }
+        table.bytes = table
+            .records
+            .iter()
+            .map(|(key, value)| key.len() + value.len())
+            .sum();
         Ok(table)
     }
 
@@ -115,7 +145,7 @@ impl Table {
 
     /// How many transactions made the file. Zero for a file of release 0.1.
     pub fn commits(&self) -> u64 {
-        self.summary.commits
+        self.commits
     }
 
     /// Its file's name, if that was found damaged since the start.
@@ -134,105 +164,98 @@ impl Table {
 
     /// Changes a record before the first write, so that no new file lacks the change. `None` forgets it.
     pub fn set_at_first_write(&mut self, key: &str, value: Option<Bytes>) {
-        if let Some(old) = self.records.remove(key) {
-            self.summary.toggle(key, &old);
-        }
-        if let Some(value) = value {
-            self.summary.toggle(key, &value);
-            self.records.insert(key.into(), value);
-        }
+        self.set(key, value);
     }
 
-    /// Its path, if the open file was removed or replaced. Writes to that would succeed, and be lost.
+    fn set(&mut self, key: &str, value: Option<Bytes>) {
+        let size = |value: Option<&Bytes>| value.map_or(0, |it| key.len() + it.len());
+        self.bytes += size(value.as_ref());
+        let old = match value {
+            Some(value) => self.records.insert(key.into(), value),
+            None => self.records.remove(key),
+        };
+        self.bytes -= size(old.as_ref());
+    }
+
+    /// The path of an open file that was removed or replaced. Writes would succeed, and be lost.
     pub fn missing_file(&self) -> Option<&Path> {
-        let (_, inode) = self.database.as_ref()?;
-        let is_missing = match fs::metadata(&self.path) {
-            Ok(file) => file.ino() != *inode,
+        let Files { database, tail, .. } = self.files.as_ref()?;
+        let is_missing = |(path, open): &(&PathBuf, &File)| match fs::metadata(path) {
+            Ok(file) => open.metadata().is_ok_and(|it| it.ino() != file.ino()),
             Err(error) => error.kind() == ErrorKind::NotFound,
         };
-        is_missing.then_some(&self.path)
+        let both = [(&self.path, database), (&self.tail_path, &tail.file)];
+        both.into_iter().find(is_missing).map(|it| it.0.as_path())
     }
 
     pub fn set_label(&mut self, label: &Label) -> Result<(), FileError> {
+        self.check_present()?;
+        // Only the database has it.
+        self.files.take_if(|_| self.label.as_ref() != Some(label));
         self.label = Some(label.clone());
         self.apply(&BTreeMap::new())
     }
 
-    /// Makes all the changes durable, with one sync; `None` forgets a record. After an error it
+    /// A missing file isn't written anew, since that would hide the loss of whatever went with it.
+    fn check_present(&self) -> Result<(), FileError> {
+        let error = |path| Err(FileError::new(path, "it was removed or replaced"));
+        self.missing_file().map_or(Ok(()), error)
+    }
+
+    /// Makes all the changes durable, nearly always with one sync; `None` forgets a record. After an error it
     /// may be called again.
     pub fn apply(&mut self, changes: &BTreeMap<&str, Option<&Bytes>>) -> Result<(), FileError> {
-        // It isn't written anew, since that would hide the loss of whatever went with it.
-        if let Some(path) = self.missing_file() {
-            return Err(FileError::new(path, "it was removed or replaced"));
+        self.check_present()?;
+        if changes.is_empty() && self.files.is_some() {
+            return Ok(());
         }
-        let mut summary = self.summary;
-        summary.commits += 1;
-        for (key, value) in changes {
-            for old_or_new in self.records.get(*key).into_iter().chain(*value) {
-                summary.toggle(key, old_or_new);
-            }
-        }
-        if let Err(failure) = self.write(changes, summary) {
+        if let Err(failure) = self.write(changes) {
             self.recover(failure)?;
-            self.write(changes, summary)
-                .map_err(|failure| self.error(failure))?;
+            self.write(changes).map_err(|failure| self.error(failure))?;
         }
         for (key, value) in changes {
-            match value {
-                Some(value) => self.records.insert((*key).into(), (*value).clone()),
-                None => self.records.remove(*key),
-            };
+            self.set(key, value.cloned());
         }
-        self.summary = summary;
+        self.commits += 1;
         Ok(())
     }
 
-    /// Sets the file aside, and goes on without its records.
+    /// Sets the files aside, and goes on without their records.
     pub fn discard_as_damaged(&mut self, cause: &str) -> Result<(), FileError> {
         self.recover(Failure::Damaged(cause.into()))?;
-        (self.label, self.records, self.summary) = Default::default();
+        (self.label, self.records, self.bytes, self.commits) = Default::default();
         Ok(())
     }
 
-    fn write(
-        &mut self,
-        changes: &BTreeMap<&str, Option<&Bytes>>,
-        summary: Summary,
-    ) -> Result<(), Failure> {
-        let open = self.database.take();
-        let database = attempt(|| match open {
-            Some((database, inode)) => {
-                let changes = changes.iter().map(|(key, value)| (*key, *value));
-                self.commit(&database, changes, summary)?;
-                Ok((database, inode))
+    fn write(&mut self, changes: &BTreeMap<&str, Option<&Bytes>>) -> Result<(), Failure> {
+        let open = (self.files.take()).filter(|it| it.bytes <= 2 * self.bytes + SLACK_BYTES);
+        self.files = Some(match open {
+            Some(mut files) => {
+                let appended = (files.tail).append(changes.iter().map(|(key, it)| (*key, *it)));
+                files.bytes += appended.map_err(|error| Failure::Unusable(error.into()))?;
+                files
             }
-            None => self.write_anew(changes, summary),
-        })?;
-        self.database = Some(database);
+            None => attempt(|| self.write_anew(changes))?,
+        });
         Ok(())
     }
 
-    /// The old file stays until the new one is durable.
-    fn write_anew(
-        &self,
-        changes: &BTreeMap<&str, Option<&Bytes>>,
-        summary: Summary,
-    ) -> Result<(Database, u64), redb::Error> {
+    /// The old files stay until the new database is durable.
+    fn write_anew(&self, changes: &BTreeMap<&str, Option<&Bytes>>) -> Result<Files, redb::Error> {
         let folder = self.path.with_file_name(NEW_FOLDER);
         let new = folder.join(self.path.file_name().expect("it was joined to a folder"));
+        let all = (self.records.iter()).map(|(key, value)| (&key[..], value));
+        let changed = (changes.iter()).filter_map(|(key, value)| Some((*key, (*value)?)));
+        let all = all.filter(|it| !changes.contains_key(it.0)).chain(changed);
+        let id = rand::random();
         let write = || {
             fs::create_dir(&folder)?;
             let file = DraftFile::create(&new)?;
-            let database = Database::builder()
-                .set_cache_size(CACHE_BYTES)
-                .create_with_backend(file.clone())?;
-            let all = (self.records.iter()).map(|(key, value)| (&key[..], Some(value)));
-            let changes = changes.iter().map(|(key, value)| (*key, *value));
-            let inode = fs::metadata(&new)?.ino();
-            self.commit(&database, all.chain(changes), summary)?;
+            self.fill(&file, all.clone(), id)?;
             file.finish()?;
+            let database = File::open(&new)?;
             fs::rename(&new, &self.path)?;
-            Ok::<_, redb::Error>((database, inode))
+            Ok::<_, redb::Error>(database)
         };
         // Before, for what a crash has left. After, so that a failed try takes no room from the next.
         let _ = fs::remove_dir_all(&folder);
@@ -240,28 +263,38 @@ impl Table {
         let _ = fs::remove_dir_all(&folder);
         let database = written?;
         folders::sync_parent(&self.path)?;
-        Ok(database)
+        Ok(Files {
+            database,
+            tail: Tail::create(&self.tail_path, id)?,
+            bytes: all.map(|(key, value)| key.len() + value.len()).sum(),
+        })
     }
 
-    fn commit<'a>(
+    fn fill<'a>(
         &self,
-        database: &Database,
-        changes: impl Iterator<Item = (&'a str, Option<&'a Bytes>)>,
-        summary: Summary,
+        file: &DraftFile,
+        records: impl Iterator<Item = (&'a str, &'a Bytes)>,
+        id: tail::Id,
     ) -> Result<(), redb::Error> {
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .create_with_backend(file.clone())?;
+        let mut summary = Summary {
+            commits: self.commits + 1,
+            ..Summary::default()
+        };
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
-        for (key, value) in changes {
-            match value {
-                Some(value) => table.insert(key, &value[..])?,
-                None => table.remove(key)?,
-            };
+        for (key, value) in records {
+            summary.toggle(key, value);
+            table.insert(key, &value[..])?;
         }
         drop(table);
         if let Some(label) = &self.label {
             (transaction.open_table(LABEL)?).insert((), &binary::seal(label)[..])?;
         }
         (transaction.open_table(SUMMARY)?).insert((), &binary::seal(&summary)[..])?;
+        (transaction.open_table(TAIL)?).insert((), &id[..])?;
         Ok(transaction.commit()?)
     }
 
@@ -270,8 +303,10 @@ impl Table {
         let Failure::Damaged(cause) = failure else {
             return Err(self.error(failure));
         };
-        self.database = None;
+        self.files = None;
         let aside = checked::set_aside(&self.path)?;
+        // It may have none, and one that stays is of no use to the next.
+        let _ = checked::set_aside(&self.tail_path);
         let (path, aside) = (self.path.display(), aside.display());
         error!("{path} is damaged ({cause}), and was set aside as {aside}; check the hardware");
         self.was_set_aside = true;
@@ -286,14 +321,43 @@ impl Table {
     }
 }
 
-type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary, Notes);
+impl Drop for Table {
+    fn drop(&mut self) {
+        self.files.take().into_iter().for_each(|it| it.tail.close());
+    }
+}
+
+type Content = (Option<Label>, BTreeMap<String, Bytes>, u64, Notes);
+
+fn read(path: &Path) -> Result<Content, redb::Error> {
+    let (label, mut records, mut commits, mut notes) = read_database(path)?;
+    if let Some(id) = notes.remove(TAIL.name()) {
+        let bytes = read_if_present(&tail::path_of(path))?;
+        let frames = id.try_into().ok().and_then(|id| tail::read(&bytes, &id));
+        let damaged = || redb::Error::Corrupted("its file of changes has a wrong checksum".into());
+        for changes in frames.ok_or_else(damaged)? {
+            commits += u64::from(!changes.is_empty());
+            for (key, value) in changes {
+                match value {
+                    Some(value) => records.insert(key.into(), Bytes::copy_from_slice(value)),
+                    None => records.remove(key),
+                };
+            }
+        }
+    }
+    Ok((label, records, commits, notes))
+}
+
+fn read_if_present(path: &Path) -> std::io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => read,
+    }
+}
 
 /// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
-fn read(path: &Path) -> Result<Content, redb::Error> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        read => read?,
-    };
+fn read_database(path: &Path) -> Result<Content, redb::Error> {
+    let bytes = read_if_present(path)?;
     let copy = InMemoryBackend::new();
     copy.set_len(bytes.len() as u64)?;
     copy.write(0, &bytes)?;
@@ -328,7 +392,7 @@ fn read(path: &Path) -> Result<Content, redb::Error> {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
-    Ok((Some(label), records, summary, notes))
+    Ok((Some(label), records, summary.commits, notes))
 }
 
 fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {

@@ -308,8 +308,13 @@ fn a_start_waits_for_a_predecessor_that_is_still_ending() {
 fn the_file_stops_growing_when_old_records_are_forgotten() {
     let folders = Folders::new();
     let (mut store, _) = folders.open().unwrap();
-    let size = || fs::metadata(folders.journal()).unwrap().len();
-    let mut early = 0;
+    let files = [tail::path_of(&folders.journal()), folders.journal()];
+    let size = || {
+        files
+            .iter()
+            .map(|it| it.metadata().unwrap().len())
+            .sum::<u64>()
+    };
     for period in 3..1003 {
         let value = Some(vec![0; 20_000 + period % 7 * 1000].into());
         let new = Change {
@@ -327,11 +332,8 @@ fn the_file_stops_growing_when_old_records_are_forgotten() {
                 ),
             ])
             .unwrap();
-        if period < 100 {
-            early = early.max(size());
-        }
+        assert!(size() < 9 << 20, "{} bytes in period {period}", size());
     }
-    assert!(size() <= early, "{} bytes, from {early}", size());
 }
 
 /// A failed sync of an earlier run may have left pages that only seem to be on the disk.
@@ -411,6 +413,47 @@ fn a_write_to_a_file_that_was_removed_or_replaced_fails_and_the_file_is_named() 
             assert_eq!(store.missing_file(), Some(&*path));
         }
     }
+}
+
+#[test]
+fn the_same_holds_for_its_file_of_changes() {
+    let folders = Folders::new();
+    let (mut store, _) = folders.open().unwrap();
+    let path = tail::path_of(&folders.disk());
+    fs::remove_file(&path).unwrap();
+    let changes = [change(StoragePlace::Disk, "key", None)];
+    assert!(store.apply(&changes).is_err());
+    assert_eq!(store.missing_file(), Some(&*path));
+}
+
+#[test]
+fn a_tables_files_grow_by_what_changes_and_are_written_anew_before_they_are_mostly_waste() {
+    let folders = Folders::new();
+    folders.run();
+    let path = folders.disk();
+    let (mut table, tail) = (Table::open(&path).unwrap(), tail::path_of(&path));
+    table
+        .apply(&[("kept", Some(&"value".into()))].into())
+        .unwrap();
+    let commits = table.commits();
+    let mut lengths = Vec::new();
+    for turn in 1..=13 {
+        let former_tail = fs::read(&tail).unwrap();
+        let value = Bytes::from(vec![turn; 1 << 20]);
+        table.apply(&[("key", Some(&value))].into()).unwrap();
+        lengths.push(tail.metadata().unwrap().len() >> 20);
+        if lengths.ends_with(&[0]) {
+            // As after a crash between the two files.
+            let other = path.with_file_name("other");
+            fs::copy(&path, &other).unwrap();
+            fs::write(tail::path_of(&other), former_tail).unwrap();
+            assert_eq!(Table::open(&other).unwrap().records(), table.records());
+        }
+        let read = Table::open(&path).unwrap();
+        assert!(read.records() == table.records() && read.records()["kept"] == "value");
+        assert_eq!(read.commits(), commits + u64::from(turn));
+    }
+    assert_eq!(lengths, [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 1, 2]);
 }
 
 #[test]
