@@ -1,5 +1,6 @@
 //! Files that only programs write, with a checksum, so that damage is never taken for content.
 
+use std::io::Write as _;
 use std::path::{Path, PathBuf};
 
 use lanternway_format::{Digest, binary};
@@ -32,7 +33,11 @@ pub fn is_unchecked_record(bytes: &[u8]) -> bool {
 
 /// Replaces a file durably, with a checksum.
 pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    config::write_atomically(path, &wrap(content))
+    // It may have tens of megabytes, so it isn't copied.
+    let pieces = [MAGIC, content, &Digest::of(content).0];
+    config::write_atomically_with(path, |file| {
+        pieces.iter().try_for_each(|it| file.write_all(it))
+    })
 }
 
 /// Reads what [`write()`] wrote, or a bare record of release 0.1. A damaged file is [set

@@ -27,7 +27,11 @@ pub enum BinaryError {
 
 /// A version byte, then the value.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    encode(&(VERSION, value))
+    // Records and messages are kept, so none should have room to spare, or be copied as it grows.
+    let value = (VERSION, value);
+    let length = postcard::serialize_with_flavor(&value, postcard::ser_flavors::Size::default());
+    let sealed = length.and_then(|it| postcard::to_extend(&value, Vec::with_capacity(it)));
+    sealed.expect("our types have known lengths")
 }
 
 /// Reads what [`seal`] wrote.

@@ -430,15 +430,16 @@ impl Vote {
                     .transpose()?,
             })
         };
-        let mut listed = (0..count)
+        let listed = (0..count)
             .zip(bases(parent))
             .map(opinion)
             .collect::<Result<Vec<_>, VoteError>>()?;
-        let on_uploads = uploads.iter().zip(listed.split_off(parent.len()));
-        let newcomers = on_uploads
-            .filter(|(_, opinion)| *opinion != Opinion::default())
-            .map(|(&upload, opinion)| Newcomer { upload, opinion })
-            .collect();
+        let judged = (uploads.iter().zip(&listed[parent.len()..]))
+            .filter(|(_, opinion)| **opinion != Opinion::default());
+        // An authority holds nine votes at once.
+        let mut newcomers = Vec::with_capacity(judged.clone().count());
+        newcomers.extend(judged.map(|(&upload, &opinion)| Newcomer { upload, opinion }));
+        let listed = listed[..parent.len()].to_vec();
         Ok(Self {
             certificate: wire.certificate,
             handover: wire.handover,

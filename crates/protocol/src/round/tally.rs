@@ -60,7 +60,7 @@ struct Open {
     /// The oldest certificate that counts on that parent.
     date: Date,
     missing: Lacking<Dated, { 2 * MAX_FETCH_ITEMS }>,
-    /// Whose uploads have arrived.
+    /// Whose uploads have arrived, until all have.
     relays: BTreeSet<Fingerprint>,
 }
 
@@ -82,6 +82,9 @@ impl Open {
             }
             proof.is_none()
         });
+        if missing.is_empty() {
+            self.relays.clear();
+        }
         (!is_repeated).then_some(missing).ok_or(VoteError::Order)
     }
 }

@@ -48,8 +48,8 @@ pub(crate) struct Acceptor {
     /// An honest origin has no more of these than it has uploads open.
     probes_by_origin: BTreeMap<Seat, usize>,
     quotas: PeerQuotas,
-    /// The descriptors whose signatures we have checked since the newest document. A relay that uploads
-    /// to all nine, or an origin that asks again because we are slow, must not make us slower.
+    /// The descriptors whose signatures we have checked since the newest document, until [`Signatures`] has them for a
+    /// stamp. A relay that uploads to all nine, or an origin that asks again because we are slow, must not make us slower.
     signed: BTreeMap<Digest, Bytes>,
     /// The late ones that have been proven otherwise since then.
     excused: BTreeSet<Digest>,
@@ -173,13 +173,19 @@ impl Acceptor {
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
             let proven = match offer {
-                Offer::Signed(batch) => well_signed(cx, &mut self.signed, batch),
+                Offer::Signed(batch) => {
+                    well_signed(cx, (&mut self.signed, &ledger.signatures), batch)
+                }
                 Offer::Renewal {
                     renewal,
                     reserve,
                     held,
                 } => {
-                    let signed = well_signed(cx, &mut self.signed, &late::batch_of(renewal));
+                    let signed = well_signed(
+                        cx,
+                        (&mut self.signed, &ledger.signatures),
+                        &late::batch_of(renewal),
+                    );
                     let earlier = (&reserve.drops, &mut reserve.words);
                     let mut proven = late::admissible(cx, earlier, renewal, &signed)?;
                     (self.excused).extend(proven.iter().map(|it| it.descriptor.digest()));
@@ -267,7 +273,7 @@ impl Acceptor {
     /// Keeps the signatures for a certificate that is to be stamped, from its batch or from itself. Returns whether it
     /// lacks none that its origin could send.
     pub fn keep_signatures(
-        &self,
+        &mut self,
         cx: &Context,
         effects: &mut Effects,
         signatures: &mut Signatures,
@@ -275,10 +281,10 @@ impl Acceptor {
     ) -> bool {
         let digests = || certified.descriptors.iter().map(SignedDescriptor::digest);
         for digest in digests() {
-            if let Some(signed) = self.signed.get(&digest)
+            if let Some(signed) = self.signed.remove(&digest)
                 && signatures.get(&digest).is_none()
             {
-                signatures.keep_checked(effects, digest, signed, cx.height());
+                signatures.keep_checked(effects, digest, &signed, cx.height());
             }
         }
         signatures.keep_carried(cx, effects, certificate, |it, _| {
@@ -356,15 +362,20 @@ impl Unsigned {
 }
 
 /// The descriptors that are what the header names and whose signatures are good.
-fn well_signed(cx: &Context, signed: &mut BTreeMap<Digest, Bytes>, batch: &Batch) -> Vec<Proven> {
+fn well_signed(
+    cx: &Context,
+    (signed, kept): (&mut BTreeMap<Digest, Bytes>, &Signatures),
+    batch: &Batch,
+) -> Vec<Proven> {
     let named = |(bit, bytes): (usize, &Bytes)| {
         let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
         (descriptor.digest() == batch.header.descriptors[bit]).then_some((bit, descriptor))
     };
     let parsed = batch.descriptors.iter().enumerate().filter_map(named);
     // A digest doesn't cover the signature, so a liar can repeat it with a bad one.
-    let (mut good, new): (Vec<_>, Vec<_>) =
-        parsed.partition(|(_, each)| signed.get(&each.digest()) == Some(each.bytes()));
+    let (mut good, new): (Vec<_>, Vec<_>) = parsed.partition(|(_, each)| {
+        [signed.get(&each.digest()), kept.get(&each.digest())].contains(&Some(each.bytes()))
+    });
     let descriptors: Vec<_> = new.iter().map(|(_, descriptor)| descriptor).collect();
     let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
     let checked = new.into_iter().zip(verdicts);

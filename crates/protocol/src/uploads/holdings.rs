@@ -174,7 +174,7 @@ impl Holdings {
         };
         let is_proven = carried.iter().all(|it| certified.proves(cx, *it));
         let certificate = certified.certificate().clone().carrying(carried);
-        let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
+        let sealed = Bytes::from(binary::seal(&certificate));
         Some(Proof {
             record: kind.of(Digest::of(&sealed)),
             date: certified.date,

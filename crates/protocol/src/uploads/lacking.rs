@@ -89,6 +89,9 @@ impl<T, const MAX_ASKED: usize> Lacking<T, MAX_ASKED> {
             let room = MAX_ASKED - self.asked.len();
             let later = std::iter::from_fn(|| self.later.pop_front());
             self.asked.extend(later.filter(is_needed).take(room));
+            if self.later.is_empty() {
+                self.later.shrink_to_fit();
+            }
         }
         &self.asked
     }

@@ -182,7 +182,7 @@ impl Reserve {
     ) {
         let (period, height) = (cx.newest_period(), cx.height());
         let record = record_of(period, &certificate);
-        let sealed = Bytes::from(binary::seal(&(period, height, certificate)).into_boxed_slice());
+        let sealed = Bytes::from(binary::seal(&(period, height, certificate)));
         effects.store_sealed(record.clone(), sealed.clone());
         self.lots.push(Lot::new(cx, record, sealed, undone));
     }

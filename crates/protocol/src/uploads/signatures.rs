@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Height, PublicKey, SignedDescriptor, Standing};
+use lanternway_format::{Digest, Height, PublicKey, SignedDescriptor, Standing, binary};
 use lanternway_merge::is_expired;
 
 use super::{
@@ -19,7 +19,7 @@ use crate::{
     context::Context,
     effects::Effects,
     message::Certificate,
-    records::{self, SIGNATURE, StartError},
+    records::{self, Record, SIGNATURE, StartError},
 };
 
 /// How much we take from one peer, after each start, under certificates that old keys may have forged. A liar can sign any
@@ -27,16 +27,22 @@ use crate::{
 const MAX_UNPROVEN_BYTES: usize = 1 << 20;
 
 pub(crate) struct Signatures {
-    /// Each with the greatest height of its batches.
+    /// Each with the greatest height of its batches. It is the end of its record, whose memory the driver shares.
     kept: BTreeMap<Digest, (Height, Bytes)>,
     unproven_bytes: BTreeMap<PublicKey, usize>,
 }
 
 impl Signatures {
     pub fn restore(stored: &Stored) -> Result<Self, StartError> {
-        let all = records::read_all::<(Digest, _)>(stored, SIGNATURE)?;
+        let read = |(record, sealed): (Record, &Bytes)| {
+            let (digest, height, signed): (Digest, Height, Bytes) =
+                binary::open(sealed).map_err(|cause| record.unreadable(cause))?;
+            Ok((digest, (height, end_of(sealed, signed.len()))))
+        };
         Ok(Self {
-            kept: all.into_iter().map(|(_, it)| it).collect(),
+            kept: records::all_of(stored, SIGNATURE)
+                .map(read)
+                .collect::<Result<_, _>>()?,
             unproven_bytes: BTreeMap::new(),
         })
     }
@@ -53,13 +59,14 @@ impl Signatures {
         &mut self,
         effects: &mut Effects,
         digest: Digest,
-        signed: &[u8],
+        signed: &Bytes,
         height: Height,
     ) {
         if self.kept.get(&digest).is_none_or(|it| it.0 < height) {
-            let kept = (height, Bytes::copy_from_slice(signed));
-            effects.store(SIGNATURE.of(digest), &(digest, &kept));
-            self.kept.insert(digest, kept);
+            let sealed = Bytes::from(binary::seal(&(digest, height, signed)));
+            self.kept
+                .insert(digest, (height, end_of(&sealed, signed.len())));
+            effects.store_sealed(SIGNATURE.of(digest), sealed);
         }
     }
 
@@ -119,4 +126,8 @@ impl Signatures {
             effects.forget(SIGNATURE.of(digest));
         }
     }
+}
+
+fn end_of(record: &Bytes, length: usize) -> Bytes {
+    record.slice(record.len() - length..)
 }
