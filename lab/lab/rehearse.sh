@@ -1,7 +1,8 @@
 #!/bin/bash
 # Runs a scenario on separate hosts that are network namespaces on this machine. Needs unshare and
 # ip, and no root. Given a time, it kills all that runs on one host then. With CORES=2, each
-# authority's host has two cores to itself, and the other hosts share the rest.
+# authority's host has two cores to itself, and the other hosts share the rest. RELAY_HOSTS (2) share
+# the relays, and each must have enough open files for its own.
 #
 #   lab/lab/rehearse.sh target/release/lanternway-lab scenarios/quick.toml /tmp/rehearsal 3 14
 set -euo pipefail
@@ -16,7 +17,9 @@ ip link add hosts type bridge
 ip link set hosts up
 
 mkdir "$dir"
-roles=(authority{,,,,,,,,} relays relays "clients*2")
+roles=(authority{,,,,,,,,})
+for _ in $(seq "${RELAY_HOSTS:-2}"); do roles+=(relays); done
+roles+=("clients*2")
 for _ in $(seq "$caches"); do roles+=(cache); done
 for index in "${!roles[@]}"; do
     address=192.0.2.$((index + 1))
