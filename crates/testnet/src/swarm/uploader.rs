@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// For how long one answer serves all relays, which share a machine. Each real agent asks for itself.
 const TIME_IS_SHARED: Duration = Duration::from_millis(250);
+/// How many separate relays ask at once. If thousands did, this one process would connect for all before it wrote for any.
+const MAX_ASKING: usize = 24;
 
 type Told = Result<AuthoritiesTime, Arc<NoReceipt>>;
 
@@ -22,6 +24,7 @@ type Told = Result<AuthoritiesTime, Arc<NoReceipt>>;
 pub struct Uploader {
     trust: Trust,
     open: Semaphore,
+    asking: Semaphore,
     patience: Duration,
     /// The authorities' last answer, and when it came, unless each relay asks for itself.
     told: Option<Mutex<Option<(Told, Instant)>>>,
@@ -36,6 +39,7 @@ impl Uploader {
         Self {
             trust,
             open: Semaphore::new(max_open),
+            asking: Semaphore::new(MAX_ASKING),
             patience,
             told: Some(Mutex::default()),
             signed: Default::default(),
@@ -100,6 +104,7 @@ impl Uploader {
     async fn time(&self) -> Told {
         let ask = async { ask_time(&Tcp, &self.trust).await.map_err(Arc::new) };
         let Some(shared) = &self.told else {
+            let _turn = self.asking.acquire().await;
             return ask.await;
         };
         let mut told = shared.lock().await;
