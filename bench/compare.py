@@ -130,7 +130,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=numbers, default=[1], help="of the loads; a mix has its own")
     parser.add_argument("--jobs", type=int, default=3)
     parser.add_argument("--cache", type=Path, help="keeps the reports, so that none is simulated twice")
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     files = [Path(it) if it.endswith(".toml") else HERD / f"{it}.toml" for it in options.loads]
     files += sorted(HERD.glob("*.toml")) * options.all
     loads = [Load(file.stem, file.read_text(encoding="utf-8")) for file in files]
