@@ -19,3 +19,8 @@ A client 2.5 s away that begins 4 s before the top asks all eight fallbacks. One
 With periods of an hour, a running client begins at least four minutes before the top, unless the list is late.
 
 **Tests.** `no_witness_sees_a_far_client_shortly_before_the_top` and `no_witness_sees_a_slow_client_whose_guards_have_short_lines` are expected to fail.
+
+## Since then
+
+Both pass since [the questions were rewritten](../design/a-question-is-a-place-in-a-line.md). A guard that is late brings the last call forward only once some server has been heard, and lines at all guards are heard before any witness.
+What remains is in the manual: a client that has heard nothing 0.66 s before the top asks its fallbacks, and so does one whose update will miss the top.

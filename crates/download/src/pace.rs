@@ -42,8 +42,6 @@ pub struct Retries {
     unanswered: u32,
     /// When the witnesses were first asked, and how many have been since.
     check: Option<(Timestamp, usize)>,
-    /// Whether a witness has failed since then.
-    is_doubted: bool,
 }
 
 /// One download to make.
@@ -66,8 +64,8 @@ pub enum Miss {
     Busy,
     /// A cache said that there is none.
     Denied,
-    /// A cache said so, and a witness failed.
-    Doubted,
+    /// A cache said so, and all witnesses were asked.
+    Witnessed,
     /// It brought an older list that may now be named. A cache whose clock is just short of the
     /// top gives the wanted one only to a client that holds that.
     Advanced,
@@ -81,7 +79,7 @@ impl Miss {
             0 if was_busy => Self::Busy,
             0 => Self::Unanswered,
             _ if report.corroborated && report.source.is_some() => Self::Advanced,
-            _ if report.failed_witnesses > 0 => Self::Doubted,
+            _ if report.asked_all_witnesses => Self::Witnessed,
             _ => Self::Denied,
         }
     }
@@ -92,16 +90,12 @@ impl Retries {
     ///
     /// A list that isn't due yet is likely to be missing everywhere. About one that is due, the
     /// witnesses are asked a few at a time, and each once a period, or an outage would swamp them.
-    /// But no such poll knows who failed in the last, so none may find that the authorities are
-    /// needed. So after a failure all are asked in one try: within a period, or at once by a client
-    /// that has no usable list.
     pub fn next_try(&self, schedule: &Schedule, newest: Option<Period>, now: Timestamp) -> Try {
         let wanted = schedule
             .period_at(now)
             .max(newest.map_or(Period(0), Period::next));
         let is_due = now >= schedule.deadline(wanted) || wanted <= schedule.period_at(now);
         let skip = self.witnesses_asked(schedule, now);
-        let has_usable = newest.is_some_and(|newest| now <= schedule.usable_until(newest));
         let step = if now < schedule.valid_after(wanted) {
             WITNESSES_BEFORE_THE_TOP
         } else {
@@ -111,12 +105,9 @@ impl Retries {
         Try {
             wanted,
             time_to_top: time_to_top(schedule, wanted, now),
-            witnesses: if !is_due || count == 0 {
-                Witnesses::NONE
-            } else if self.is_doubted && (skip == 0 || !has_usable) {
-                Witnesses::ALL
-            } else {
-                Witnesses { skip, count }
+            witnesses: match is_due && count > 0 {
+                true => Witnesses { skip, count },
+                false => Witnesses::NONE,
             },
         }
     }
@@ -131,18 +122,17 @@ impl Retries {
         has_usable: bool,
         fraction: f64,
     ) -> Timestamp {
-        let asked = last.witnesses.skip + last.witnesses.count;
+        let asked = match miss {
+            Miss::Witnessed => Witnesses::ALL.count,
+            _ => last.witnesses.skip + last.witnesses.count,
+        };
         let is_unanswered = matches!(miss, Miss::Unanswered | Miss::Busy);
         if asked > 0 && !is_unanswered {
             let began = self
                 .check
                 .filter(|_| last.witnesses.skip > 0)
                 .map_or(now, |(began, _)| began);
-            // A crowd that has silenced the fallbacks must not come back for all witnesses together.
-            let is_new_doubt = miss == Miss::Doubted && !self.is_doubted;
-            let sooner = (schedule.length / 2).mul_f64(fraction) * u32::from(is_new_doubt);
-            self.check = Some((began - sooner, asked));
-            self.is_doubted = miss == Miss::Doubted || self.is_doubted && last.witnesses.skip > 0;
+            self.check = Some((began, asked));
         }
         if miss == Miss::Advanced {
             return now;

@@ -44,6 +44,8 @@ pub struct Report {
     pub unheard_guards: Vec<Endpoint>,
     /// How many witnesses failed or stayed silent.
     pub failed_witnesses: usize,
+    /// Whether it went on to all witnesses, though its job may have named only a few.
+    pub asked_all_witnesses: bool,
     /// How many servers said that they lack the wanted list. Only those of the client's own choice count, each once.
     pub denials: usize,
     /// Whether one of them said that its newest is the period held.

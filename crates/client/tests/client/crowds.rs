@@ -12,25 +12,37 @@ use crate::sim::Conduct::{self, *};
 use crate::sim::{AUTHORITY, Net, Run};
 use crate::world::{PERIOD, World};
 
+/// The guards lag, and three fallbacks are silent. The fourth is given.
+fn beside_silent_fallbacks(last_fallback: Conduct) -> Net {
+    let mut net = Net::of(&[[Frozen(99); 4], [Silent, Silent, Silent, last_fallback]].concat());
+    (net.listed, net.fallbacks) = ((0..4).collect(), (4..8).collect());
+    (net.authorities, net.witnesses) = (Some(Honest), Witnesses { skip: 0, count: 4 });
+    net
+}
+
 #[test]
-fn silent_fallbacks_send_a_poll_to_the_authorities_only_if_it_has_met_no_crowd() {
-    let reaches_authorities = |last_fallback, witnesses| {
-        let mut net = Net::of(&[[Frozen(99); 4], [Silent, Silent, Silent, last_fallback]].concat());
-        (net.listed, net.fallbacks) = ((0..4).collect(), (4..8).collect());
-        (net.authorities, net.witnesses) = (Some(Honest), witnesses);
-        net.warm(0).seen_by.contains(&AUTHORITY)
-    };
-    let poll = Witnesses { skip: 0, count: 4 };
-    assert!(reaches_authorities(Silent, poll));
-    for crowded in [FalselyLined(SECOND), Busy] {
-        assert!(!reaches_authorities(crowded, poll), "{crowded:?}");
-        assert!(reaches_authorities(crowded, Witnesses::ALL), "{crowded:?}");
+fn fallbacks_that_a_crowd_silences_for_seconds_send_no_poll_to_the_authorities() {
+    for last_fallback in [Silent, Frozen(99), FalselyLined(SECOND), Busy] {
+        let mut net = beside_silent_fallbacks(last_fallback);
+        net.change = Some((5 * SECOND, 4, Honest));
+        let run = net.warm(0);
+        assert_eq!(run.report.outcome, Outcome::Current, "{last_fallback:?}");
+        assert!(!run.seen_by.contains(&AUTHORITY), "{last_fallback:?}");
+    }
+}
+
+#[test]
+fn a_poll_beside_a_crowd_finds_the_list_that_only_the_authorities_can_give() {
+    for last_fallback in [Silent, Frozen(99), FalselyLined(SECOND), Busy] {
+        let run = beside_silent_fallbacks(last_fallback).warm(0);
+        assert_eq!(run.report.outcome, Outcome::Current, "{last_fallback:?}");
+        assert!(run.took < 15 * SECOND, "{last_fallback:?}: {:?}", run.took);
     }
 }
 
 /// The guards lag, the fallbacks are down, and only the authorities have the next list.
 #[tokio::test(start_paused = true)]
-async fn clients_that_fetch_ahead_reach_the_authorities_only_after_the_top_and_within_its_period() {
+async fn clients_that_fetch_ahead_get_the_list_from_the_authorities_by_its_top() {
     let stage = Stage::new(PERIOD, 10..14);
     let caches = [0, 1, 2, 3].map(|number| cache(number, true));
     let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
@@ -45,32 +57,29 @@ async fn clients_that_fetch_ahead_reach_the_authorities_only_after_the_top_and_w
     clients
         .iter()
         .for_each(|it| drop(tokio::spawn(it.clone().follow())));
-    for (top, held) in [(101, 100), (102, 101)] {
-        stage.sleep_until(stage.top_of(top)).await;
-        assert!(
-            clients
-                .iter()
-                .all(|it| it.newest_period() == Some(Period(held))),
-            "{top}"
-        );
-    }
+    stage.sleep_until(stage.top_of(101)).await;
+    assert!(
+        clients
+            .iter()
+            .all(|it| it.newest_period() == Some(Period(101)))
+    );
 }
 
 #[test]
-fn clients_whose_witnesses_failed_together_ask_them_all_at_different_times_within_a_period() {
+fn a_client_that_has_asked_all_its_witnesses_asks_none_again_for_a_period() {
     let world = World::new([]);
     let (schedule, held, top) = (
         world.test.network.schedule(),
         Some(Period(100)),
         world.top_of(101),
     );
-    for (fraction, pause) in [(0.0, PERIOD), (0.5, PERIOD * 3 / 4), (1.0, PERIOD / 2)] {
-        let mut retries = Retries::default();
-        let first = retries.next_try(schedule, held, top);
-        retries.handle_miss(schedule, first, Miss::Doubted, top, true, fraction);
-        let asks_all = |time| retries.next_try(schedule, held, time).witnesses == Witnesses::ALL;
-        assert!(asks_all(top + pause) && !asks_all(top + pause - SECOND));
-    }
+    let mut net = beside_silent_fallbacks(Down);
+    net.authorities = Some(Frozen(99));
+    let (mut retries, miss) = (Retries::default(), Miss::of(&net.warm(0).report));
+    let first = retries.next_try(schedule, held, top);
+    retries.handle_miss(schedule, first, miss, top, true, 0.5);
+    let asks_any = |time| retries.next_try(schedule, held, time).witnesses.count > 0;
+    assert!(!asks_any(top + SECOND) && !asks_any(top + PERIOD - SECOND) && asks_any(top + PERIOD));
 }
 
 #[test]
@@ -118,17 +127,4 @@ fn such_a_refusal_costs_no_rest_while_no_other_server_has_the_question() {
         let took = by_streams(&[Crowded, second, Honest]).took;
         assert!(took < 2 * SECOND, "{second:?}: {took:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "no authority was asked")]
-fn a_poll_beside_a_crowd_finds_the_list_that_only_the_authorities_can_give() {
-    let mut net = Net::of(&[[Frozen(99); 4], [Busy, Silent, Silent, Silent]].concat());
-    (net.fallbacks, net.authorities) = ((4..8).collect(), Some(Honest));
-    net.witnesses = Witnesses { skip: 0, count: 4 };
-    assert_eq!(
-        net.warm(0).report.outcome,
-        Outcome::Current,
-        "no authority was asked"
-    );
 }

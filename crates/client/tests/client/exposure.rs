@@ -51,9 +51,7 @@ fn assert_only_guards_see(conduct: sim::Conduct, held: u64, set_up: impl Fn(&mut
     assert!(run.seen_by.iter().all(|it| *it < 4), "witnesses saw it");
 }
 
-/// A known issue, as is the next: see journal/bugs/witnesses-see-slow-clients.md.
 #[test]
-#[should_panic(expected = "witnesses saw it")]
 fn no_witness_sees_a_far_client_shortly_before_the_top() {
     assert_only_guards_see(sim::Conduct::Honest, 99, |net| {
         net.round_trip = Duration::from_millis(2500);
@@ -62,7 +60,6 @@ fn no_witness_sees_a_far_client_shortly_before_the_top() {
 }
 
 #[test]
-#[should_panic(expected = "witnesses saw it")]
 fn no_witness_sees_a_slow_client_whose_guards_have_short_lines() {
     let lined = sim::Conduct::Lined(Duration::from_secs(2));
     assert_only_guards_see(lined, sim::LARGE_BASE, |net| net.downlink = 12_500);

@@ -66,13 +66,13 @@ fn a_running_client_asks_its_witnesses_two_at_a_time_and_no_authority() {
 fn a_poll_asks_one_guard_and_the_next_poll_another() {
     let mut net = network(Frozen(99), Frozen(99));
     net.witnesses = Witnesses::NONE;
-    let polled: Vec<_> = (0..6)
+    let polled: Vec<_> = (0..8)
         .map(|seed| Vec::from_iter(net.warm(seed).seen_by))
         .collect();
     assert!(polled.iter().all(|seen| seen.len() == 1));
     assert_eq!(
-        (HashSet::<_>::from_iter(&polled).len(), &polled[..3]),
-        (3, &polled[3..])
+        (HashSet::<_>::from_iter(&polled).len(), &polled[..4]),
+        (Guards::ACTIVE, &polled[4..])
     );
 }
 

@@ -86,8 +86,14 @@ fn false_lines_at_the_guards_cost_seconds_whatever_they_promise() {
 #[test]
 fn a_false_offer_of_a_short_line_does_not_cost_the_place_in_a_true_one() {
     let (long, short) = (Lined(8 * SECOND), FalselyLined(Duration::ZERO));
-    let run = Net::of(&[long, long, short, short]).warm(0);
-    assert_eq!(run.took, 8 * SECOND + 3 * ROUND_TRIP);
+    let undisturbed = Net::of(&[long, long, Silent, Silent]).warm(0).took;
+    let mut net = Net::of(&[long, long, Silent, Silent]);
+    net.change = Some((SECOND, 2, short));
+    let run = net.warm(0);
+    assert_eq!((run.took, run.joined), (undisturbed, vec![0, 2]));
+    // One that comes before the client has joined puts that off until it is broken.
+    let run = Net::of(&[long, long, long, short]).warm(0);
+    assert!(run.took < 8 * SECOND + 3 * ROUND_TRIP + SECOND / 2);
 }
 
 #[test]
@@ -101,9 +107,19 @@ fn one_denial_does_not_cost_a_place_in_line() {
 
 #[test]
 fn a_line_for_a_list_that_others_deny_does_not_hold_up_the_next_poll() {
-    let mut net = Net::of(&[FalselyLined(30 * SECOND), Frozen(99)]);
-    net.witnesses = Witnesses::NONE;
-    let run = net.warm(0);
+    for published in [1, 5, 14, 30].map(|it| it * SECOND) {
+        let mut net = Net::of(&[FalselyLined(30 * SECOND), Frozen(99)]);
+        (net.witnesses, net.change) = (Witnesses::NONE, Some((published, 1, Honest)));
+        let run = net.warm(0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(run.took < published + 5 * SECOND, "{:?}", run.took);
+    }
+}
+
+#[test]
+fn a_line_for_a_list_that_three_others_deny_does_not_hold_up_a_single_refresh() {
+    let denier = Frozen(99);
+    let run = Net::of(&[FalselyLined(30 * SECOND), denier, denier, denier]).warm(0);
     assert!(run.took < 5 * SECOND, "{:?}", run.took);
 }
 
@@ -154,7 +170,7 @@ fn a_client_in_a_long_line_hears_its_other_guards_at_once() {
     let run = Net::of(&[long, long, long, Lined(5 * SECOND)]).warm(0);
     assert_eq!(
         (run.took, run.joined),
-        (5 * SECOND + 6 * ROUND_TRIP, vec![0, 3])
+        (5 * SECOND + 3 * ROUND_TRIP, vec![3])
     );
 }
 

@@ -279,10 +279,10 @@ async fn wait_beside(guards: [Conduct; 4], fallbacks: Conduct, count: u16) -> Wo
 }
 
 #[tokio::test(start_paused = true)]
-async fn three_watches_bring_the_list_at_once() {
+async fn four_watches_bring_the_list_at_once() {
     let worst = wait_at([Honest; 4]).await;
     assert!(
-        worst.delay < 3 * ROUND_TRIP && worst.questions <= 26 && worst.watched == 3,
+        worst.delay < 3 * ROUND_TRIP && worst.questions <= 26 && worst.watched == 4,
         "{worst:?}"
     );
 }

@@ -1,4 +1,4 @@
-//! Waiting for a late list between downloads.
+//! Waiting for a late list, between downloads and during them.
 //!
 //! A guard that has said "nothing newer" is asked to *call* when it has more. Nothing of that is sealed or
 //! believed, and it only brings the next poll forward. A guard may call once for each list, so it can't make the
@@ -8,8 +8,9 @@
 //! question would link the two. So the client goes on with one only when a reply has just shown that it hasn't.
 
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::datagram::{Exchange, Progress, WATCH_LEASE};
@@ -17,12 +18,13 @@ use lanternway_net::pull::Token;
 use lanternway_net::{Datagrams, Endpoint};
 
 use super::datagram::send_unless_full;
-use crate::{Guards, Job, Offence, Outcome, Policy, Report};
+use crate::{Guards, Job, Outcome, Policy, Report};
 
 /// More than any reply to a watch has.
 const REPLY_BYTES: usize = 32;
 
 type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
+type Reply = Pin<Box<dyn Future<Output = Vec<u8>> + Send>>;
 
 /// One running client's watches. Give it to each [`Job`], and wait for [`call`](Self::call) between them.
 pub struct Watches {
@@ -39,19 +41,19 @@ struct State {
     call: Option<Call>,
     callers: Vec<Endpoint>,
     was_denied: bool,
-    /// The servers whose line a poll has left before its turn, since a poll last stayed.
-    left_lines: Vec<Endpoint>,
 }
 
 struct Watch {
     guard: Endpoint,
     socket: Arc<dyn Datagrams>,
     exchange: Exchange,
-    clock: Clock,
+    reply: Reply,
     /// When its guard denied the list.
     denied: Timestamp,
     /// It goes once, and again if that only draws a token.
     sends: u32,
+    /// Whether the download that made it has ended without the list. Until then it isn't sent.
+    is_due: bool,
 }
 
 /// A way to a guard on which the client's address is proved.
@@ -72,17 +74,18 @@ impl Watches {
 
     /// Sends the new watches, and waits until a guard says that it has the list. Cancelling this loses nothing.
     pub async fn call(&mut self) {
-        let state = self.state.get_mut().unwrap_or_else(PoisonError::into_inner);
-        let mut all = Vec::from_iter(state.open.iter_mut().map(|it| Box::pin(it.call())));
-        let call = poll_fn(move |context| {
-            let mut polled = all.iter_mut().map(|it| it.as_mut().poll(context));
-            polled.find(Poll::is_ready).unwrap_or(Poll::Pending)
-        })
-        .await;
+        poll_fn(|context| self.poll_call(context)).await;
+    }
+
+    pub(super) fn poll_call(&self, context: &mut Context<'_>) -> Poll<Endpoint> {
+        let state = &mut *self.state();
+        let due = state.open.iter_mut().filter(|it| it.is_due);
+        let mut polled = due.map(|it| it.poll(context, &self.clock));
+        let call = ready!(polled.find(Poll::is_ready).unwrap_or(Poll::Pending));
         // The other guards can then call someone else in its place.
-        state.open.drain(..).for_each(Watch::end);
+        state.open.drain(..).for_each(|it| it.end(&self.clock));
         state.callers.push(call.guard.clone());
-        state.call = Some(call);
+        Poll::Ready(state.call.insert(call).guard.clone())
     }
 
     /// The guard that has called.
@@ -95,28 +98,11 @@ impl Watches {
         self.state().was_denied
     }
 
-    /// The servers whose lines this poll believes, though others deny the list. It is one in which no witness
-    /// is due, so that a false line doesn't keep the client from those.
-    pub(crate) fn lines_to_wait_out(&self, job: &Job<'_>) -> Vec<Endpoint> {
-        match job.witnesses.count {
-            0 => self.state().left_lines.clone(),
-            _ => Vec::new(),
-        }
-    }
-
     pub(super) fn begin(&self, job: &Job<'_>) {
         let (mut state, quest) = (self.state(), (job.base, job.wanted));
         if state.quest != quest {
-            // A line that was left just before the top is for a list that is still missing after it.
-            let is_same_base = state.quest.0 == job.base;
-            let left_lines = state
-                .left_lines
-                .drain(..)
-                .filter(|_| is_same_base)
-                .collect();
             *state = State {
                 quest,
-                left_lines,
                 ..State::default()
             };
         }
@@ -133,43 +119,26 @@ impl Watches {
     pub(super) fn add(&self, server: &Endpoint, socket: Arc<dyn Datagrams>, exchange: Exchange) {
         self.state().open.push(Watch {
             guard: server.clone(),
+            reply: receive(socket.clone()),
             socket,
             exchange,
-            clock: self.clock.clone(),
             denied: (self.clock)(),
             sends: 0,
+            is_due: false,
         });
     }
 
     /// Drops all but the watches at guards that would be polled, so that no other server sees more of the client.
     pub(super) fn finish(&self, job: &Job<'_>, guards: &Guards, report: &Report) {
-        let has_stayed = !self.lines_to_wait_out(job).is_empty();
         let is_late = report.outcome != Outcome::Current;
         let polled = Vec::from_iter(guards.polled(job.caches).filter(|_| is_late));
-        let State {
-            open,
-            callers,
-            call,
-            was_denied,
-            left_lines,
-            ..
-        } = &mut *self.state();
-        open.retain(|it| polled.contains(&&it.guard) && !callers.contains(&it.guard));
-        *call = None;
-        let faults = || report.faults.iter();
-        for busy in faults().filter(|it| matches!(it.offence, Offence::Busy)) {
-            if faults().any(|it| it.cache == busy.cache && matches!(it.offence, Offence::Slow(_)))
-                && !left_lines.contains(&busy.cache)
-            {
-                left_lines.push(busy.cache.clone());
-            }
-        }
-        // Calls are heard only between polls, so no two in a row stay.
-        if has_stayed {
-            left_lines.clear();
-        }
+        let state = &mut *self.state();
+        (state.open).retain(|it| polled.contains(&&it.guard) && !state.callers.contains(&it.guard));
+        state.open.iter_mut().for_each(|it| it.is_due = true);
+        state.call = None;
         // Witnesses are first asked when the list is due.
-        *was_denied = report.stale_answers() > 0 && (*was_denied || job.witnesses.count > 0);
+        state.was_denied =
+            report.stale_answers() > 0 && (state.was_denied || job.witnesses.count > 0);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -179,34 +148,33 @@ impl Watches {
 
 impl Watch {
     /// Whether its guard still has it. If not, the machine may have slept, and woken elsewhere.
-    fn is_kept(&self) -> bool {
-        (self.clock)() <= self.denied + WATCH_LEASE
+    fn is_kept(&self, clock: &Clock) -> bool {
+        clock() <= self.denied + WATCH_LEASE
     }
 
-    async fn call(&mut self) -> Call {
+    fn poll(&mut self, context: &mut Context<'_>, clock: &Clock) -> Poll<Call> {
         // A download repeats its question for as long.
-        if self.sends == 0 && (self.clock)() <= self.denied + Policy::DIRECT.silence_limit {
+        if self.sends == 0 && clock() <= self.denied + Policy::DIRECT.silence_limit {
             self.send();
         }
-        let mut buffer = [0; REPLY_BYTES];
-        while let Ok(length) = self.socket.recv(&mut buffer).await
-            && self.is_kept()
-        {
-            match self.exchange.handle(&buffer[..length]) {
+        loop {
+            let reply = ready!(self.reply.as_mut().poll(context));
+            self.reply = receive(self.socket.clone());
+            match self.exchange.handle(&reply) {
+                _ if !self.is_kept(clock) => {}
                 Progress::Offered { .. } if self.sends == 1 => self.send(),
                 Progress::Called(token) => {
                     self.sends = 0;
                     let (guard, socket) = (self.guard.clone(), self.socket.clone());
-                    return Call {
+                    return Poll::Ready(Call {
                         guard,
                         socket,
                         token,
-                    };
+                    });
                 }
                 _ => {}
             }
         }
-        std::future::pending().await
     }
 
     fn send(&mut self) {
@@ -214,13 +182,24 @@ impl Watch {
         send_unless_full(&*self.socket, &self.exchange.watch());
     }
 
-    fn end(self) {
-        if self.sends > 0 && self.is_kept() {
+    fn end(self, clock: &Clock) {
+        if self.sends > 0 && self.is_kept(clock) {
             for farewell in self.exchange.join([]) {
                 send_unless_full(&*self.socket, &farewell);
             }
         }
     }
+}
+
+/// The next datagram. None comes after an error.
+fn receive(socket: Arc<dyn Datagrams>) -> Reply {
+    Box::pin(async move {
+        let mut buffer = [0; REPLY_BYTES];
+        match socket.recv(&mut buffer).await {
+            Ok(length) => buffer[..length].to_vec(),
+            Err(_) => std::future::pending().await,
+        }
+    })
 }
 
 impl std::fmt::Debug for Watches {

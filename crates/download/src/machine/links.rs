@@ -24,15 +24,9 @@ pub(super) struct Links {
     measured_round_trip: Option<Duration>,
     /// The quickest handshake. It can show that the path is long, but not that it is short.
     handshake: Option<Duration>,
-    /// Who was sent a datagram, and who of those then accepted a connection.
-    pub sent_datagram: Vec<SourceId>,
-    only_connected: Vec<SourceId>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
-    /// Whether anything has happened on any link, if only a handshake or a failure.
-    pub has_stirred: bool,
-    /// Whether any fault has been recorded.
-    pub has_setback: bool,
+    pub has_sent_datagram: bool,
 }
 
 struct Link {
@@ -58,7 +52,7 @@ impl Links {
     ) -> LinkId {
         let id = self.add(source, Some(Way::Datagram), now);
         self.actions.push_back(action(id));
-        self.sent_datagram.push(source);
+        self.has_sent_datagram = true;
         id
     }
 
@@ -102,14 +96,6 @@ impl Links {
         }
     }
 
-    /// Whether two servers have accepted a connection, and none has answered a datagram. A modem and a long path could
-    /// be all that this shows, until some server has answered or failed.
-    pub fn are_datagrams_blocked(&self) -> bool {
-        !self.datagram_answered
-            && self.only_connected.len() >= 2
-            && (self.has_heard() || self.has_setback)
-    }
-
     /// Whether any server's own bytes have come.
     pub fn has_heard(&self) -> bool {
         self.measured_round_trip.is_some()
@@ -118,6 +104,10 @@ impl Links {
     pub fn has_connected_request(&self) -> bool {
         (self.open.iter())
             .any(|it| it.is_connected && matches!(it.way, Some(Way::Stream | Way::Plain)))
+    }
+
+    pub fn is_connected(&self, id: LinkId) -> bool {
+        self.get(id).is_some_and(|link| link.is_connected)
     }
 
     pub fn has_spare(&self, source: SourceId) -> bool {
@@ -130,24 +120,20 @@ impl Links {
 
     /// How a request on this link travels.
     pub fn way(&self, id: LinkId) -> Option<Way> {
-        self.open.iter().find(|link| link.id == id)?.way
+        self.get(id)?.way
     }
 
     pub fn opened(&self, id: LinkId) -> Option<Duration> {
-        Some(self.open.iter().find(|link| link.id == id)?.opened)
+        Some(self.get(id)?.opened)
     }
 
     pub fn source(&self, id: LinkId) -> Option<SourceId> {
-        self.open
-            .iter()
-            .find(|link| link.id == id)
-            .map(|link| link.source)
+        Some(self.get(id)?.source)
     }
 
     /// Whom the link leads to, unless it was closed.
     pub fn handle_event(&mut self, id: LinkId, event: &Event, now: Duration) -> Option<SourceId> {
         let link = self.open.iter_mut().find(|link| link.id == id)?;
-        self.has_stirred = true;
         let took = match event {
             Event::Offered { round_trip, .. } => *round_trip,
             _ => now - link.since,
@@ -170,35 +156,33 @@ impl Links {
                 self.datagram_answered |= by_datagram;
             }
         }
-        if link.is_connected
-            && self.sent_datagram.contains(&link.source)
-            && !self.only_connected.contains(&link.source)
-        {
-            self.only_connected.push(link.source);
-        }
         Some(link.source)
     }
 
     /// A cache can make it look long, but only up to a limit.
     pub fn round_trip(&self, policy: &Policy) -> Duration {
-        // Once something has failed, a slow answer on a stream is likelier a crowd's doing than a modem's.
-        let handshake = (self.handshake)
-            .filter(|_| !self.has_heard() || self.has_setback && !self.datagram_answered);
-        (self.measured_round_trip.into_iter().chain(handshake).min())
-            .unwrap_or_default()
-            .min(policy.patience * 5)
+        let round_trip = self.measured_round_trip.or(self.handshake);
+        round_trip.unwrap_or_default().min(policy.patience * 5)
     }
 
-    /// Whether the path may be longer than [`round_trip`](Self::round_trip) allows for.
-    pub fn may_be_long(&self, policy: &Policy) -> bool {
-        (self.measured_round_trip).is_none_or(|it| it > self.round_trip(policy))
+    /// After how long a request is given up. The path may be longer than the policy allows for, if all servers agree.
+    pub fn silence_limit(&self, policy: &Policy) -> Duration {
+        (policy.silence_limit).max(2 * self.measured_round_trip.unwrap_or_default())
+    }
+
+    /// Until a server has been heard, no question is given up before this. It lets a stream cross a path whose round
+    /// trip is a little over the policy's limit.
+    pub fn longest_path(&self, policy: &Policy) -> Duration {
+        policy.silence_limit * 5 / 2 * u32::from(!self.has_heard())
     }
 
     /// How long one round trip's silence may last before it is taken for a fault.
     pub fn patience(&self, policy: &Policy) -> Duration {
-        policy
-            .patience
-            .max(self.round_trip(policy) * 3 / 2 + 2 * GRACE)
+        policy.patience.max(patience_for(self.round_trip(policy)))
+    }
+
+    fn get(&self, id: LinkId) -> Option<&Link> {
+        self.open.iter().find(|link| link.id == id)
     }
 
     fn spares(&self, source: SourceId) -> impl Iterator<Item = &Link> {
@@ -221,4 +205,9 @@ impl Links {
         });
         id
     }
+}
+
+/// How long an answer may take on a path with this round trip.
+pub(super) fn patience_for(round_trip: Duration) -> Duration {
+    round_trip * 3 / 2 + 2 * GRACE
 }

@@ -57,7 +57,7 @@ pub(super) fn ask(
         // Another guard probably has a delta in place of this snapshot.
         let is_beaten = is_beaten || is_guard && leader.lacks_hints() && session.job.base.is_some();
         // The guards' queues are compared all at once, and other sources are asked one at a time.
-        let is_turn = questions.asked_in_time() == 0 || is_guard && !outlook.is_late();
+        let is_turn = questions.asked_in_time(session) == 0 || is_guard && !outlook.is_late();
         // If its guards agree and its own link is full, no witness could help a running client.
         let guards = leader
             .useful_vouchers()

@@ -14,8 +14,8 @@ use super::budget::Budget;
 use super::inflow::Inflow;
 use super::links::Links;
 use super::message::{Action, Event, Head, LinkId, Request, Subject};
-use super::roster::{AUTHORITY_WITNESSES, Roster, SourceId, SourceState};
-use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way, Witnesses, pace};
+use super::roster::{Roster, SourceId, SourceState};
+use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way, Witnesses};
 
 /// How much sooner a second request must be expected to finish, to be worth making.
 pub(super) const MARGIN: Duration = Duration::from_millis(200);
@@ -102,6 +102,10 @@ impl<'a> Session<'a> {
         self.links.round_trip(self.job.policy)
     }
 
+    pub fn silence_limit(&self) -> Duration {
+        self.links.silence_limit(self.job.policy)
+    }
+
     /// When `event` counts as having come on a link. A handshake that took less than a round trip was made beside
     /// the client, and brings the reply no nearer.
     pub fn heard_at(&self, id: LinkId, event: &Event) -> Duration {
@@ -109,12 +113,6 @@ impl<'a> Session<'a> {
             (Event::Connected, Some(opened)) => self.now.max(opened + self.round_trip()),
             _ => self.now,
         }
-    }
-
-    /// Whether a long path could be all that is wrong. Handshakes and resets change nothing about that until
-    /// some server has failed in every way, and then more may see the client anyhow.
-    pub fn is_silence_excused(&self) -> bool {
-        !(self.links.has_heard() || self.links.has_setback && self.links.has_stirred)
     }
 
     /// Whether the budget has this many requests. If not, the download is woken when it has.
@@ -137,18 +135,6 @@ impl<'a> Session<'a> {
         let is_ahead = self.job.time_to_top.is_some();
         let most = u64::from(STALE_PERIODS) + u64::from(is_ahead);
         period.is_some_and(|period| self.job.wanted.0.saturating_sub(period.0) <= most)
-    }
-
-    /// Whether a source that has been slow `since` then needn't be waited for, as others deny the wanted
-    /// list. They must be more than can be liars. But a client with a list to use mustn't miss its polls
-    /// for long, so in one of those a slow source gets only the time between two.
-    pub fn may_give_up(&mut self, since: Duration) -> bool {
-        let interval = self.job.caches.schedule().map(pace::poll_interval);
-        match self.roster.denials() {
-            0 => false,
-            AUTHORITY_WITNESSES.. => true,
-            _ => self.is_poll() && self.is_past(since + interval.unwrap_or_default()),
-        }
     }
 
     /// Whether the top is still to come. Clients are then spread out, and each must hear every source in time.
@@ -223,8 +209,7 @@ impl<'a> Session<'a> {
 
     /// Whether datagrams are worth sending: none has been tried, or one was answered.
     pub fn may_pull(&self) -> bool {
-        self.job.policy.datagrams
-            && (self.links.datagram_answered || self.links.sent_datagram.is_empty())
+        self.job.policy.datagrams && (self.links.datagram_answered || !self.links.has_sent_datagram)
     }
 
     /// Pulls a range on `link`, or on a new one.
@@ -277,12 +262,6 @@ impl<'a> Session<'a> {
         }
     }
 
-    pub fn was_busy(&self, source: SourceId) -> bool {
-        let server = &self.roster[source].server.endpoint;
-        (self.report.faults.iter())
-            .any(|it| it.cache == *server && matches!(it.offence, Offence::Busy))
-    }
-
     /// Records a fault, and what it means for asking that source again.
     pub fn blame(&mut self, source: SourceId, offence: Offence) {
         self.roster[source].state = match offence {
@@ -300,7 +279,6 @@ impl<'a> Session<'a> {
     pub fn record(&mut self, source: SourceId, offence: Offence) {
         let cache = self.roster[source].server.endpoint.clone();
         self.report.faults.push(Fault { cache, offence });
-        self.links.has_setback = true;
     }
 }
 

@@ -19,7 +19,6 @@ use rand::rngs::SmallRng;
 
 use self::source::Role;
 pub(super) use self::source::{Source, SourceState};
-use crate::guards::POLLED_GUARDS;
 use crate::{Caches, Guards, Job, Server, Watches, Witnesses};
 
 /// How many servers may see a cold client while nothing fails.
@@ -30,6 +29,8 @@ pub(super) const HINTS_FOLLOWED: usize = 8;
 const FALLBACKS_ENOUGH: usize = 3;
 /// With only some witnesses to ask, this many guards are heard first, in case one merely lags.
 const GUARDS_BEFORE_WITNESSES: usize = 2;
+/// After a call this many guards are heard, or two liars could take all the turns.
+const DENIALS_AFTER_A_CALL: usize = 3;
 /// Of this many authorities one is honest, so no more need say it.
 pub(super) const AUTHORITY_WITNESSES: usize = 3;
 /// A list is published while three authorities lie or are cut off, so a fourth must deny it.
@@ -50,8 +51,6 @@ pub(super) struct SourceId(usize);
 pub(super) struct Roster<'a> {
     pub guards: &'a mut Guards,
     pub rng: SmallRng,
-    /// Whether many poll at once if the list is late: all do before the top, and later a line or a refusal shows it.
-    pub is_crowded: bool,
     caches: &'a Caches,
     sources: Vec<Source>,
     /// The guards that haven't seen the client yet, the next one last.
@@ -59,11 +58,12 @@ pub(super) struct Roster<'a> {
     hints: Vec<(Hint, SourceId)>,
     follows_hints: bool,
     witnesses: Witnesses,
-    /// How many guards must deny the list, however few witnesses are to be asked.
-    least_denials: usize,
+    /// Whether it is one of a running client's polls, which began with only a few witnesses.
+    is_poll: bool,
+    /// How many guards' denials end the asking of guards.
+    denials_needed: usize,
     /// Whether the last poll heard that the list is late.
     pub was_denied: bool,
-    lines_to_wait_out: Vec<Endpoint>,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
@@ -76,16 +76,8 @@ impl<'a> Roster<'a> {
         }
         let mut unseen_guards = guards.active(job.caches, job.newest, &mut rng);
         unseen_guards.reverse();
-        // A guard that calls, or whose line was left, is asked first. The others are heard too, or
-        // liars could take all the turns.
         let caller = job.watches.and_then(Watches::caller);
-        let lines_to_wait_out = job
-            .watches
-            .map_or(Vec::new(), |it| it.lines_to_wait_out(job));
-        unseen_guards.sort_by_key(|guard| {
-            Some(guard) == caller.as_ref() || lines_to_wait_out.contains(guard)
-        });
-        let is_led = caller.is_some() || !lines_to_wait_out.is_empty();
+        unseen_guards.sort_by_key(|guard| Some(guard) == caller.as_ref());
         Self {
             guards,
             rng,
@@ -98,9 +90,16 @@ impl<'a> Roster<'a> {
                 .base
                 .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
             witnesses: job.witnesses,
-            least_denials: if is_led { POLLED_GUARDS } else { 1 },
-            lines_to_wait_out,
-            is_crowded: job.time_to_top.is_some(),
+            is_poll: job.witnesses != Witnesses::ALL,
+            denials_needed: match job.witnesses {
+                Witnesses::ALL => Guards::ACTIVE,
+                _ if caller.is_some() => DENIALS_AFTER_A_CALL,
+                Witnesses {
+                    skip: 0,
+                    count: 1..,
+                } => GUARDS_BEFORE_WITNESSES,
+                _ => 1,
+            },
             was_denied: job.watches.is_some_and(Watches::was_denied),
             last_was_hint_or_retry: false,
             retries: 0,
@@ -109,30 +108,15 @@ impl<'a> Roster<'a> {
 
     /// The next source to ask for the update, unless enough have said that there is none.
     pub fn next(&mut self, now: Duration) -> Option<SourceId> {
-        let guards_needed = match self.witnesses {
-            Witnesses::ALL => Guards::ACTIVE,
-            Witnesses {
-                skip: 0,
-                count: 1..,
-            } => GUARDS_BEFORE_WITNESSES,
-            _ => 1,
+        // Only a witness's denial lets the others wait for their turns. No later poll would know who failed in this one.
+        if self.count(|it| it.is_witness() && !it.is_guard && it.has_failed()) > 0 {
+            self.ask_all_witnesses();
+        }
+        let id = match self.has_unasked_guard() {
+            true => self.next_guard()?,
+            false if self.witnesses.count == 0 && self.denials() > 0 => return None,
+            false => self.next_other()?,
         };
-        let absent = self.denials();
-        // A silent guard may be the only honest one of those that are polled.
-        let least_denials = (self.least_denials).max(POLLED_GUARDS * self.silent().min(1));
-        if absent >= guards_needed.max(least_denials) {
-            self.unseen_guards.clear();
-        }
-        // After the guards, since only those that have denied the list are polled meanwhile.
-        if !self.has_unasked_guard()
-            && let Some(id) = self.next_left_witness()
-        {
-            return Some(self.mark_asked(id, now));
-        }
-        if absent > 0 && self.witnesses.count == 0 && self.unseen_guards.is_empty() {
-            return None;
-        }
-        let id = self.next_guard().or_else(|| self.next_other())?;
         Some(self.mark_asked(id, now))
     }
 
@@ -175,45 +159,50 @@ impl<'a> Roster<'a> {
             })
     }
 
-    /// Whether an earlier poll left this source's line before its turn, and this one is to stay.
-    pub fn waits_out(&self, id: SourceId) -> bool {
-        self.lines_to_wait_out.contains(&self[id].server.endpoint)
-    }
-
-    /// A witness whose line is to be waited out. Its own turn comes only once a period.
-    fn next_left_witness(&mut self) -> Option<SourceId> {
-        let is_due = |it: &&Endpoint| {
-            self.caches.is_witness(it)
-                && !self.unseen_guards.contains(it)
-                && self.find(|source| source.server.endpoint == **it).is_none()
-        };
-        let witness = self.lines_to_wait_out.iter().find(is_due)?.clone();
-        Some(self.add_known(&witness, false))
-    }
-
-    /// When a guard was last asked.
+    /// When the last poll began, if some source lacks the list.
     pub fn last_poll(&self) -> Option<Duration> {
-        let guards = self.sources.iter().filter(|it| it.is_guard);
-        guards.filter_map(|it| it.asked_at).max()
+        let polled = (self.sources.iter()).filter(|it| it.is_guard || it.is_polled_again);
+        let last = polled.filter_map(|it| it.asked_at).max();
+        (self.denials() > 0).then(|| last.unwrap_or_default())
     }
 
-    /// The guard whose denial is the oldest, to ask again.
+    /// Whom to poll when a download has lasted until its next poll: a guard, unless none can be asked anew.
+    /// Any witnesses that are due are so now.
     pub fn next_poll(&mut self, now: Duration) -> Option<SourceId> {
-        let id = self.least_recent(|it| it.is_guard && it.is_absent())?;
-        self[id].is_polled_again = true;
+        if self.witnesses.count > 0 {
+            self.ask_all_witnesses();
+        }
+        let id = (self.next_guard())
+            .or_else(|| self.least_recent(|it| it.is_guard && it.is_absent()))
+            .or_else(|| self.least_recent(|it| it.is_witness() && it.is_absent()))?;
+        (self[id].is_polled_again, self.was_denied) = (self[id].is_absent(), true);
         Some(self.mark_asked(id, now))
     }
 
-    pub fn ask_all_witnesses(&mut self) {
-        self.witnesses = Witnesses::ALL;
+    /// The guard that has called, unless it is being asked already.
+    pub fn handle_call(&mut self, guard: &Endpoint, now: Duration) -> Option<SourceId> {
+        self.denials_needed = self.denials_needed.max(DENIALS_AFTER_A_CALL);
+        self.unseen_guards.retain(|it| it != guard);
+        let id = self.add_known(guard, true);
+        self[id].is_polled_again |= self[id].is_absent();
+        (self[id].is_absent() || !self[id].was_asked()).then(|| self.mark_asked(id, now))
     }
 
+    pub fn ask_all_witnesses(&mut self) {
+        (self.witnesses, self.denials_needed) = (Witnesses::ALL, Guards::ACTIVE);
+    }
+
+    pub fn asks_all_witnesses(&self) -> bool {
+        self.witnesses == Witnesses::ALL
+    }
+
+    /// Whether a guard is yet to be asked. A few denials spare the rest, but not beside a guard that did anything else.
     pub fn has_unasked_guard(&self) -> bool {
-        !self.unseen_guards.is_empty()
-            || self
-                .sources
-                .iter()
-                .any(|source| source.is_guard && source.state == SourceState::Unasked)
+        let guards = || self.sources.iter().filter(|it| it.is_guard);
+        let is_upset =
+            |it: &Source| it.was_asked() && !it.is_absent() && it.state != SourceState::Asked;
+        (self.denials() < self.denials_needed || guards().any(is_upset))
+            && (!self.unseen_guards.is_empty() || guards().any(|it| !it.was_asked()))
     }
 
     /// Whether there is another source to ask of the same kind: a guard, or for a fallback a fallback.
@@ -268,7 +257,7 @@ impl<'a> Roster<'a> {
 
     /// Whether a running client has heard that the list is late. All others then poll for it too.
     pub fn is_outage(&self) -> bool {
-        self.was_denied || self.witnesses != Witnesses::ALL && self.denials() > 0
+        self.was_denied || self.is_poll && self.denials() > 0
     }
 
     /// How many sources of the client's own choice lack the wanted list.
@@ -386,73 +375,61 @@ impl<'a> Roster<'a> {
     /// The next of `witnesses` that hasn't been asked. While the client `is_served`, however slowly,
     /// that is no authority unless the fallbacks have failed.
     fn next_witness(&mut self, witnesses: Witnesses, is_served: bool) -> Option<SourceId> {
-        // An outage mustn't send every client to every fallback. Only once someone has said that
-        // there is no list can this be one, and then refusals and open questions count too.
-        let in_outage = self.denials() > 0;
-        let asked = (self.sources.iter()).filter(|it| it.state != SourceState::Unasked);
-        let mut fallbacks = asked.clone().filter(|it| it.role == Role::Fallback);
-        // A few fallbacks among many dead ones may all be liars, and mustn't have the last word.
-        let is_dead = |it: &&Source| {
-            it.state == SourceState::Failed || it.state == SourceState::Late && !in_outage
+        // A crowd's polls silence the fallbacks for seconds, and would do the same to the authorities.
+        let may_be_swamped = self.is_poll && self.is_outage();
+        let is_dead =
+            |it: &Source| it.has_failed() || it.state == SourceState::Late && !may_be_swamped;
+        let asked = |is_such: &dyn Fn(&Source) -> bool| {
+            (self
+                .sources
+                .iter()
+                .filter(|it| it.was_asked() && is_such(it)))
+            .count()
         };
-        // A crowd's polls silence the fallbacks, and would do the same to the authorities. If they are dead
-        // after all, the failures still bring a try with all witnesses within a period.
-        let are_swamped = self.is_outage() && self.is_crowded && self.witnesses != Witnesses::ALL;
-        let counts = |it: &&Source| is_dead(it) && (it.has_erred || !are_swamped);
-        let dead = fallbacks.clone().filter(counts).count();
-        let has_fallbacks_enough = self.caches.fallbacks.len() >= dead + FALLBACKS_ENOUGH
-            && 2 * dead <= fallbacks.clone().count();
-        // A witness that failed is replaced, except in a running client's poll of a few.
-        let is_poll = witnesses != Witnesses::ALL;
-        let heard = asked.filter(|it| {
-            // Few authorities are asked, so waiting for each to fail would take seconds.
-            let is_overdue = it.state == SourceState::Late && it.is_authority() && !is_poll;
-            let has_failed = it.state == SourceState::Failed || is_overdue;
-            let is_replaced = has_failed && !(is_poll && has_fallbacks_enough);
-            it.is_witness() && !(is_poll && (it.is_guard || it.stands_in)) && !is_replaced
-        });
-        if in_outage && heard.clone().count() >= witnesses.count {
+        // An outage mustn't send every client to every witness. Only a denial can mean one.
+        let is_denied = self.denials() > 0;
+        let live = asked(&|it| it.is_witness() && !it.is_guard && !is_dead(it));
+        let late = asked(&|it| it.is_witness() && !it.is_guard && it.state == SourceState::Late);
+        let is_lone_denial = may_be_swamped && !self.was_denied && self.denials() == 1;
+        if is_denied && live >= witnesses.count + late * usize::from(is_lone_denial) {
             return None;
         }
-        let is_overloaded = self.retries < MAX_RETRIES && fallbacks.any(Source::has_refused);
-        let authorities = heard.filter(|it| it.is_authority() && (in_outage || it.is_busy()));
-        let authorities_enough = match in_outage {
-            true => AUTHORITY_DENIALS,
-            false => AUTHORITY_WITNESSES,
+        // A few fallbacks among many dead ones may all be liars, and mustn't have the last word.
+        let dead = asked(&|it| it.role == Role::Fallback && is_dead(it));
+        let has_fallbacks_enough = self.caches.fallbacks.len() >= dead + FALLBACKS_ENOUGH
+            && 2 * dead <= asked(&|it| it.role == Role::Fallback);
+        let is_overloaded = self.retries < MAX_RETRIES
+            && asked(&|it| it.role == Role::Fallback && it.has_refused()) > 0;
+        let has_authorities_enough = match is_denied {
+            true => asked(&|it| it.is_authority() && !is_dead(it)) >= AUTHORITY_DENIALS,
+            false => asked(&|it| it.is_authority() && it.is_busy()) >= AUTHORITY_WITNESSES,
         };
-        let spares_authorities = has_fallbacks_enough
-            && (in_outage || are_swamped || is_overloaded || is_served)
-            || authorities.count() >= authorities_enough;
-        let mut tables = [&self.caches.fallbacks, &self.caches.authorities];
-        // Once several fallbacks are dead the two kinds take turns, as there may be any number more.
-        let authorities_asked = self.count(|it| it.is_authority() && it.was_asked());
-        if !has_fallbacks_enough
-            && !spares_authorities
-            && !is_poll
-            && dead > FALLBACKS_ENOUGH + authorities_asked
+        let (fallbacks, authorities) = (&self.caches.fallbacks, &self.caches.authorities);
+        let tables: &[_] = if has_authorities_enough
+            || has_fallbacks_enough && (is_denied || may_be_swamped || is_overloaded || is_served)
         {
-            tables.reverse();
-        }
-        let tables = &tables[..if spares_authorities { 1 } else { 2 }];
-        // Until someone denies the list, any witness will do, but the first is one whose turn it is.
-        let is_first = self.count(|it| it.is_witness() && it.was_asked()) == 0;
-        let keeps_turn = in_outage || is_first && witnesses.skip < self.caches.fallbacks.len();
+            &[fallbacks]
+        } else if !has_fallbacks_enough && dead > FALLBACKS_ENOUGH + asked(&Source::is_authority) {
+            // The two kinds now take turns, as any number more may be dead.
+            &[authorities, fallbacks]
+        } else {
+            &[fallbacks, authorities]
+        };
+        // Until someone denies the list any witness will do, once those whose turn it is have been asked.
+        let unasked = fallbacks.len().saturating_sub(witnesses.skip + live + dead);
+        let skip = witnesses.skip * usize::from(is_denied || unasked > 0);
         let mut passed = Vec::new();
-        loop {
+        let witness = loop {
             let is_new = |server: &Endpoint| !passed.contains(server);
-            let witness = tables
-                .iter()
-                .find_map(|table| self.guards.witness(table, &mut self.rng, is_new))?;
-            let was_asked = self.find(|source| {
-                source.server.endpoint == witness && source.state != SourceState::Unasked
-            });
-            if was_asked.is_none() && (!keeps_turn || passed.len() >= witnesses.skip) {
-                let id = self.add_known(&witness, false);
-                self[id].stands_in = passed.len() < witnesses.skip;
-                return Some(id);
+            let mut draws = tables.iter();
+            let witness = draws.find_map(|it| self.guards.witness(it, &mut self.rng, is_new))?;
+            let asked = self.find(|it| it.server.endpoint == witness && it.was_asked());
+            if asked.is_none() && passed.len() >= skip {
+                break witness;
             }
             passed.push(witness);
-        }
+        };
+        Some(self.add_known(&witness, false))
     }
 
     fn next_hinted(&mut self) -> Option<SourceId> {
@@ -535,7 +512,7 @@ impl<'a> Roster<'a> {
             sealed_a_lie: false,
             uses_other_key: false,
             lacks_maps: false,
-            stands_in: false,
+            was_streamed: false,
             is_polled_again: false,
             role,
             asked_at,

@@ -21,9 +21,9 @@ pub(in crate::machine) struct Source {
     pub uses_other_key: bool,
     /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
     pub lacks_maps: bool,
-    /// Whether it is a witness that was asked out of its turn, as no guard had answered.
-    pub(super) stands_in: bool,
-    /// Whether it is a guard that lacked the list, and has been asked again. Its denial stands until it offers one.
+    /// Whether it has been asked again on a stream, after a refusal by datagram.
+    pub was_streamed: bool,
+    /// Whether it lacked the list, and has been asked again. Its denial stands until it offers one.
     pub(super) is_polled_again: bool,
     pub(super) role: Role,
     pub(super) asked_at: Option<Duration>,

@@ -1,0 +1,1 @@
+# A question is a place in a line
