@@ -28,6 +28,10 @@ struct Line {
     first_server_loses_one_in: u64,
     /// All that the servers send between these two times is lost.
     outage_ms: (u128, u128),
+    /// One datagram in this many comes 40 ms late.
+    late_one_in: u64,
+    /// From this time on, another download adds a second's delay each second, up to two.
+    rival_from_s: f64,
 }
 
 const FAST: Line = Line {
@@ -38,6 +42,8 @@ const FAST: Line = Line {
     lost_one_in: u64::MAX,
     first_server_loses_one_in: u64::MAX,
     outage_ms: (0, 0),
+    late_one_in: u64::MAX,
+    rival_from_s: f64::INFINITY,
 };
 
 struct Run {
@@ -177,6 +183,10 @@ impl Run {
                 } else {
                     leaves_s - now_s
                 };
+                let is_late = line.late_one_in != u64::MAX && self.draws(line.late_one_in);
+                let queued_s = queued_s
+                    + 0.04 * f64::from(is_late)
+                    + (now_s - line.rival_from_s).clamp(0.0, 2.0);
                 self.fly(
                     server,
                     true,
@@ -289,6 +299,76 @@ fn a_far_line_that_loses_at_random_keeps_a_modest_speed() {
         ..FAST
     };
     Run::new(line).assert_within(1.7, 1.2);
+}
+
+#[test]
+fn a_fast_line_keeps_its_speed_whatever_it_loses_at_random() {
+    Run::new(Line {
+        lost_one_in: 20,
+        ..FAST
+    })
+    .assert_within(2.5, 1.1);
+}
+
+#[test]
+fn pieces_that_are_overtaken_cost_neither_speed_nor_bytes() {
+    let line = Line {
+        bytes_per_s: 1_250_000.0,
+        late_one_in: 4,
+        ..FAST
+    };
+    at_each_round_trip(line)
+        .iter()
+        .for_each(|run| run.assert_within(1.5, 1.05));
+}
+
+/// With its first round trip's window it would take over a minute.
+#[test]
+fn a_round_trip_that_grows_does_not_starve_a_pull() {
+    let line = Line {
+        bytes_per_s: 125_000.0,
+        round_trip: Duration::from_millis(40),
+        rival_from_s: 0.3,
+        ..FAST
+    };
+    Run::new(line).assert_within(2.5, 1.05);
+}
+
+#[test]
+fn a_first_pull_is_not_repeated_before_the_quickest_server_could_have_answered() {
+    let mut puller = Puller::default();
+    for seconds in [12, 10] {
+        puller.handle_round_trip(Duration::from_secs(seconds));
+    }
+    puller.open(0, [1; 4], 1);
+    puller.want(0, 0..BODY_BYTES);
+    assert_eq!(puller.poll_transmit(Duration::ZERO).len(), 1);
+    assert_eq!(puller.poll_timeout(), Some(Duration::from_secs(15)));
+}
+
+#[test]
+fn a_piece_that_comes_after_it_was_given_up_is_taken_once_and_asked_for_no_more() {
+    let ((mut puller, pull), at) = (proved(0), Duration::from_millis);
+    let pieces = pull.runs[0].datagrams(pull.id, &vec![0; BODY_BYTES as usize], None);
+    let pieces = Vec::from_iter(pieces.chunks(DATAGRAM_BYTES));
+    let asks_again = |puller: &mut Puller<u8>, now| {
+        let pull = Pull::parse(&puller.poll_transmit(now)[0].1).unwrap();
+        pull.runs.iter().any(|run| run.start == FIRST_BYTES)
+    };
+    (1..40).for_each(|index| drop(puller.handle_datagram(at(200), 0, pieces[index])));
+    assert!(asks_again(&mut puller, at(250)));
+    let late = [(); 2].map(|()| puller.handle_datagram(at(260), 0, pieces[0]));
+    assert!(matches!(
+        late,
+        [
+            Some(News::Bytes {
+                offset: FIRST_BYTES,
+                ..
+            }),
+            None
+        ]
+    ));
+    assert!(!asks_again(&mut puller, at(260)));
 }
 
 #[test]

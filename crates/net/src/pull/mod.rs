@@ -3,7 +3,7 @@
 //! The client cuts what it wants into numbered *pieces*, and each [`Pull`] lists all that are still
 //! to be sent, with a rate. So one message asks, repeats, changes the rate, keeps a place in the queue
 //! and cancels, and it doesn't matter which of them are lost. The server sends each number once,
-//! in order, so a gap is a loss. The client asks for a lost piece under a new number.
+//! in order, so a gap that lasts is a loss. The client asks for a lost piece under a new number.
 //!
 //! A source address can be forged. So a pull without a good [`Token`] earns at most three times its
 //! length, and a [`Status`] that has the token.
@@ -12,6 +12,7 @@
 
 mod link;
 mod pace;
+mod pieces;
 mod puller;
 mod sender;
 mod token;
