@@ -165,6 +165,23 @@ async fn promises_hold_and_a_repeat_keeps_its_place_whichever_is_short() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_question_draws_one_offer_whichever_of_its_parts_arrive() {
+    let (mut crowd, clients) = (Crowd::new(Short::Link).await, strangers(0..1003));
+    crowd.queue(&clients[..1000]).await;
+    for (&from, parts) in clients[1000..].iter().zip([&[0][..], &[0, 1, 2], &[1, 2]]) {
+        let exchange = Exchange::new(crowd.question.clone());
+        let datagrams = Vec::from_iter(parts.iter().map(|it| (from, exchange.request(*it).into())));
+        crowd.clients.insert(from, (exchange, Vec::new()));
+        crowd.exchange(datagrams).await;
+        let heard = &crowd.clients[&from].1;
+        assert!(
+            matches!(heard[..], [(_, Progress::Offered { .. })]),
+            "{parts:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_question_that_is_offered_a_place_or_leaves_costs_no_agreement() {
     for short in [Short::Link, Short::Processor] {
         let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..1001));
