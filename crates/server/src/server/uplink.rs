@@ -193,6 +193,12 @@ impl Transfer {
         }
     }
 
+    /// Asks for the next turn ahead of time, so that those who are promised a wait meanwhile count it.
+    pub(super) fn reserve(&mut self, left_bytes: usize) {
+        let _granted = self.poll_scheduler(&Context::from_waker(Waker::noop()), left_bytes);
+        self.waiting = true;
+    }
+
     /// Whether it has had all that one place is good for, of a body of this length.
     pub(super) fn is_spent(&self, body_bytes: usize) -> bool {
         self.taken_bytes > BODIES_PER_PLACE * body_bytes
