@@ -1,7 +1,7 @@
 //! Checking and merging a set of votes: what an authority does before it prepares, and what an
 //! auditor repeats.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
     Body, Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Height, Period,
@@ -86,13 +86,48 @@ impl Evidence {
         parent: Option<&UnverifiedDocument>,
     ) -> Result<Vec<Certified>, EvidenceError> {
         self.check_votes(trust, parent)?;
+        self.certified(trust, parent).collect()
+    }
+
+    /// Checks every signature, and that each of the `named` uploads has a certificate that [a merge](Self::recompute)
+    /// would take. It holds one certificate at a time.
+    pub fn check_uploads(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+        mut named: BTreeSet<Digest>,
+    ) -> Result<(), EvidenceError> {
+        self.check_votes(trust, parent)?;
+        for certified in self.certified(trust, parent) {
+            let certified = certified?;
+            if self.is_young(&certified, parent) {
+                for descriptor in &certified.descriptors {
+                    named.remove(&descriptor.digest());
+                }
+            }
+        }
+        (named.first()).map_or(Ok(()), |it| Err(EvidenceError::Missing(*it)))
+    }
+
+    /// Comes after the votes are checked.
+    fn is_young(&self, certified: &Certified, parent: Option<&UnverifiedDocument>) -> bool {
+        let body = parent.map(|parent| &**parent.unverified_body());
+        let oldest = Date::oldest_on(body, self.votes[0].signed.claim.epoch);
+        Basis::of(body).count(certified.date).outlasts(oldest)
+    }
+
+    fn certified(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> impl Iterator<Item = Result<Certified, EvidenceError>> {
         let basis = Basis::of(parent.map(|parent| &**parent.unverified_body()));
-        let check = |certificate| {
+        let check = move |certificate| {
             let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
             certified.verify_on(trust, &basis)?;
             Ok(certified)
         };
-        self.certificates.iter().map(check).collect()
+        self.certificates.iter().map(check)
     }
 
     /// Checks that a quorum has signed these votes, without reading them.
@@ -159,10 +194,7 @@ impl Evidence {
             .zip(&votes)
             .map(|(signed, (_, vote))| (signed, vote))
             .collect();
-        let body = parent.map(|parent| &**parent.unverified_body());
-        let oldest = Date::oldest_on(body, self.votes[0].signed.claim.epoch);
-        let basis = Basis::of(body);
-        let young = (certificates.iter()).filter(|it| basis.count(it.date).outlasts(oldest));
+        let young = (certificates.iter()).filter(|it| self.is_young(it, parent));
         let proven: BTreeMap<_, _> = young
             .flat_map(|certified| &certified.descriptors)
             .map(|descriptor| (descriptor.digest(), descriptor))

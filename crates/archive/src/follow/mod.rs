@@ -87,12 +87,22 @@ pub fn check_votes(
     );
     // Only what an authority has signed is worth the memory that opening it takes.
     evidence.check_votes(&trust, parent)?;
-    // One that can't be opened is refused below, with the first cause, unless its merge version is unknown.
-    let opened = evidence.votes.iter().flat_map(|it| it.open(&trust, parent));
-    let mut named = BTreeSet::from_iter(opened.flat_map(|vote| vote.uploads));
-    if Merges::default().can_run(body.merge_version) {
-        keep_uploads(&mut evidence, |upload| named.remove(&upload));
-        evidence.recompute(&trust, parent)?;
+    let (is_known, mut named) = (
+        Merges::default().can_run(body.merge_version),
+        BTreeSet::new(),
+    );
+    for vote in &evidence.votes {
+        match vote.open(&trust, parent) {
+            Ok(vote) => named.extend(vote.uploads),
+            Err(error) if is_known => return Err(error.into()),
+            Err(_) => {}
+        }
+    }
+    // The merge isn't repeated, since they are kept whatever it gives.
+    if is_known {
+        let mut unmet = named.clone();
+        keep_uploads(&mut evidence, |upload| unmet.remove(&upload));
+        evidence.check_uploads(&trust, parent, named)?;
     } else {
         let mut seen = BTreeSet::new();
         keep_uploads(&mut evidence, |upload| seen.insert(upload));

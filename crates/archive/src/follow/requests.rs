@@ -34,21 +34,30 @@ pub async fn download(
             &self.body
         }
     }
-    let bytes_came = &bytes_came;
-    let get = |limit_bytes| async move {
-        match open_patiently(server, http::get(path)).await? {
-            Some(mut reply) => (reply.read(limit_bytes, |it| bytes_came(it.len())).await).map(Some),
-            None => Ok(None),
+    let open = || open_patiently(server, http::get(path));
+    let goes_on = |so_far: &[u8]| bytes_came(so_far.len());
+    let Some(mut reply) = open().await? else {
+        return Ok(None);
+    };
+    let is_stated = reply.length().is_some();
+    match reply.read(USUAL_REPLY_BYTES, goes_on).await {
+        Err(SourceError::Http(HttpError::TooLarge { .. })) => {}
+        usual => return Ok(Some(usual?)),
+    }
+    // Nothing has been read of one whose length was stated, so it can go on if it needn't wait.
+    let turn = (shared.long_reply.clone().try_lock_owned().ok()).filter(|_| is_stated);
+    let (_turn, reply) = match turn {
+        Some(turn) => (turn, Some(reply)),
+        None => {
+            drop(reply);
+            (shared.long_reply.clone().lock_owned().await, open().await?)
         }
     };
-    match get(USUAL_REPLY_BYTES).await {
-        Err(SourceError::Http(HttpError::TooLarge { .. })) => {
-            let _turn = shared.long_reply.clone().lock_owned().await;
-            let time = LONG_REPLY_TIME + shared.store.network().schedule().length;
-            let body = timeout(time, get(limit_bytes)).await;
-            let body = body.context("its long reply didn't end")??;
-            Ok(body.map(|body| Bytes::from_owner(Long { body, _turn })))
-        }
-        usual => Ok(usual?),
-    }
+    let Some(mut reply) = reply else {
+        return Ok(None);
+    };
+    let time = LONG_REPLY_TIME + shared.store.network().schedule().length;
+    let body = timeout(time, reply.read(limit_bytes, goes_on)).await;
+    let body = body.context("its long reply didn't end")??;
+    Ok(Some(Bytes::from_owner(Long { body, _turn })))
 }
