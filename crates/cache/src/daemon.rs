@@ -134,6 +134,12 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
     }
     let agent = Agent::new(network.clone(), key, description.clone()).keeping(margin);
     let probes = agent.responder();
+    let follower = Follower::new(
+        network.clone(),
+        archive.clone(),
+        server.gate(),
+        description.address().or(Some(listen)),
+    );
     let announce = async {
         let addresses = match addresses.inspect_err(Finding::log) {
             Ok(addresses) => addresses,
@@ -150,17 +156,13 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
             status.note(&event);
             ControlFlow::Continue(())
         };
+        // An agent that has no list to judge its receipt by fetches the whole text from an authority.
+        follower.first_document().await;
         tokio::select! {
             never = addresses.follow(&description) => never,
             never = agent.run(|| archive.newest(), report) => never,
         }
     };
-    let follower = Follower::new(
-        network.clone(),
-        archive.clone(),
-        server.gate(),
-        description.address().or(Some(listen)),
-    );
     let routes = Arc::new(Routes {
         network: network.clone(),
         status: status.clone(),

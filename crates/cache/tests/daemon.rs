@@ -729,3 +729,18 @@ async fn the_private_port_answers_while_the_public_one_has_no_time_and_serves_no
         assert!(reply.starts_with(&format!("HTTP/1.0 {status}")), "{reply}");
     }
 }
+
+#[tokio::test]
+async fn an_empty_cache_asks_to_be_listed_only_once_it_has_a_list_to_judge_the_receipt_by() {
+    let authorities = seats::Seats::bind().await;
+    let test = network_at(1, |file| authorities.put_in(file));
+    let _cache = Cache::start(&test, &[]);
+    let poll = authorities.next().await;
+    assert_eq!(poll.path, wire::next_path(0));
+    let more = tokio::time::timeout(Duration::from_secs(1), authorities.next()).await;
+    assert_eq!(more.ok().map(|it| it.path), None);
+    let snapshot = lanternway_codec::encode(None, &chain(&test, [1], relays(3))[0]);
+    poll.answer(200, "", &snapshot).await;
+    let upload = tokio::time::timeout(PATIENCE, authorities.first_upload(&test));
+    upload.await.expect("it never asks");
+}

@@ -54,6 +54,8 @@ pub struct Follower {
     /// Set once another server has sent a document, or an authority has said that it has no newer.
     /// Until then only the clock says that the disk is current, and it may have stood still with it.
     has_heard: watch::Sender<bool>,
+    /// Set once a whole search has ended with no document on its way, whether or not anyone answered.
+    has_searched: watch::Sender<bool>,
 }
 
 type Answer = Result<Option<Document>, SourceError>;
@@ -94,6 +96,7 @@ impl Follower {
             checking: tokio::sync::Mutex::default(),
             confirmed: watch::Sender::new(false),
             has_heard: watch::Sender::new(false),
+            has_searched: watch::Sender::new(false),
         }
     }
 
@@ -111,6 +114,19 @@ impl Follower {
             biased;
             never = self.follow() => never,
             never = self.keep_history() => never,
+        }
+    }
+
+    /// Waits until the archive has a document, or none is to be had soon. It must be [running](Self::run).
+    pub async fn first_document(&self) {
+        let (mut newest, mut has_searched) =
+            (self.archive.subscribe(), self.has_searched.subscribe());
+        if self.archive.now() >= self.archive.schedule().cut(Period(1)) {
+            tokio::select! {
+                _ = newest.wait_for(Option::is_some) => {}
+                _ = has_searched.wait_for(|it| *it) => {}
+                () = sleep(2 * wire::REFERRAL_TIME) => {}
+            }
         }
     }
 
@@ -252,6 +268,7 @@ impl Follower {
                     .map(|it| it.0.clone()),
             );
             if !self.expects_document(&claimants, search.began) {
+                self.has_searched.send_replace(true);
                 let is_denied = !search.denials.is_empty();
                 if !is_denied {
                     tracing::warn!("no authority or cache has answered");
