@@ -4,7 +4,8 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use crate::reply::PART_BYTES;
 use crate::{Reply, SourceError};
@@ -12,13 +13,14 @@ use crate::{Reply, SourceError};
 /// Each body that is moving makes the next wait this many times as long for its turn. The first
 /// then gets more bytes in each wait than in the one before, and two liars cost only two waits.
 const PATIENCE_GROWTH: u32 = 4;
-const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// This host's link, as the sources of one item share it.
 pub struct Link {
     patience: Duration,
     spared: Duration,
     running: Mutex<Vec<Weak<Turn>>>,
+    /// Tells of each turn that ends.
+    ends: watch::Sender<()>,
 }
 
 /// A body waits for those of its own rank or a higher one.
@@ -41,6 +43,7 @@ struct Turn {
     rank: Rank,
     began: Instant,
     progress: Mutex<Progress>,
+    ends: watch::Sender<()>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +60,7 @@ impl Link {
             patience,
             spared: Duration::ZERO,
             running: Mutex::default(),
+            ends: watch::Sender::default(),
         }
     }
 
@@ -90,8 +94,9 @@ impl Link {
 
     /// Waits until a long body could begin. One who expects such a body then needn't ask twice.
     pub async fn room(&self, rank: Rank) {
+        let mut ends = self.ends.subscribe();
         while !self.has_room(rank) {
-            sleep(LOOK_INTERVAL).await;
+            let _either = timeout(self.patience / 8, ends.changed()).await;
         }
     }
 
@@ -120,6 +125,7 @@ impl Link {
             rank,
             began,
             progress,
+            ends: self.ends.clone(),
         });
         let mut running = lock(&self.running);
         running.retain(|turn| turn.strong_count() > 0);
@@ -148,6 +154,12 @@ impl Transfer {
         let body = self.reply.read(limit_bytes, goes_on).await?;
         note(Progress::Whole);
         Ok(body)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.ends.send_replace(());
     }
 }
 

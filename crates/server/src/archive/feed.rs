@@ -82,6 +82,14 @@ impl Archive {
         Some(Feed { head, body })
     }
 
+    /// Has the way from a new document to its parent built while both are in memory, so that no feed waits for it.
+    pub(super) fn prepare_feed(&self, newest: Period) {
+        if let Some(item) = self.before(newest) {
+            self.shared.index().replies.expect(item);
+            self.send(None);
+        }
+    }
+
     /// Whether its host is there to serve downloads, as a cache is and an authority isn't.
     pub(crate) fn is_a_caches(&self) -> bool {
         self.shared.index().builds_ahead

@@ -38,6 +38,7 @@ impl Archive {
         match place {
             Place::Memory => {
                 self.publish(document.clone(), written.is_ok());
+                self.prepare_feed(period);
                 if written.is_ok() {
                     self.shared.disk.check_a_base(document.body().height.0);
                 }

@@ -31,7 +31,8 @@ const MAX_PLACES: usize = 8;
 pub(super) struct Starters(Mutex<Vec<Place>>);
 
 struct Place {
-    address: SocketAddr,
+    /// `None` if nobody can be referred to it.
+    address: Option<SocketAddr>,
     period: Period,
     since: Instant,
     /// Lives as long as the reply.
@@ -51,12 +52,15 @@ impl Downloads {
         let mut places = self.starters.0.lock().expect("no panic under the lock");
         // An authority's places stay taken, or it would feed all of a crowd that comes over several seconds.
         let is_sent = |place: &Place| self.archive.is_a_caches() && place.reply.strong_count() == 0;
-        places.retain(|it| {
-            it.since.elapsed() < wire::REFERRAL_TIME && Some(it.address) != address && !is_sent(it)
-        });
+        let is_own = |place: &Place| address.is_some() && place.address == address;
+        places.retain(|it| it.since.elapsed() < wire::REFERRAL_TIME && !is_own(it) && !is_sent(it));
         let room = FEED_TIME.div_duration_f64(self.uplink.time_for(length)) as usize;
         if places.len() >= room.clamp(1, MAX_PLACES) {
-            return Some(self.refer(&feed, &places));
+            if places.iter().any(|it| it.address.is_some()) {
+                return Some(self.refer(&feed, &places));
+            }
+            // There is nobody to refer to, as behind a proxy.
+            places.remove(0);
         }
         let item = Item {
             target: period,
@@ -66,12 +70,12 @@ impl Downloads {
         let Ok(transfer) = self.uplink.admit(party, class) else {
             return Some(self.refer(&feed, &places));
         };
-        places.extend(address.map(|address| Place {
+        places.push(Place {
             address,
             period,
             since: Instant::now(),
             reply: Arc::downgrade(&reply),
-        }));
+        });
         self.metrics.snapshots.inc();
         let content = Content::Feed(feed.clone(), 0..length, reply);
         let body = Paced::new(content, Some(transfer), self.metrics.sent_bytes.clone());
@@ -88,7 +92,7 @@ impl Downloads {
         feed.head.write(headers);
         let oldest = places.iter().map(|it| it.period).min();
         headers.extend(oldest.map(|it| (wire::PERIOD, it.0.into())));
-        let fed = wire::format_hints(places.iter().map(|it| it.address));
+        let fed = wire::format_hints(places.iter().filter_map(|it| it.address));
         headers.insert(wire::CACHES, fed.try_into().expect("printable ASCII"));
         reply
     }

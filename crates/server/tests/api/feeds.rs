@@ -20,13 +20,14 @@ fn as_starter(claim: &str) -> Request<Bytes> {
 }
 
 #[tokio::test]
-async fn a_ninth_starter_is_referred_but_never_to_a_host_that_did_not_ask() {
+async fn a_full_server_refers_starters_but_never_to_a_host_that_did_not_ask() {
     let test = network_at(3, |_| {});
     let documents = chain(&test, 1..=3, relays(10));
     let host = Host::open(&test, &documents, Limits::default());
     let own = |port| SocketAddr::from(([127, 0, 0, 1], port));
-    let claims = (1..=8).map(|port| [format!("127.0.0.2:{port}"), own(port).to_string()]);
-    for claim in claims.flatten() {
+    // Twelve can't be referred to, so nobody is referred yet, and the last seven of them keep a place.
+    let claims = (1..=12).map(|port| format!("127.0.0.2:{port}"));
+    for claim in claims.chain([own(1).to_string()]) {
         let reply = ask(host.address, as_starter(&claim)).await;
         assert_eq!(
             reply.headers()[wire::PARTS]
@@ -40,7 +41,7 @@ async fn a_ninth_starter_is_referred_but_never_to_a_host_that_did_not_ask() {
     }
     let referral = ask(host.address, as_starter("127.0.0.1:9")).await;
     assert_eq!(referral.status(), StatusCode::SERVICE_UNAVAILABLE);
-    assert!(wire::hints(referral.headers()).eq((1..=8).map(own)));
+    assert!(wire::hints(referral.headers()).eq([own(1)]));
     // A cache of an earlier release doesn't say that it is one.
     assert_rebuilds(
         &fetch(host.address, "/v1/next/0").await,
