@@ -82,11 +82,14 @@ impl Archive {
         Some(Feed { head, body })
     }
 
-    /// Has the way from a new document to its parent built while both are in memory, so that no feed waits for it.
+    /// Builds the way from a new document to its parent while both are in memory, so that no feed waits for it.
     pub(super) fn prepare_feed(&self, newest: Period) {
-        if let Some(item) = self.before(newest) {
-            self.shared.index().replies.expect(item);
-            self.send(None);
+        if let Some(item) = self
+            .before(newest)
+            .filter(|it| self.is_in_memory(it.target))
+        {
+            self.shared.index().replies.reserve(item);
+            self.shared.build(item);
         }
     }
 
