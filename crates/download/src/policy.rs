@@ -21,8 +21,6 @@ pub struct Policy {
     pub silence_limit: Duration,
     /// The time after which the whole download stops.
     pub time_limit: Duration,
-    /// The least length of a snapshot's ranges.
-    pub range_bytes: u32,
 }
 
 impl Policy {
@@ -34,8 +32,6 @@ impl Policy {
         patience: Duration::from_millis(330),
         silence_limit: Duration::from_secs(10),
         time_limit: Duration::from_secs(600),
-        // TCP delivers this much in two flights.
-        range_bytes: 42 * 1024,
     };
 
     /// For a proxy or an anonymity network, where opening a stream is costly and can take seconds.

@@ -149,11 +149,8 @@ fn comparison(servers: &str) -> Value {
 fn nginx_gives_cold_clients_an_outline_so_that_they_fetch_ranges() {
     let report = comparison("nginx");
     let cold = |figure: &str| report["waits"]["cold"][figure].as_f64().unwrap();
-    let range_bytes = lanternway_client::download::Policy::DIRECT.range_bytes;
-    let ranges = (cold("bytes_a_client") / f64::from(range_bytes)).floor();
     // Without an outline there are two requests: one for it, and one for the whole snapshot.
-    assert!(ranges >= 2.0, "{report:#}");
-    assert!(cold("requests_a_client") > ranges, "{report:#}");
+    assert!(cold("requests_a_client") >= 3.0, "{report:#}");
 }
 
 #[test]

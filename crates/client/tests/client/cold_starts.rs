@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use lanternway_download::machine::{MAX_SEEN_BY, Request};
+use lanternway_download::machine::MAX_SEEN_BY;
 use lanternway_download::{Offence, Outcome, Policy, Witnesses};
 use lanternway_format::Period;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{AUTHORITY, Net, SNAPSHOT_BYTES, by_both_carriers};
+use crate::sim::{AUTHORITY, Net, Request, SNAPSHOT_BYTES, by_both_carriers};
 
 const SECOND: Duration = Duration::from_secs(1);
+const BLOCK_BYTES: u64 = 14_336;
 const BYTES: u64 = SNAPSHOT_BYTES as u64;
 
 /// Twelve hinted caches, and then the fallbacks.
@@ -80,7 +81,7 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
             assert_eq!(run.report.outcome, Outcome::Current, "{conduct:?}");
             // A false range shows only when it is whole, and a trickle is at first taken for a slow link.
             let (most_waste, most_ms) = match conduct {
-                Corrupt => (u64::from(Policy::DIRECT.range_bytes), 2100),
+                Corrupt => (3 * BLOCK_BYTES, 2100),
                 Trickling(_) | Dripping => (100_000, 2600),
                 _ => (100_000, 2000),
             };
@@ -104,8 +105,8 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
             );
             let is_named =
                 (faults.iter()).any(|fault| matches!(fault.offence, Offence::FalseRange));
-            // Those three complete a block of other bytes. On a stream, an endless body is refused unread.
-            let is_false = matches!(conduct, Corrupt | Dripping) || conduct == Endless && net.pulls;
+            // Those three complete a block of other bytes.
+            let is_false = matches!(conduct, Corrupt | Dripping | Endless);
             assert_eq!(is_named, is_false, "{conduct:?}");
         }
     });
@@ -278,16 +279,6 @@ fn after_many_dead_fallbacks_an_authority_gives_the_outline_and_hinted_caches_th
 }
 
 #[test]
-fn a_path_that_passes_answers_and_drops_pulled_bytes_ends_in_a_stream() {
-    let run = net(Narrow, &[Narrow]).cold(0);
-    assert!(
-        run.report.outcome == Outcome::Current && run.took < 5 * SECOND,
-        "{:?}",
-        run.took
-    );
-}
-
-#[test]
 fn caches_that_refuse_every_range_are_given_up_within_minutes() {
     let run = Net::without_guards(&[Full; 4]).cold(0);
     assert!(
@@ -332,7 +323,7 @@ fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_
             );
             assert!(run.requests.iter().all(|(.., request)| matches!(
                 request,
-                Request::Sealed(0, _) | Request::Outline | Request::Range(..)
+                Request::Sealed(0) | Request::Outline | Request::Range(..)
             )));
         }
     });

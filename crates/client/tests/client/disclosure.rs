@@ -46,7 +46,10 @@ async fn a_plain_request_says_only_what_is_held_or_a_range_of_the_outline() {
     let expected = [
         format!("GET /v1/update/99 HTTP/1.1\r\n{tail}"),
         format!("GET /v1/map/outline HTTP/1.1\r\n{tail}"),
-        format!("GET /v1/snapshot/100 HTTP/1.1\r\nrange: bytes=0-{last}\r\n{tail}"),
+        format!(
+            "GET /v1/snapshot/100 HTTP/1.1\r\nrange: bytes=0-{last}\r\nhost: {}\r\n\r\n",
+            address(0)
+        ),
     ];
     assert_eq!(
         Vec::from_iter(requests.iter().map(|(head, _)| head.clone())),

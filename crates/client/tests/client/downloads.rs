@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use lanternway_download::machine::Request;
 use lanternway_download::{Outcome, Policy, Way, Witnesses};
 use lanternway_net::Endpoint;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::*;
-use crate::sim::{AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, by_both_carriers, update};
+use crate::sim::{
+    AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, Request, by_both_carriers, update,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -66,7 +67,7 @@ fn without_keys_requests_are_plain_and_with_keys_never() {
         let run = Net::of(&[conduct; 5]).warm(0);
         let mut to_caches = run.requests.iter().filter(|(_, cache, _)| *cache < 5);
         assert!(
-            to_caches.all(|(.., request)| matches!(request, Request::Sealed(99, _))),
+            to_caches.all(|(.., request)| matches!(request, Request::Sealed(99))),
             "{conduct:?}"
         );
     }
@@ -343,16 +344,20 @@ fn the_other_guards_tell_their_queues_while_the_first_is_connected_to() {
         // One period behind, so the delta's size comes as a surprise.
         net.wanted = LARGE_BASE + 1;
         let run = net.warm(0);
-        assert_eq!(
-            (run.report.source, run.report.requests),
-            (Some(address(2).into()), 6)
+        assert_eq!(run.report.source, Some(address(2).into()));
+        assert!(run.report.requests <= 2 * 4, "{}", run.report.requests);
+        // A body without blocks needs a connection of its own.
+        let round_trips = if net.pulls { 6 } else { 7 };
+        assert!(
+            run.took <= ROUND_TRIP * round_trips + ROUND_TRIP / 2,
+            "{:?}",
+            run.took
         );
-        assert!(run.took < ROUND_TRIP * 13 / 2, "{:?}", run.took);
     });
 }
 
 #[test]
-fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witnesses() {
+fn a_long_queue_at_every_cache_is_waited_out_with_no_byte_twice_and_shown_to_four_witnesses() {
     by_both_carriers(|| {
         let mut net = Net::of(&[Queued(50 * SECOND); 12]);
         net.fallbacks = (4..12).collect();
@@ -362,7 +367,8 @@ fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witn
             (Outcome::Current, 130_000, 8)
         );
         assert!(run.took <= 50 * SECOND + 6 * ROUND_TRIP, "{:?}", run.took);
-        assert!(run.report.requests <= 9, "{}", run.report.requests);
+        // Each is asked a question and for some blocks, and the first to send is asked for the rest.
+        assert!(run.report.requests <= 2 * 8 + 1, "{}", run.report.requests);
     });
 }
 

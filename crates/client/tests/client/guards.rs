@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use lanternway_download::{Guards, Outcome, Witnesses};
 
 use crate::sim::Conduct::{self, *};
-use crate::sim::{Net, WANTED};
+use crate::sim::{Net, Request, WANTED};
 
 const WITNESSES: usize = Witnesses::ALL.count;
 
@@ -158,15 +158,10 @@ fn guards_are_drawn_by_capacity() {
 
 #[test]
 fn a_hinted_cache_is_not_told_the_period_of_a_list_that_is_too_old_for_deltas() {
-    use lanternway_download::machine::Request;
-
     let mut net = Net::without_guards(&[Honest, Frozen(300)]);
     (net.wanted, net.listed, net.snapshots_only) = (400, Vec::new(), true);
     net.hints.insert(1, vec![0]);
     let requests = net.download(Some(5), 0).requests;
     let mut to_hinted = requests.iter().filter(|(_, cache, _)| *cache == 0);
-    assert!(matches!(
-        to_hinted.next(),
-        Some((.., Request::Sealed(0, _)))
-    ));
+    assert!(matches!(to_hinted.next(), Some((.., Request::Sealed(0)))));
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use lanternway_download::machine::{Action, Answer, Download, Event, MAX_SEEN_BY, Request};
+use lanternway_download::machine::{Action, Answer, Download, Event, MAX_SEEN_BY};
 use lanternway_download::{Guards, Job, Outcome, Policy, Witnesses};
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::sim::Conduct::*;
-use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, by_both_carriers, update};
+use crate::sim::{Comparer, LARGE_BASE, Net, Request, WANTED, by_both_carriers, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -147,7 +147,7 @@ fn only_the_answer_that_describes_an_update_tells_the_time() {
     let mut guards = Guards::default();
     let mut download = Download::new(job, &mut guards);
     let next_request = |download: &mut Download| loop {
-        if let Action::Ask { id, .. } = download.poll_action().unwrap() {
+        if let Action::Ask { id, .. } | Action::Pull { id, .. } = download.poll_action().unwrap() {
             break id;
         }
     };
@@ -220,7 +220,7 @@ fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
                 .filter(|(_, to, _)| *to < LISTED + 8)
             {
                 match request {
-                    Request::Sealed(named, _) | Request::SealedRange { held: named, .. } => {
+                    Request::Sealed(named) => {
                         assert_eq!(named, held.unwrap_or(0), "{case}")
                     }
                     Request::Plain(named) => assert_eq!(named, 0, "{case}"),

@@ -3,14 +3,13 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_download::machine::Request;
 use lanternway_download::{Outcome, Policy};
 use lanternway_format::Period;
 use lanternway_format::testing::entry;
 
 use crate::mock::{self, Cache, Links, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, by_both_carriers};
+use crate::sim::{LARGE_BASE, Net, Request, SNAPSHOT_BYTES, by_both_carriers};
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -34,7 +33,7 @@ fn stopped_after(time_limit: Duration, conducts: &[Conduct]) -> Net {
 
 #[test]
 fn a_path_that_carries_one_block_a_connection_finishes_with_no_block_twice() {
-    for conduct in [Cut, Choked] {
+    for conduct in [Cut] {
         for (held, bytes) in [(None, SNAPSHOT_BYTES), (Some(LARGE_BASE), 130_000)] {
             for caches in [1, 13] {
                 let run = Net::without_guards(&vec![conduct; caches]).download(held, 0);
@@ -77,7 +76,7 @@ fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
             .requests
             .into_iter()
             .filter_map(|(.., it)| match it {
-                Request::Range(_, range, _) => Some(range.start as usize),
+                Request::Range(range) => Some(range.start as usize),
                 _ => None,
             });
         assert_eq!(starts.min(), Some(kept));

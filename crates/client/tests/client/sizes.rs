@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_client::AnnexError;
 use lanternway_codec::DecodeError;
-use lanternway_download::machine::{Action, Answer, Download, Event, Head, Request};
+use lanternway_download::machine::{Action, Answer, Download, Event};
 use lanternway_download::{Guards, Job, Offence, Policy};
 use lanternway_format::testing::entry;
 use lanternway_format::{Document, Period};
@@ -133,7 +133,7 @@ fn a_huge_outline_from_one_fallback_is_not_fetched_while_another_has_a_usual_one
 }
 
 /// One download from fallbacks that answer at once. `describe` gives the first one's outline each
-/// time that it is asked. It sends the first block of each, and then says that it has a newer one.
+/// time that it is asked. It sends the first blocks of each, and then says that it has a newer one.
 /// The others have no list. Returns where each range that was asked for starts.
 fn ranges_asked_for(
     fallbacks: usize,
@@ -153,8 +153,14 @@ fn ranges_asked_for(
     let (mut now, mut servers) = (Duration::ZERO, std::collections::HashMap::new());
     let (mut told, mut starts) = (0, Vec::new());
     while let Some(timeout) = download.poll_timeout() {
-        let (id, request) = match download.poll_action() {
-            Some(Action::Ask { id, request }) => (id, request),
+        let (id, range) = match download.poll_action() {
+            Some(Action::Ask { id, .. }) => (id, None),
+            Some(Action::Pull {
+                id, server, range, ..
+            }) => {
+                servers.insert(id, server.endpoint);
+                (id, Some(range))
+            }
             Some(Action::Connect { id, server }) => {
                 servers.insert(id, server.endpoint);
                 continue;
@@ -167,26 +173,25 @@ fn ranges_asked_for(
             }
         };
         let mut tell = |event| download.handle_event(now, id, event, &mut sim::Comparer(0));
-        match request {
+        match range {
             _ if is_authority(&servers[&id]) => tell(Event::Failed(Offence::Status(500))),
             _ if servers[&id] != first => tell(Event::Answer(Answer::Unchanged(None))),
-            Request::Range(_, range, _) => {
+            Some(range) => {
                 starts.push(range.start);
-                let head = |period| Head {
-                    period: Some(Period(period)),
-                    length: None,
-                    wait: Duration::ZERO,
-                };
-                if range.start > 0 {
-                    tell(Event::Answer(Answer::Range(head(sim::WANTED + 1), range)));
-                    continue;
+                if range.start == 0 {
+                    let (offset, wire_bytes) = (0, 200_000);
+                    let bytes = Bytes::from(vec![0; wire_bytes]);
+                    tell(Event::Chunk {
+                        offset,
+                        bytes,
+                        wire_bytes,
+                    });
                 }
-                let body = Bytes::from(vec![0; range.end as usize]);
-                let wire_bytes = body.len();
-                tell(Event::Answer(Answer::Range(head(sim::WANTED), range)));
-                tell(Event::Bytes { body, wire_bytes });
+                tell(Event::Answer(Answer::Unchanged(Some(Period(
+                    sim::WANTED + 1,
+                )))));
             }
-            _ => {
+            None => {
                 tell(Event::Answer(Answer::Outline(describe(told))));
                 told += 1;
             }

@@ -35,35 +35,50 @@ fn a_spare_connection_is_dropped_unasked_when_the_first_guard_answers() {
 }
 
 #[test]
-fn a_long_queue_everywhere_brings_at_most_one_more_request_a_range() {
+fn a_long_queue_everywhere_brings_at_most_one_more_request_a_server() {
     by_both_carriers(|| {
         let mut net = Net::without_guards(&[Queued(4 * SECOND); 17]);
         let run = net.cold(0);
-        let ranges = SNAPSHOT_BYTES.div_ceil(net.policy.range_bytes as usize);
         assert_eq!(
             (run.report.outcome, run.report.wire_bytes),
             (Outcome::Current, SNAPSHOT_BYTES as u64)
         );
-        assert!(run.requests.len() <= 1 + 2 * ranges, "{:?}", run.requests);
+        assert!(run.requests.len() <= 2 * MAX_SEEN_BY, "{:?}", run.requests);
         assert!(run.took < 4 * SECOND + 7 * ROUND_TRIP, "{:?}", run.took);
     });
 }
 
 #[test]
-fn second_requests_slow_down_only_while_bytes_keep_coming() {
+fn nothing_is_asked_twice_on_a_slow_link_and_silence_is_soon_left() {
     by_both_carriers(|| {
-        let requests_in_three_seconds = |conduct, downlink| {
+        let after_three_seconds = |conduct, downlink| {
             let mut net = Net::without_guards(&[conduct; 17]);
             (net.conducts[16], net.downlink) = (Honest, downlink);
             net.policy.time_limit = 3 * SECOND;
-            net.cold(0).report.hedges
+            net.cold(0).report
         };
-        let on_a_slow_link = requests_in_three_seconds(Honest, 12_500);
-        let in_silence = requests_in_three_seconds(Stalling, u32::MAX);
-        assert!(
-            on_a_slow_link <= 1 && in_silence >= 3,
-            "{on_a_slow_link}, {in_silence}"
-        );
+        assert_eq!(after_three_seconds(Honest, 12_500).hedges, 0);
+        let in_silence = after_three_seconds(Stalling, u32::MAX);
+        assert_eq!(in_silence.outcome, Outcome::Current);
+    });
+}
+
+#[test]
+fn when_all_sources_slow_down_together_hardly_a_byte_comes_twice() {
+    by_both_carriers(|| {
+        for falls_ms in (500..1400).step_by(100) {
+            let mut net = Net::without_guards(&[Honest; 17]);
+            net.downlink = 625_000;
+            net.downlink_falls = Some((SECOND * falls_ms / 1000, 25_000));
+            let report = net.cold(0).report;
+            assert_eq!(
+                (report.outcome, report.hedges),
+                (Outcome::Current, 0),
+                "{falls_ms}"
+            );
+            let repeated_bytes = report.wire_bytes - SNAPSHOT_BYTES as u64;
+            assert!(repeated_bytes < 35_000, "{falls_ms}: {repeated_bytes}");
+        }
     });
 }
 

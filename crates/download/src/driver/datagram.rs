@@ -1,17 +1,17 @@
-//! Questions and probes by datagram. Each link has a socket of its own, so no port ties two together.
+//! Questions by datagram. Each link has a socket of its own, so no port ties two together.
 
 use std::io;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use lanternway_net::datagram::{self, Exchange};
+use lanternway_net::datagram::Exchange;
 use lanternway_net::http::HttpError;
 use lanternway_net::seal::{AnswerKind, Ask, SealError};
 use lanternway_net::{Datagrams, Transport, race};
 
 use super::asker::Asker;
 use super::carrier::{Carrier, Route};
-use super::{Order, Orders, Outbox, Watches};
+use super::{Order, Orders, Watches};
 use crate::machine::{Event, Subject};
 use crate::{Offence, Policy, Server};
 
@@ -81,25 +81,6 @@ pub(super) async fn exchange(
     drop(asker);
     (carrier.pulls, carrier.socket) = (true, Some(socket));
     Box::pin(carrier.run(orders)).await
-}
-
-pub(super) async fn probe(
-    transport: &dyn Transport,
-    server: &Server,
-    outbox: Outbox<'_>,
-) -> Result<(), Offence> {
-    let (socket, id) = (open(transport, server).await?, crate::random::random());
-    send(&*socket, &datagram::probe(id)).await?;
-    let mut buffer = [0; datagram::PROBE_BYTES];
-    loop {
-        let length = socket.recv(&mut buffer).await.map_err(unreachable)?;
-        if let Some((_, wait)) =
-            datagram::read_wait(&buffer[..length]).filter(|(echo, _)| *echo == id)
-        {
-            outbox.tell(Event::Queue(wait));
-            return Ok(());
-        }
-    }
 }
 
 pub(super) async fn open(

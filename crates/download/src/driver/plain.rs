@@ -1,8 +1,8 @@
-//! Plain HTTP: ranges of a snapshot, and all that is asked of a server whose key isn't known.
+//! Plain HTTP, for a server whose key isn't known.
 
 use std::time::{Duration, SystemTime};
 
-use http::header::{AGE, DATE, RANGE};
+use http::header::{AGE, DATE};
 use http::{HeaderMap, StatusCode};
 use lanternway_format::{Form, Period};
 use lanternway_net::http::{self as client};
@@ -11,64 +11,44 @@ use lanternway_net::{Endpoint, Stream, wire};
 
 use super::{News, Outbox, portal};
 use crate::Offence;
-use crate::machine::{Answer, Event, Head, Request, Subject};
+use crate::machine::{Answer, Event, Head, Subject};
 
-/// `connect` is awaited if the request has to be made again under another name. Returns what an outline was of.
+/// Asks for the update from `held`, or else for the outline, and then returns what that is of.
+/// `connect` is awaited if the request has to be made again under another name.
 pub(super) async fn exchange(
     stream: Box<dyn Stream>,
     connect: impl Future<Output = Result<Box<dyn Stream>, Offence>>,
     server: &Endpoint,
-    request: Request,
+    held: Option<u64>,
     outbox: Outbox<'_>,
 ) -> Result<Option<Subject>, Offence> {
-    let (path, form) = match request {
-        Request::Outline => (wire::OUTLINE_PATH.to_owned(), outbox.mailbox.form_from(0)),
-        Request::Plain(held) => (wire::update_path(held), outbox.mailbox.form_from(held)),
-        // Another period may have begun since the outline was given.
-        Request::Range(period, _, form) => (wire::snapshot_path(period), form),
-        _ => (wire::update_path(0), outbox.mailbox.form_from(0)),
-    };
+    let path = held.map_or(wire::OUTLINE_PATH.to_owned(), wire::update_path);
+    let (form, is_outline) = (outbox.mailbox.form_from(held.unwrap_or(0)), held.is_none());
     let result = get(
         stream,
         server,
         &wire::in_form(&path, form),
-        &request,
+        is_outline,
         outbox,
     )
     .await;
-    // Some stores of files answer 403 for a path that they lack.
-    let is_unknown = |status| status == 404 || form == Form::Map && (400..500).contains(&status);
-    if !matches!(result, Err(Offence::Status(status)) if is_unknown(status)) {
+    // A web server may keep no maps, and some stores of files answer 403 for a path that they lack.
+    if form == Form::List || !matches!(result, Err(Offence::Status(400..500))) {
         return result;
     }
-    // Caches upgrade in their own time, and a mirror may keep no maps.
-    let older_path = match (&request, form) {
-        (Request::Range(period, ..), Form::List) => wire::snapshot_query(*period),
-        (Request::Range(..), Form::Map) => {
-            outbox.tell(Event::Answer(Answer::Unchanged(None)));
-            return Ok(None);
-        }
-        (_, Form::List) => return result,
-        (_, Form::Map) => path,
-    };
     outbox.tell(Event::Connected);
-    get(connect.await?, server, &older_path, &request, outbox).await
+    get(connect.await?, server, &path, is_outline, outbox).await
 }
 
 async fn get(
     stream: Box<dyn Stream>,
     server: &Endpoint,
     path: &str,
-    request: &Request,
+    is_outline: bool,
     outbox: Outbox<'_>,
 ) -> Result<Option<Subject>, Offence> {
-    let mut get = client::get(path);
-    if let Request::Range(_, range, _) = request {
-        let value = format!("bytes={}-{}", range.start, range.end - 1);
-        get.headers_mut()
-            .insert(RANGE, value.try_into().expect("plain ASCII"));
-    }
-    let (reply, mut body) = client::send_on(stream, server, get).await?.into_parts();
+    let reply = client::send_on(stream, server, client::get(path)).await?;
+    let (reply, mut body) = reply.into_parts();
     portal::check_head(reply.status, &reply.headers)?;
     if let Some(time) = server_time(&reply.headers) {
         outbox.post(News::Time(time));
@@ -90,7 +70,7 @@ async fn get(
             });
             Answer::Busy(hints.collect())
         }
-        StatusCode::OK if *request == Request::Outline => {
+        StatusCode::OK if is_outline => {
             let bytes = body.collect(MAX_ANSWER_BYTES).await?;
             portal::check_start(&bytes)?;
             let outline = Outline::from_bytes(&bytes)?;
@@ -99,20 +79,10 @@ async fn get(
             return Ok(Some(Subject::Snapshot { period, form }));
         }
         StatusCode::OK => Answer::Body(head),
-        StatusCode::PARTIAL_CONTENT => {
-            let (sent, total) = wire::content_range(&reply.headers).ok_or(Offence::WrongRange)?;
-            Answer::Range(
-                Head {
-                    length: Some(total),
-                    ..head
-                },
-                sent,
-            )
-        }
         status => return Err(Offence::Status(status.as_u16())),
     };
-    let has_body = matches!(answer, Answer::Body(_) | Answer::Range(..));
-    let mut is_start = matches!(answer, Answer::Body(_));
+    let has_body = matches!(answer, Answer::Body(_));
+    let mut is_start = true;
     outbox.tell(Event::Answer(answer));
     if has_body {
         while let Some(body) = body.chunk().await? {

@@ -1,6 +1,5 @@
 //! A question on a stream.
 
-use std::future::ready;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,18 +7,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
-use lanternway_format::{Introduction, Period};
+use lanternway_format::Introduction;
 use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::{self as client, HttpError, Pipeline};
-use lanternway_net::seal::{self, AnswerKind, Extent, Question, RECORD_BYTES, SealError};
+use lanternway_net::seal::{
+    self, AnswerKind, Extent, Question, RECORD_BYTES, ReplyReader, SealError,
+};
 use lanternway_net::time::Instant;
 use lanternway_net::{Stream, race, wire};
 use tokio::io::AsyncReadExt;
 
 use super::carrier::{Carrier, Flow, Route};
-use super::{Order, Orders, plain, portal};
+use super::{Order, Orders, Outbox, plain, portal};
 use crate::Offence;
-use crate::machine::{Answer, Event, Head, Request, Subject};
+use crate::machine::{Answer, Event, Request, Subject};
 
 /// If the reply describes a long body, the link goes on to carry it.
 pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result<(), Offence> {
@@ -52,21 +53,17 @@ async fn ask<'a>(
     request: Request,
 ) -> Result<Option<Carrier<'a>>, Offence> {
     let (server, outbox) = (&route.server.endpoint, route.outbox);
-    let (held, key, period, range) = match request {
-        Request::Sealed(held, key) => (held, key, None, Extent::ALL),
-        Request::SealedRange {
-            held,
-            period,
-            key,
-            range,
-        } => (held, key, Some(period), super::narrow(range)),
-        request => {
-            let subject = plain::exchange(stream, open(route), server, request, outbox).await?;
-            return Ok(subject.map(|subject| Carrier::new(route.clone(), subject)));
+    let held = match request {
+        Request::Sealed(held, key) => {
+            let ask = outbox.mailbox.ask(held, 0, Extent::ALL);
+            let question = route.transport.agree(&key)?.seal(&ask);
+            return sealed(Pipeline::new(stream, server), route, held, question).await;
         }
+        Request::Plain(held) => Some(held),
+        Request::Outline => None,
     };
-    let question = (route.transport.agree(&key)?).seal(&outbox.mailbox.ask(held, 0, range));
-    sealed(Pipeline::new(stream, server), route, question, period).await
+    let subject = plain::exchange(stream, open(route), server, held, outbox).await?;
+    Ok(subject.map(|subject| Carrier::new(route.clone(), subject)))
 }
 
 /// Connects, and tells the machine.
@@ -97,12 +94,11 @@ pub(super) fn post(question: &Question, waits: bool) -> http::Request<Bytes> {
     request
 }
 
-/// `range_of` is the period that the delta leads to, if only a range of it is asked for.
 async fn sealed<'a>(
     mut sealed: Pipeline,
     route: &Route<'a>,
+    held: u64,
     question: Question,
-    range_of: Option<u64>,
 ) -> Result<Option<Carrier<'a>>, Offence> {
     let (outbox, sent) = (route.outbox, Instant::now());
     // One busy server may merely be popular. After that, a place in a line beats another handshake.
@@ -138,70 +134,68 @@ async fn sealed<'a>(
         }
         status => return Err(Offence::Status(status.as_u16())),
     }
-    let (mut reader, mut untold_bytes) = (question.reader(), 0);
-    while !reader.is_complete() {
+    let (mut reader, mut wire_bytes) = (question.reader(), 0);
+    let answer = loop {
         let chunk = sealed.chunk().await?.ok_or(SealError::Forged)?;
-        let had_answer = reader.answer().is_some();
-        if !had_answer {
-            portal::check_start(&chunk)?;
-            untold_bytes += chunk.len();
-        }
+        portal::check_start(&chunk)?;
         reader.push(&chunk)?;
-        let Some(answer) = reader.answer() else {
-            continue;
-        };
-        let is_short = range_of.is_none() && is_one_record(answer);
-        let body_bytes = answer.body_bytes();
-        match (&answer.kind, range_of) {
-            _ if had_answer => {}
-            (AnswerKind::Blocks(blocks), Some(period)) => {
-                outbox.tell_time(answer);
-                if blocks.outline.period != period {
-                    outbox.tell(Event::Answer(Answer::Unchanged(None)));
-                    return Ok(None);
-                }
-                let head = Head {
-                    period: Some(Period(period)),
-                    length: Some(blocks.outline.length.into()),
-                    wait: Duration::from_millis(blocks.wait_ms.into()),
-                };
-                let range = blocks.range.start.into()..blocks.range.end.into();
-                outbox.tell(Event::Answer(Answer::Range(head, range)));
-            }
-            (AnswerKind::Blocks(blocks), None) if !blocks.is_whole() => {
-                return Err(Offence::WrongRange);
-            }
-            _ if is_short => outbox.tell_sealed(super::as_body(answer)),
-            _ => outbox.tell_sealed(answer.clone()),
+        wire_bytes += chunk.len();
+        if let Some(answer) = reader.answer() {
+            break answer.clone();
         }
-        let body = match is_short {
+    };
+    let subject = match &answer.kind {
+        AnswerKind::Outline(outline) => Subject::Snapshot {
+            period: outline.period,
+            form: outline.form,
+        },
+        AnswerKind::Blocks(blocks) if !blocks.is_whole() => return Err(Offence::WrongRange),
+        AnswerKind::Blocks(blocks) if blocks.range.len() > RECORD_BYTES => Subject::Delta {
+            held,
+            period: blocks.outline.period,
+        },
+        _ => {
+            return read_whole(sealed, reader, &answer, wire_bytes, outbox)
+                .await
+                .map(|()| None);
+        }
+    };
+    outbox.count_answer(&answer, wire_bytes);
+    let flow = Flow::after_question(sealed, reader, wire_bytes, round_trip);
+    outbox.tell_sealed(answer);
+    Ok(Some(Carrier::new(route.clone(), subject).with_flow(flow)))
+}
+
+/// Reads a body that has no blocks, or that has only one record and so no use for them.
+/// `wire_bytes` have come with the answer.
+async fn read_whole(
+    mut sealed: Pipeline,
+    mut reader: ReplyReader,
+    answer: &seal::Answer,
+    mut wire_bytes: usize,
+    outbox: Outbox<'_>,
+) -> Result<(), Offence> {
+    let is_padded = matches!(answer.kind, AnswerKind::Blocks(_));
+    let head_bytes =
+        wire_bytes.saturating_sub(answer.body_bytes() * usize::from(reader.is_complete()));
+    outbox.count_answer(answer, head_bytes);
+    outbox.tell_sealed(super::as_body(answer));
+    wire_bytes -= head_bytes;
+    loop {
+        let body = match is_padded {
+            true if !reader.is_complete() => Bytes::new(),
             true => reader.take_delta().unwrap_or_default(),
             false => reader.take_body(),
         };
-        if had_answer || !body.is_empty() {
-            let first_bytes = if is_short { body_bytes } else { body.len() };
-            let wire_bytes = if had_answer { chunk.len() } else { first_bytes };
+        if wire_bytes > 0 || !body.is_empty() {
             outbox.tell(Event::Bytes { body, wire_bytes });
-            untold_bytes = untold_bytes.saturating_sub(wire_bytes);
         }
-        if let Some(answer) = reader.answer() {
-            outbox.count_answer(answer, std::mem::take(&mut untold_bytes));
+        if reader.is_complete() {
+            outbox.tell(Event::End);
+            return Ok(());
         }
+        let chunk = sealed.chunk().await?.ok_or(SealError::Forged)?;
+        reader.push(&chunk)?;
+        wire_bytes = chunk.len();
     }
-    outbox.tell(Event::End);
-    let Some(AnswerKind::Outline(outline)) = reader.answer().map(|it| &it.kind) else {
-        return Ok(None);
-    };
-    let (period, form) = (outline.period, outline.form);
-    let carrier = Carrier::new(route.clone(), Subject::Snapshot { period, form });
-    let is_kept = sealed.is_kept() && matches!(sealed.chunk().await, Ok(None));
-    Ok(Some(match is_kept {
-        true => carrier.with(Box::pin(ready(Ok(Flow::new(sealed, round_trip))))),
-        false => carrier,
-    }))
-}
-
-/// Blocks are of no use for a delta that is read all at once.
-fn is_one_record(answer: &seal::Answer) -> bool {
-    matches!(&answer.kind, AnswerKind::Blocks(blocks) if blocks.range.len() <= RECORD_BYTES)
 }

@@ -71,7 +71,19 @@ impl Blocks {
     }
 
     pub fn bytes_of(&self, blocks: BlockSet) -> u64 {
-        self.ranges(blocks).map(|it| it.end - it.start).sum()
+        let count = self.checked.len() as u32;
+        let full = u64::from((blocks & first_blocks(count)).count_ones()) * self.block_bytes();
+        let short_by = u64::from(count) * self.block_bytes() - self.length();
+        full - short_by * u64::from(blocks & last(first_blocks(count)) != 0)
+    }
+
+    /// How much `sender` has sent of blocks that aren't whole.
+    pub fn begun_bytes(&self, sender: SourceId) -> u64 {
+        let drafts = self.drafts.iter().filter(|it| it.sender == sender);
+        drafts
+            .flat_map(|it| &it.filled)
+            .map(|it| it.len() as u64)
+            .sum()
     }
 
     /// The ranges of bytes that these blocks make, in order.
@@ -79,7 +91,7 @@ impl Blocks {
         let (block_bytes, length) = (self.block_bytes(), self.length());
         blocks &= first_blocks(self.checked.len() as u32);
         std::iter::from_fn(move || {
-            let run = first_run(blocks, BlockSet::BITS);
+            let run = blocks & !blocks.wrapping_add(first(blocks, 1));
             blocks &= !run;
             let (first, count) = (u64::from(run.trailing_zeros()), u64::from(run.count_ones()));
             (run != 0).then(|| first * block_bytes..length.min((first + count) * block_bytes))
@@ -278,15 +290,22 @@ impl Draft {
 }
 
 /// Each of these blocks by itself, in order.
-pub(super) fn each(blocks: BlockSet) -> impl DoubleEndedIterator<Item = BlockSet> {
-    let all = (0..BlockSet::BITS).map(|number| 1 << number);
-    all.filter(move |block| blocks & block != 0)
+fn each(mut blocks: BlockSet) -> impl Iterator<Item = BlockSet> {
+    std::iter::from_fn(move || {
+        let block = blocks & blocks.wrapping_neg();
+        blocks &= !block;
+        (block != 0).then_some(block)
+    })
 }
 
-/// The first of these blocks, and those that follow it without a gap, up to `most` in all.
-pub(super) fn first_run(blocks: BlockSet, most: u32) -> BlockSet {
-    let first = blocks.trailing_zeros() % BlockSet::BITS;
-    first_blocks((blocks >> first).trailing_ones().min(most)) << first
+/// The first `count` of these blocks.
+pub(super) fn first(blocks: BlockSet, count: u32) -> BlockSet {
+    each(blocks).take(count as usize).sum()
+}
+
+/// The last of these blocks, if there is any.
+pub(super) fn last(blocks: BlockSet) -> BlockSet {
+    blocks.checked_ilog2().map_or(0, |number| 1 << number)
 }
 
 fn first_blocks(count: u32) -> BlockSet {

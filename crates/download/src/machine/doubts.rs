@@ -2,8 +2,8 @@
 
 use lanternway_net::wire::SMALL_BYTES;
 
-use super::fetch::Outlook;
 use super::offer::Offer;
+use super::outlook::Outlook;
 use super::roster::{AUTHORITY_WITNESSES, Source, SourceState};
 use super::session::{SLOW, Session, VERY_SLOW};
 use crate::Offence;
@@ -14,18 +14,19 @@ const SURPRISE: u64 = 64;
 /// Whether to look for a better offer before reading any of this one: it states no length, or a
 /// surprising one that a guard who is yet to answer may undercut.
 pub(super) fn must_wait(offer: &Offer, session: &Session) -> bool {
-    let Some(length) = offer.length else {
-        return true;
-    };
-    let is_surprising = (session.job.base)
-        .is_some_and(|base| length > SURPRISE * session.expected_bytes(base.0) as u64);
     let is_awaited = |it: &Source| it.is_guard && it.state == SourceState::Asked;
-    is_surprising && (session.roster.has_unasked_guard() || session.roster.count(is_awaited) > 0)
+    let may_undercut = session.roster.has_unasked_guard() || session.roster.count(is_awaited) > 0;
+    offer.length.is_none() || is_surprising(offer, session) && may_undercut
+}
+
+pub(super) fn is_surprising(offer: &Offer, session: &Session) -> bool {
+    let usual = (session.job.base).map(|base| session.expected_bytes(base.0) as u64);
+    usual.is_some_and(|usual| offer.length > Some(SURPRISE * usual))
 }
 
 /// Whether most sources deny this offer, and it won't settle the matter soon.
 pub(super) fn is_doubted(offer: &Offer, outlook: Outlook, session: &Session) -> bool {
-    is_outvoted(offer, session) && (outlook.is_late() || outlook.finish > session.now + SLOW)
+    is_outvoted(offer, session) && (outlook.is_late() || outlook.left > SLOW)
 }
 
 /// In an outage, caches with an endless story mustn't keep the client until the time limit.
@@ -41,7 +42,7 @@ pub(super) fn dismiss_if_denied(offer: &mut Offer, session: &mut Session) {
     } else if waited > VERY_SLOW
         && denials(offer, session, Source::is_witness) >= AUTHORITY_WITNESSES
     {
-        let is_far = offer.outlook(session).finish > session.now + VERY_SLOW;
+        let is_far = offer.outlook(session).left > VERY_SLOW;
         // Those who deny it may be the liars, so only a client with a list to use goes by their number.
         let can_do_without = session.is_usable(session.report.held) && is_outvoted(offer, session);
         is_alone && is_far
@@ -50,8 +51,8 @@ pub(super) fn dismiss_if_denied(offer: &mut Offer, session: &mut Session) {
     } else {
         false
     };
-    while let Some(holder) = offer.holders.first().filter(|_| is_hopeless) {
-        offer.blame(holder.source, Offence::Slow(waited), session);
+    while let Some(lane) = offer.lanes.first().filter(|_| is_hopeless) {
+        offer.blame(lane.source, Offence::Slow(waited), session);
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::links::GRACE;
+use super::links::{FIRST_WINDOW_BYTES, GRACE};
 use super::message::LinkId;
 
 /// The rate is an average over about this long. It forgets, since a policer lets a first burst pass.
@@ -17,17 +17,50 @@ const SLOWEST_BYTES_PER_S: f64 = 4000.0;
 
 /// A slow link's queue is taken to hold this much.
 const QUEUE_BYTES: f64 = 65_536.0;
+const PACKET_BYTES: u64 = 1500;
+/// On a slower link a second sender only adds to the losses.
+pub(super) const THIN_BYTES_PER_S: f64 = 50_000.0;
+
+/// Bytes that have come, and the seconds that they took. Both fade with time.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Meter {
+    pub bytes: f64,
+    seconds: f64,
+}
+
+impl Meter {
+    /// Adds bytes that came `gap` after the last.
+    pub fn add(&mut self, length: u64, gap: Duration) {
+        let kept = (-gap.div_duration_f64(MEMORY)).exp();
+        self.bytes = self.bytes * kept + length as f64;
+        self.seconds = self.seconds * kept + gap.as_secs_f64();
+    }
+
+    /// The rate after this much more silence. It can't be told while it grows as a flow does at its start.
+    pub fn bytes_per_s(mut self, silence: Duration, round_trip: Duration) -> Option<f64> {
+        self.add(0, silence);
+        let flights = self.seconds / round_trip.max(4 * GRACE).as_secs_f64();
+        let is_told =
+            flights > 1.5 && self.bytes < FIRST_WINDOW_BYTES as f64 * (flights - 1.0).exp2();
+        is_told.then(|| self.bytes.max(1.0) / self.seconds)
+    }
+
+    /// The rate that it has shown, with the round trip of the request.
+    pub fn least_bytes_per_s(self, early_bytes: f64, round_trip: Duration) -> Option<f64> {
+        let seconds = self.seconds + round_trip.max(GRACE).as_secs_f64();
+        (self.bytes > SLOWEST_BYTES_PER_S).then(|| (self.bytes + early_bytes) / seconds)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Inflow {
     heard: Option<Duration>,
     /// The links whose next bytes have been counted already, fragment by fragment.
     counted: BTreeSet<LinkId>,
-    /// The bytes that have come and the seconds that they took. Both fade with time.
-    bytes: f64,
-    seconds: f64,
+    meter: Meter,
     /// From then on the link has room, if nothing more comes.
     pub busy_until: Duration,
+    busy_since: Duration,
     /// Whether two full packets have come back to back. The link is then fast, or else policed.
     pub has_burst: bool,
 }
@@ -53,15 +86,17 @@ impl Inflow {
     }
 
     /// A gap longer than `patience` says nothing of the link, and counts as no longer.
-    fn add(&mut self, length: u64, now: Duration, patience: Duration) {
-        let patience = (patience + self.queue_time()).max(2 * self.time_for(length));
+    pub fn add(&mut self, length: u64, now: Duration, patience: Duration) {
+        let patience =
+            (patience + self.queue_time()).max(2 * self.time_for(length.min(PACKET_BYTES)));
         // The time that the first bytes took on the link can't be seen, so they don't count.
         if let Some(heard) = self.heard.replace(now) {
             let gap = (now - heard).min(patience);
             self.has_burst |= length > 1000 && gap < GRACE / 10;
-            let kept = (-gap.div_duration_f64(MEMORY)).exp();
-            self.bytes = self.bytes * kept + length as f64;
-            self.seconds = self.seconds * kept + gap.as_secs_f64();
+            self.meter.add(length, gap);
+        }
+        if now > self.busy_until + patience || self.busy_until.is_zero() {
+            self.busy_since = now;
         }
         let earned = 2 * self.time_for(length);
         self.busy_until = (self.busy_until.max(now) + earned).min(now + patience);
@@ -70,16 +105,48 @@ impl Inflow {
     /// How long a reply may wait behind others in the link's queue, or behind a packet that the queue
     /// has dropped. It is added to every patience. A trickle can't stretch it, as it fills no queue.
     pub fn queue_time(&self) -> Duration {
-        self.time_for(self.bytes.min(QUEUE_BYTES) as u64)
+        self.time_for(self.meter.bytes.min(QUEUE_BYTES) as u64)
+    }
+
+    /// Until when a reply that was `due` may be behind others in the link's queue. An idle link has no queue.
+    pub fn excuse(&self, due: Duration) -> Duration {
+        let idle_from = self.heard.unwrap_or_default() + 2 * self.time_for(PACKET_BYTES);
+        idle_from.clamp(due, due + self.queue_time())
+    }
+
+    /// Whether bytes have been coming for long enough to tell their rate.
+    pub fn is_measured(&self, now: Duration, patience: Duration, round_trip: Duration) -> bool {
+        now >= self.busy_since + 2 * patience
+            && self.meter.bytes_per_s(Duration::ZERO, round_trip).is_some()
     }
 
     /// How long a first packet could take the link, while nothing is known of it.
     pub fn doubt(&self) -> Duration {
-        self.time_for(self.heard.map_or(1500, |_| 0))
+        self.time_for(self.heard.map_or(PACKET_BYTES, |_| 0))
     }
 
     pub fn bytes_per_s(&self) -> f64 {
-        (self.bytes / self.seconds.max(GRACE.as_secs_f64())).max(SLOWEST_BYTES_PER_S)
+        self.true_bytes_per_s().max(SLOWEST_BYTES_PER_S)
+    }
+
+    /// Whether a few packets have come, and no more slowly than some link could bring them.
+    pub fn is_link_like(&self) -> bool {
+        self.meter.bytes > 2000.0 && 2.0 * self.true_bytes_per_s() >= SLOWEST_BYTES_PER_S
+    }
+
+    /// Whether the flow has been thin for this long, and hasn't been silent for longer than `pause`.
+    pub fn is_thin_within(&self, pause: Duration, now: Duration, least: Duration) -> bool {
+        let silence = now - self.heard.unwrap_or_default();
+        let seconds = self.meter.seconds + silence.as_secs_f64();
+        let is_thin = self.meter.bytes < THIN_BYTES_PER_S * seconds;
+        self.meter.bytes > SLOWEST_BYTES_PER_S
+            && silence < pause
+            && seconds > least.as_secs_f64()
+            && is_thin
+    }
+
+    pub fn true_bytes_per_s(&self) -> f64 {
+        self.meter.bytes / self.meter.seconds.max(GRACE.as_secs_f64())
     }
 
     pub fn bytes_in(&self, time: Duration) -> u64 {

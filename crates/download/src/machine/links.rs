@@ -26,7 +26,6 @@ pub(super) struct Links {
     handshake: Option<Duration>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
-    pub has_sent_datagram: bool,
 }
 
 struct Link {
@@ -52,7 +51,18 @@ impl Links {
     ) -> LinkId {
         let id = self.add(source, Some(Way::Datagram), now);
         self.actions.push_back(action(id));
-        self.has_sent_datagram = true;
+        id
+    }
+
+    /// Starts a pull. The driver chooses its carrier, so it shows nothing about datagrams.
+    pub fn pull(
+        &mut self,
+        source: SourceId,
+        now: Duration,
+        action: impl FnOnce(LinkId) -> Action,
+    ) -> LinkId {
+        let id = self.add(source, Some(Way::Plain), now);
+        self.actions.push_back(action(id));
         id
     }
 
@@ -77,7 +87,7 @@ impl Links {
             .map(|link| link.id);
         let id = spare.unwrap_or_else(|| self.prepare(source, server, now));
         if let Some(link) = self.open.iter_mut().find(|link| link.id == id) {
-            let is_sealed = matches!(request, Request::Sealed(..) | Request::SealedRange { .. });
+            let is_sealed = matches!(request, Request::Sealed(..));
             link.way = Some(if is_sealed { Way::Stream } else { Way::Plain });
             link.since = now;
         }
@@ -112,10 +122,6 @@ impl Links {
 
     pub fn has_spare(&self, source: SourceId) -> bool {
         self.spares(source).next().is_some()
-    }
-
-    pub fn has_open_spare(&self, source: SourceId) -> bool {
-        self.spares(source).any(|link| link.is_connected)
     }
 
     /// How a request on this link travels.

@@ -9,7 +9,7 @@ use lanternway_net::seal::{Hint, Outline};
 
 use crate::{Offence, Server};
 
-/// Names one connection, datagram exchange or probe.
+/// Names one question, or one server's share of a long body.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u32);
 
@@ -33,13 +33,6 @@ pub enum Action {
     Join(LinkId),
     /// Ask again for the offer, or for the place if this question has joined.
     Repeat(LinkId),
-    /// Ask by datagram how long a large reply would wait.
-    Probe {
-        /// The new probe.
-        id: LinkId,
-        /// To whom.
-        server: Server,
-    },
     /// Fetch these bytes, after any that the link has been asked for. The driver chooses what carries them,
     /// and replaces a connection that is cut. The first on an id opens the link, unless a question did.
     /// A refusal or a failure ends the link.
@@ -102,23 +95,10 @@ pub enum Subject {
 pub enum Request {
     /// The update from a period, or from 0, sealed to the server's key.
     Sealed(u64, PublicKey),
-    /// These bytes of the padded delta from `held` to `period`, sealed to the server's key.
-    SealedRange {
-        /// The period that it starts from.
-        held: u64,
-        /// The period that it leads to.
-        period: u64,
-        /// The server's.
-        key: PublicKey,
-        /// Which bytes.
-        range: Range<u64>,
-    },
     /// The update from a period, or from 0, as plain HTTP.
     Plain(u64),
     /// The snapshot's outline, as plain HTTP.
     Outline,
-    /// These bytes of the snapshot of a period, as plain HTTP.
-    Range(u64, Range<u64>, Form),
 }
 
 /// What happened on a link.
@@ -135,7 +115,7 @@ pub enum Event {
     },
     /// How long the server expects to pass before a question's turn, or before it starts on a long body.
     Queue(Duration),
-    /// Bytes that were pulled, or that came with an answer of blocks by datagram. Any order is possible.
+    /// Bytes that were pulled, or that follow an answer of blocks. Any order is possible.
     Chunk {
         /// Where they start in the body.
         offset: u64,
@@ -187,15 +167,13 @@ pub enum Answer {
     Busy(Vec<Hint>),
     /// The client needs a snapshot, and this describes it.
     Outline(Outline),
-    /// This describes the padded delta, for which there is this wait. On a stream all of it follows.
-    /// By datagram its start follows, and the rest is to be pulled.
+    /// This describes the padded delta, for which there is this wait. On a stream all of it follows,
+    /// as if it had been pulled. By datagram its start follows, and the rest is to be pulled.
     Blocks(Outline, Duration),
     /// The update doesn't fit in datagrams.
     TooLarge(Head),
     /// The whole update follows.
     Body(Head),
-    /// These bytes of the snapshot follow.
-    Range(Head, Range<u64>),
 }
 
 /// What a server claims about an update.

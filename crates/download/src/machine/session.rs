@@ -189,27 +189,8 @@ impl<'a> Session<'a> {
         key.map_or(Request::Plain(held), |key| Request::Sealed(held, key))
     }
 
-    /// Only a sealed answer describes a delta's blocks, so its source has a key.
-    pub fn range_request(&self, source: SourceId, subject: Subject, range: Range<u64>) -> Request {
-        match (subject, self.roster[source].server.key) {
-            (Subject::Delta { held, period }, Some(key)) => Request::SealedRange {
-                held,
-                period,
-                key,
-                range,
-            },
-            (Subject::Snapshot { period, form }, _) => Request::Range(period, range, form),
-            (Subject::Delta { period, .. }, None) => Request::Range(period, range, self.job.form),
-        }
-    }
-
     pub fn way_of(&self, id: LinkId) -> Way {
         self.links.way(id).unwrap_or(Way::Plain)
-    }
-
-    /// Whether datagrams are worth sending: none has been tried, or one was answered.
-    pub fn may_pull(&self) -> bool {
-        self.job.policy.datagrams && (self.links.datagram_answered || !self.links.has_sent_datagram)
     }
 
     /// Pulls a range on `link`, or on a new one.
@@ -228,15 +209,10 @@ impl<'a> Session<'a> {
             range,
         };
         let Some(id) = link else {
-            return self.links.send(source, self.now, action);
+            return self.links.pull(source, self.now, action);
         };
         self.links.push(action(id));
         id
-    }
-
-    pub fn probe(&mut self, source: SourceId) {
-        let server = self.roster[source].server.clone();
-        (self.links).send(source, self.now, |id| Action::Probe { id, server });
     }
 
     pub fn ask(&mut self, source: SourceId, request: Request) -> LinkId {

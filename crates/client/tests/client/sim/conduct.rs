@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::FIRST_WINDOW_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,7 +36,7 @@ pub enum Conduct {
     Dribbling,
     /// Honest, but the path answers each plain range with the whole snapshot of this period.
     ForgedRanges(u64),
-    /// Honest, but the path answers each plain range with a head of this length, and no body.
+    /// Honest, but the path answers each question with a head of this length, and no body.
     ForgedLength(u64),
     /// Sends nothing but zeros, and just under half as many as a usual delta has bytes.
     Understating,
@@ -62,10 +64,6 @@ pub enum Conduct {
     ForgedBusy,
     /// Honest, but the path drops datagrams, and cuts every stream after one block and a bit.
     Cut,
-    /// The same, but the stream stays open.
-    Choked,
-    /// Honest, but the path drops the long datagrams that a pull brings.
-    Narrow,
     /// A stock web server: no outline, no ranges, no word of the period.
     Mirror,
 }
@@ -84,8 +82,15 @@ impl Conduct {
         matches!(self, Self::Stalling | Self::Overdue(_) | Self::Luring(_))
     }
 
-    pub(super) fn withholds_pulls(self) -> bool {
-        self.withholds() || self == Self::Narrow
+    pub(super) fn drops_datagrams(self) -> bool {
+        matches!(self, Self::StreamsOnly | Self::Mirror | Self::Cut)
+    }
+
+    pub(super) fn spoil(self, bytes: Bytes) -> Bytes {
+        match self {
+            Self::Corrupt => bytes.iter().map(|byte| byte ^ 1).collect(),
+            _ => bytes,
+        }
     }
 
     /// How much it sends in each round trip, if it holds back.

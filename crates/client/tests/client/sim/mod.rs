@@ -1,15 +1,17 @@
 //! The download's state machine in virtual time, among caches that follow a script.
 
 mod conduct;
+mod pulls;
 mod replies;
 mod wire;
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_download::machine::{Download, Request};
+use lanternway_download::machine::Download;
 use lanternway_download::{
     Caches, Guards, Job, Policy, Prefix, Receiver, Rejection, Report, Witnesses,
 };
@@ -35,7 +37,7 @@ thread_local! {
     static PULLS: Cell<bool> = const { Cell::new(true) };
 }
 
-/// Runs `test` with long bodies by datagram, and then with every pull failing, so that they need streams.
+/// Runs `test` with long bodies by datagram, and then on streams, with long deltas that have no blocks.
 pub fn by_both_carriers(test: impl Fn()) {
     test();
     eprintln!("It passed with pulls. Streams are next.");
@@ -55,10 +57,8 @@ pub struct Net {
     pub witnesses: Witnesses,
     /// The client's own link, in bytes a second.
     pub downlink: u32,
-    /// What its router lets through of pulled datagrams.
-    pub datagram_bytes_per_s: u32,
-    /// How many pulled bytes of each flow its router passes before it drops the rest.
-    pub flow_bytes: usize,
+    /// From this time on, it has this rate.
+    pub downlink_falls: Option<(Duration, u32)>,
     pub guards: Guards,
     /// From this time on, this cache has this conduct.
     pub change: Option<(Duration, usize, Conduct)>,
@@ -79,6 +79,17 @@ pub struct Net {
     pub time_to_top: Option<Duration>,
 }
 
+/// What a cache sees of a request.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// The update from this period, or some of it.
+    Sealed(u64),
+    Plain(u64),
+    Outline,
+    /// These bytes of a snapshot.
+    Range(Range<u64>),
+}
+
 pub struct Run {
     pub report: Report,
     pub took: Duration,
@@ -88,7 +99,6 @@ pub struct Run {
     pub requests: Vec<(Duration, usize, Request)>,
     /// How many questions went by datagram, padded or as a knock.
     pub datagrams: usize,
-    pub streamed_ranges: usize,
     /// When each knock was sent, and to whom.
     pub knocks: Vec<(Duration, usize)>,
     /// The caches whose lines were joined.
@@ -124,8 +134,7 @@ impl Net {
             policy: Policy::DIRECT,
             witnesses: Witnesses::ALL,
             downlink: u32::MAX,
-            datagram_bytes_per_s: u32::MAX,
-            flow_bytes: usize::MAX,
+            downlink_falls: None,
             guards: Guards::default(),
             change: None,
             wanted: WANTED,
@@ -197,7 +206,6 @@ impl Net {
             seen_by,
             requests,
             datagrams,
-            streamed_ranges,
             knocks,
             joins,
             ..
@@ -211,7 +219,6 @@ impl Net {
             seen_by,
             requests,
             datagrams,
-            streamed_ranges,
             knocks,
             joined: joins.into_iter().map(|(_, cache)| cache).collect(),
         }

@@ -1,20 +1,20 @@
 //! The simulated network: its clock, the client's links, and how bytes cross them.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
+use std::collections::{BinaryHeap, HashMap, HashSet};
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_download::Server;
-use lanternway_download::machine::{Action, Answer, Event, LinkId, Request};
+use lanternway_download::machine::{self, Action, Answer, Event, LinkId};
 use lanternway_net::http::HttpError;
 
-use super::{AUTHORITY, Conduct, FIRST_AUTHORITY, KEY, Net};
+use super::pulls::Pulled;
+use super::{AUTHORITY, Conduct, FIRST_AUTHORITY, Net, Request};
 
 const SILENT_AUTHORITY: usize = AUTHORITY - 1;
-use crate::mock::{ROUND_TRIP, address};
+use crate::mock::address;
 
 pub(super) enum Step {
     Tell(Event),
@@ -33,19 +33,14 @@ pub(super) struct Wire<'a> {
     steps: Vec<Option<(LinkId, Step)>>,
     /// Each open link's cache, and when its connection opens.
     pub links: HashMap<LinkId, (usize, Duration)>,
-    /// What each link has yet to send of its pulls.
-    pub pulled: HashMap<LinkId, VecDeque<Range<u64>>>,
-    /// The links that have a place in their cache's queue.
-    pub pumping: HashSet<LinkId>,
+    pub pulled: HashMap<LinkId, Pulled>,
+    pub has_answered_datagram: bool,
     downlink_free: Duration,
-    throttle_free: Duration,
-    flowed_bytes: HashMap<LinkId, usize>,
-    pub streamed_ranges: usize,
     pub seen_by: HashSet<usize>,
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
     /// The period that each question by datagram names.
-    named: HashMap<LinkId, u64>,
+    pub named: HashMap<LinkId, u64>,
     pub knocks: Vec<(Duration, usize)>,
     pub joins: Vec<(LinkId, usize)>,
 }
@@ -59,11 +54,8 @@ impl<'a> Wire<'a> {
             steps: Vec::new(),
             links: HashMap::new(),
             pulled: HashMap::new(),
-            pumping: HashSet::new(),
+            has_answered_datagram: false,
             downlink_free: Duration::ZERO,
-            throttle_free: Duration::ZERO,
-            flowed_bytes: HashMap::new(),
-            streamed_ranges: 0,
             seen_by: HashSet::new(),
             requests: Vec::new(),
             datagrams: 0,
@@ -84,35 +76,15 @@ impl<'a> Wire<'a> {
                 .filter(|(id, _)| self.links.contains_key(id))
             {
                 Some((id, Step::Tell(event))) => {
-                    let flowed_bytes = self.flowed_bytes.entry(id).or_default();
-                    if let Event::Chunk { bytes, .. } = &event {
-                        *flowed_bytes += bytes.len();
-                    }
-                    if *flowed_bytes <= self.net.flow_bytes {
-                        return Some((id, event));
-                    }
+                    self.has_answered_datagram |= self.named.contains_key(&id);
+                    return Some((id, event));
                 }
                 Some((id, Step::Send(body, window, conduct))) => {
                     self.send_flight(id, body, window, conduct)
                 }
                 Some((id, Step::Pump(body, conduct))) => self.pump(id, body, conduct),
                 Some((id, Step::Greet(offset, bytes, wait, conduct))) => {
-                    let mut arrival = self.now;
-                    let pieces = bytes.chunks(1200).filter(|_| !conduct.withholds_pulls());
-                    for (offset, piece) in (offset..).step_by(1200).zip(pieces) {
-                        let bytes = bytes.slice_ref(piece);
-                        arrival = self.cross_throttle(bytes.len());
-                        self.tell(
-                            arrival,
-                            id,
-                            Event::Chunk {
-                                offset,
-                                wire_bytes: bytes.len(),
-                                bytes,
-                            },
-                        );
-                    }
-                    self.tell(arrival, id, Event::Queue(wait));
+                    self.greet(id, offset, bytes, wait, conduct)
                 }
                 None => {}
             }
@@ -123,13 +95,6 @@ impl<'a> Wire<'a> {
 
     pub fn perform(&mut self, action: Action) {
         let reply_at = self.now + self.net.round_trip;
-        self.streamed_ranges += usize::from(matches!(
-            action,
-            Action::Ask {
-                request: Request::Range(..),
-                ..
-            }
-        ));
         match action {
             Action::Join(id) => {
                 self.joins.push((id, self.links[&id].0));
@@ -146,13 +111,6 @@ impl<'a> Wire<'a> {
                     Event::Failed(HttpError::Connect(ErrorKind::ConnectionRefused.into()).into()),
                 ),
                 Some(_) => self.tell(reply_at, id, Event::Connected),
-            },
-            Action::Probe { id, server } => match self.open(id, &server) {
-                None | Some(Conduct::Silent | Conduct::StreamsOnly | Conduct::Mirror) => {}
-                Some(Conduct::Queued(wait) | Conduct::Overdue(wait)) => {
-                    self.tell(reply_at, id, Event::Queue(wait))
-                }
-                Some(_) => self.tell(reply_at, id, Event::Queue(Duration::ZERO)),
             },
             Action::Datagram {
                 id,
@@ -172,27 +130,18 @@ impl<'a> Wire<'a> {
                 subject,
                 range,
             } => {
-                let is_first = !self.links.contains_key(&id);
-                if is_first {
+                if !self.links.contains_key(&id) {
                     self.open(id, &server);
                 }
-                self.pull(id, subject, range, is_first);
+                self.pull(id, subject, range);
             }
-            Action::Withdraw { id, range } => {
-                let pulled = self.pulled.entry(id).or_default();
-                let around = |it: &Range<u64>| {
-                    [
-                        it.start..it.end.min(range.start),
-                        it.start.max(range.end)..it.end,
-                    ]
-                };
-                *pulled = pulled
-                    .iter()
-                    .flat_map(around)
-                    .filter(|it| !it.is_empty())
-                    .collect();
-            }
+            Action::Withdraw { id, range } => self.withdraw(id, range),
             Action::Ask { id, request } => {
+                let request = match request {
+                    machine::Request::Sealed(held, _) => Request::Sealed(held),
+                    machine::Request::Plain(held) => Request::Plain(held),
+                    machine::Request::Outline => Request::Outline,
+                };
                 let opens = self.links[&id].1;
                 self.answer(
                     id,
@@ -206,17 +155,11 @@ impl<'a> Wire<'a> {
 
     fn question(&mut self, id: LinkId, knocks: bool) {
         let (number, round_trip) = (self.links[&id].0, self.net.round_trip);
-        let (at, request) = (self.now + round_trip, Request::Sealed(self.named[&id], KEY));
+        let (at, request) = (self.now + round_trip, Request::Sealed(self.named[&id]));
         self.knocks.extend(knocks.then_some((self.now, number)));
         let event = match self.conduct(number) {
-            None
-            | Some(
-                Conduct::Down
-                | Conduct::StreamsOnly
-                | Conduct::Mirror
-                | Conduct::Cut
-                | Conduct::Choked,
-            ) => return,
+            None | Some(Conduct::Down) => return,
+            Some(conduct) if conduct.drops_datagrams() => return,
             Some(Conduct::Silent) if knocks => return,
             Some(Conduct::Deferring) => Event::Queue(Duration::from_secs(60)),
             Some(Conduct::ForgedBusy) => Event::Answer(Answer::Busy(Vec::new())),
@@ -242,7 +185,7 @@ impl<'a> Wire<'a> {
             at += wait;
         }
         if !matches!(conduct, Some(Conduct::FalselyLined(_))) {
-            self.answer(id, Request::Sealed(self.named[&id], KEY), true, at);
+            self.answer(id, Request::Sealed(self.named[&id]), true, at);
         }
     }
 
@@ -271,52 +214,16 @@ impl<'a> Wire<'a> {
             .or(self.net.authorities)
     }
 
-    /// Pulled bytes come as fast as the client's link takes them.
-    fn pump(&mut self, id: LinkId, body: Bytes, conduct: Conduct) {
-        let pulled = self.pulled.entry(id).or_default();
-        let Some(range) = pulled.pop_front() else {
-            self.pumping.remove(&id);
-            return;
-        };
-        let trickle_bytes = conduct.trickle_bytes();
-        let end = range
-            .end
-            .min(range.start + trickle_bytes.unwrap_or(1200).min(1 << 20) as u64);
-        if end < range.end {
-            pulled.push_front(end..range.end);
-        }
-        let goes_on = conduct != Conduct::Truncated;
-        let (offset, bytes) = (range.start, body.slice(range.start as usize..end as usize));
-        let arrival = self.cross_throttle(bytes.len());
-        self.tell(
-            arrival,
-            id,
-            Event::Chunk {
-                offset,
-                wire_bytes: bytes.len(),
-                bytes,
-            },
-        );
-        if goes_on {
-            let pause = trickle_bytes.map_or(Duration::ZERO, |_| ROUND_TRIP);
-            self.schedule(arrival + pause, id, Step::Pump(body, conduct));
-        }
-    }
-
     /// When these bytes have come through the queue that all of the client's links share.
-    fn cross_downlink(&mut self, bytes: usize) -> Duration {
-        let time = Duration::from_micros(bytes as u64 * 1_000_000 / u64::from(self.net.downlink));
+    pub fn cross_downlink(&mut self, bytes: usize) -> Duration {
+        let fallen = self
+            .net
+            .downlink_falls
+            .filter(|(time, _)| *time <= self.now);
+        let bytes_per_s = fallen.map_or(self.net.downlink, |(_, rate)| rate);
+        let time = Duration::from_micros(bytes as u64 * 1_000_000 / u64::from(bytes_per_s));
         self.downlink_free = self.downlink_free.max(self.now) + time;
         self.downlink_free
-    }
-
-    /// The same for a datagram.
-    fn cross_throttle(&mut self, bytes: usize) -> Duration {
-        let time = Duration::from_micros(
-            bytes as u64 * 1_000_000 / u64::from(self.net.datagram_bytes_per_s),
-        );
-        self.throttle_free = self.throttle_free.max(self.now) + time;
-        self.cross_downlink(bytes).max(self.throttle_free)
     }
 
     /// Slow start.
@@ -332,9 +239,6 @@ impl<'a> Wire<'a> {
             let wire_bytes = body.len();
             arrival = self.cross_downlink(wire_bytes);
             self.tell(arrival, id, Event::Bytes { body, wire_bytes });
-        }
-        if conduct == Conduct::Choked && !body.is_empty() {
-            return;
         }
         if body.is_empty() && conduct != Conduct::Endless
             || matches!(conduct, Conduct::Truncated | Conduct::Cut)

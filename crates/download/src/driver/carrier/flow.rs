@@ -86,7 +86,34 @@ impl Flow {
         })
     }
 
-    pub fn new(pipeline: Pipeline, round_trip: Duration) -> Self {
+    /// Goes on with a reply whose answer `reader` has read, in this many bytes.
+    pub fn after_question(
+        pipeline: Pipeline,
+        reader: ReplyReader,
+        wire_bytes: usize,
+        round_trip: Duration,
+    ) -> Self {
+        let mut flow = Self::new(pipeline, round_trip);
+        let answer = reader.answer().expect("it has been read");
+        if let AnswerKind::Blocks(blocks) = &answer.kind {
+            flow.wait = Duration::from_millis(blocks.wait_ms.into()).min(wire::MAX_PROMISE);
+        }
+        let end = answer.body_bytes() as u64;
+        flow.brought_bytes = wire_bytes as u64;
+        flow.asked.push_back(Asked {
+            left: 0..end,
+            end,
+            reader: Some(reader),
+            stage: if end == 0 {
+                Stage::Flowing
+            } else {
+                Stage::Promised
+            },
+        });
+        flow
+    }
+
+    fn new(pipeline: Pipeline, round_trip: Duration) -> Self {
         Self {
             pipeline,
             asked: VecDeque::new(),

@@ -22,8 +22,8 @@ use lanternway_net::http::HttpError;
 use lanternway_net::time::{Instant, sleep_until};
 use lanternway_net::{Datagrams, Transport};
 
-use self::flow::Step;
-pub(super) use self::flow::{Flow, Opening};
+pub(super) use self::flow::Flow;
+use self::flow::{Opening, Step};
 use self::wanted::Wanted;
 use super::{Order, Orders, Outbox};
 use crate::machine::{Answer, Event, Subject};
@@ -109,13 +109,10 @@ impl<'a> Carrier<'a> {
         }
     }
 
-    /// Takes a connection that the link's question has left, or has begun to open.
-    pub fn with(mut self, opening: Opening<'a>) -> Self {
-        self.opening.push(Box::pin(async {
-            let mut flow = opening.await?;
-            flow.is_used = true;
-            Ok(flow)
-        }));
+    /// Takes over the connection of the link's question. What is still to come on it is wanted.
+    pub fn with_flow(mut self, flow: Flow) -> Self {
+        (flow.asked()).for_each(|range| self.wanted.add(range.clone()));
+        self.flows.push(flow);
         self
     }
 

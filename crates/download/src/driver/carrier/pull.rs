@@ -27,6 +27,8 @@ impl Carrier<'_> {
             [0; DATAGRAM_BYTES],
             Instant::now() + 2 * self.wait.min(MAX_PROMISE),
         );
+        // Since when it has sent no piece, once it has sent one or told of a line.
+        let mut held_up = (!self.wait.is_zero()).then(Instant::now);
         loop {
             let is_owed = self.wanted.first_in(&(0..u64::MAX)).is_some();
             let due = expected.max(mailbox.last_arrival()) + 4 * self.route.policy.patience;
@@ -46,6 +48,9 @@ impl Carrier<'_> {
                 () = sleep_until(due), if is_owed => return None,
             };
             let news = (mailbox.puller()).handle_datagram(mailbox.now(), id, &buffer[..length]);
+            if matches!(news, Some(News::Bytes { .. })) {
+                (held_up, expected) = (Some(Instant::now()), Instant::now());
+            }
             self.tell(match news {
                 Some(News::Bytes { offset, bytes }) => Step::Bytes {
                     offset: offset.into(),
@@ -54,8 +59,10 @@ impl Carrier<'_> {
                 },
                 Some(News::Verdict(Verdict::Wait(ms))) => {
                     let wait = Duration::from_millis(ms.into());
-                    if !wait.is_zero() {
-                        expected = Instant::now() + 2 * wait.min(MAX_PROMISE);
+                    held_up = held_up.or((!wait.is_zero()).then(Instant::now));
+                    // Deltas that come later pass a snapshot, and its statuses then grow rarer.
+                    if let Some(since) = held_up {
+                        expected = Instant::now() + 2 * wait.max(since.elapsed()).min(MAX_PROMISE);
                     }
                     Step::Promise(wait)
                 }
