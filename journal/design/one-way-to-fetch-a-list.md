@@ -16,7 +16,7 @@ Without that, an audit's 26 MB at 1 MB/s would draw three copies and take 85 s (
 
 ## What it didn't do
 
-The design review expected 500 to 800 fewer lines. The shared crate has 486, and its callers lost about 400, so the count rose a little.
+The design review expected 500 to 800 fewer lines. The shared crate has 486, and its callers lost about 350, so the count rose.
 
 The archive's `turns.rs` stays. It schedules many items at once by the time at which each expires, and its tests need a link with only a tenth to spare, which the doubling waits of a `Link` don't give.
 `announce/src/published.rs` also still fetches texts by itself.
