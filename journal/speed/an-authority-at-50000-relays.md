@@ -50,6 +50,9 @@ So 200 MiB needs one table of uploads that all parts index, votes that name uplo
 
 **Nothing gained.** Acceptances have waited for no sync since revisions became times, and the stamps' syncs carry promise 3, so none was left to drop.
 
+The manual's median of 0.85 s at 8,000 relays came from the first period of a run. The lab's authorities start without records, so they hold stamps back for five periods, which costs a round trip.
+Ten periods of 12 s on 6a12bbb6 had medians of 0.65 to 0.69 s in the first five, and 0.33 to 0.36 s after that. The cause is read from the rule, whose length matches.
+
 The lab used to share one answer about the time among its relays, and hid even that. With `separate_relays` each asks all nine, and the load is 14,665 uploads with the usual churn. It still leaves out the agent's confirmation of its list, and its own round trips.
 Two versions of that generator measured mostly themselves. The first ran out of open files. The second connected for every relay before it wrote for any, so authorities closed the connections as idle.
 The third still fills its 14 cores for 2.5 s, and that lateness counts in the wait.
