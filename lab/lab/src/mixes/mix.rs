@@ -212,8 +212,9 @@ fn lines(rng: &mut StdRng) -> Trait {
     )
 }
 
+/// Within the warm-up, or clients would be due before their generator has begun.
 fn clocks(rng: &mut StdRng) -> Trait {
-    pick(&[None, None, Some(2), Some(20)], rng).map_or_else(Trait::default, |offset| {
+    pick(&[None, None, Some(2), Some(10)], rng).map_or_else(Trait::default, |offset| {
         keys(
             format!("clocks off by {offset} s"),
             format!("clients.clock_offset = \"{offset}s\""),
