@@ -94,6 +94,39 @@ fn the_second_guards_stream_is_ready_when_its_datagram_is_given_up() {
     assert!(run.took < 2 * SECOND + ROUND_TRIP, "{:?}", run.took);
 }
 
+#[test]
+fn liars_cost_less_each_the_more_there_are() {
+    let took = |liars| {
+        let mut conducts = [Honest; 8];
+        conducts[..liars].fill(Corrupt);
+        let mut net = Net::of(&conducts);
+        (net.listed, net.fallbacks) = ((0..4).collect(), (4..8).collect());
+        net.warm(0).took
+    };
+    assert_eq!(
+        [1, 2, 3, 4].map(took),
+        [2, 3, 3, 4].map(|it| it * ROUND_TRIP)
+    );
+}
+
+#[test]
+fn a_promise_keeps_no_client_from_its_next_guard() {
+    for wait_ms in [0, 100, 300, 1000, 30_000] {
+        let liar = FalselyLined(Duration::from_millis(wait_ms));
+        let took = Net::of(&[liar, Honest]).warm(0).took;
+        assert!(took <= 4 * ROUND_TRIP, "{wait_ms} ms: {took:?}");
+    }
+}
+
+#[test]
+fn a_running_client_that_has_caught_up_waits_for_no_silent_server_to_ask_anew() {
+    let mut net = Net::of(&[Frozen(99), Silent, Silent, Silent, Frozen(99)]);
+    net.witnesses = Witnesses { skip: 0, count: 2 };
+    let run = net.download(Some(97), 0);
+    assert_eq!(Miss::of(&run.report), Miss::Advanced);
+    assert!(run.took < 2 * SECOND, "{:?}", run.took);
+}
+
 fn by_streams(conducts: &[Conduct]) -> Run {
     let mut net = Net::of(conducts);
     net.policy.datagrams = false;

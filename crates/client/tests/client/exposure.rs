@@ -41,6 +41,19 @@ fn no_path_that_can_bring_an_answer_is_so_long_that_a_witness_sees_the_client() 
     }
 }
 
+#[test]
+fn a_round_trip_of_eleven_seconds_gives_a_list() {
+    for conduct in [sim::Conduct::Honest, sim::Conduct::StreamsOnly] {
+        let mut net = Net::of(&[conduct; 5]);
+        net.round_trip = 11 * SECOND;
+        assert_eq!(
+            net.warm(0).report.held.map(|it| it.0),
+            Some(100),
+            "{conduct:?}"
+        );
+    }
+}
+
 /// Four guards and eight fallbacks are alike, and none fails.
 fn assert_only_guards_see(conduct: sim::Conduct, held: u64, set_up: impl Fn(&mut Net)) {
     let mut net = Net::of(&[conduct; 12]);

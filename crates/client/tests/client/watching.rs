@@ -350,7 +350,8 @@ async fn swamped_fallbacks_keep_no_client_from_its_guards() {
     for fallbacks in [Silent, Swamped(3), Swamped(20)] {
         delays.push(wait_beside([Honest; 4], fallbacks, 40).await.delay);
     }
-    assert!(delays.iter().all(|it| *it < POLL + SECOND), "{delays:?}");
+    // Calls are heard while the fallbacks are awaited.
+    assert!(delays.iter().all(|it| *it < SECOND), "{delays:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -187,6 +187,12 @@ impl Links {
         policy.patience.max(patience_for(self.round_trip(policy)))
     }
 
+    /// The same, if a handshake is believed.
+    pub fn least_patience(&self, policy: &Policy) -> Duration {
+        let patience = self.handshake.map_or(Duration::MAX, patience_for);
+        patience.clamp(policy.patience, self.patience(policy))
+    }
+
     fn get(&self, id: LinkId) -> Option<&Link> {
         self.open.iter().find(|link| link.id == id)
     }

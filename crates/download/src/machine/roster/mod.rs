@@ -108,8 +108,12 @@ impl<'a> Roster<'a> {
 
     /// The next source to ask for the update, unless enough have said that there is none.
     pub fn next(&mut self, now: Duration) -> Option<SourceId> {
-        // Only a witness's denial lets the others wait for their turns. No later poll would know who failed in this one.
-        if self.count(|it| it.is_witness() && !it.is_guard && it.has_failed()) > 0 {
+        // Only denials let witnesses wait for their turns. No later poll would know who failed in this one.
+        let is_upset = match self.witnesses.count {
+            0 => |it: &Source| it.is_witness() && !it.is_guard && it.has_failed(),
+            _ => Source::has_upset,
+        };
+        if self.count(is_upset) > 0 {
             self.ask_all_witnesses();
         }
         let id = match self.has_unasked_guard() {
@@ -143,8 +147,7 @@ impl<'a> Roster<'a> {
     /// That is no authority unless the fallbacks have failed.
     pub fn next_unasked(&mut self, now: Duration) -> Option<SourceId> {
         let id = self.next_guard().or_else(|| {
-            let asked = |source: &&Source| source.is_witness() && source.was_asked();
-            let has_more = self.sources.iter().filter(asked).count() < Witnesses::ALL.count;
+            let has_more = self.asked(Source::is_witness) < Witnesses::ALL.count;
             has_more.then(|| self.next_witness(Witnesses::ALL, true))?
         })?;
         Some(self.mark_asked(id, now))
@@ -167,11 +170,7 @@ impl<'a> Roster<'a> {
     }
 
     /// Whom to poll when a download has lasted until its next poll: a guard, unless none can be asked anew.
-    /// Any witnesses that are due are so now.
     pub fn next_poll(&mut self, now: Duration) -> Option<SourceId> {
-        if self.witnesses.count > 0 {
-            self.ask_all_witnesses();
-        }
         let id = (self.next_guard())
             .or_else(|| self.least_recent(|it| it.is_guard && it.is_absent()))
             .or_else(|| self.least_recent(|it| it.is_witness() && it.is_absent()))?;
@@ -199,15 +198,13 @@ impl<'a> Roster<'a> {
     /// Whether a guard is yet to be asked. A few denials spare the rest, but not beside a guard that did anything else.
     pub fn has_unasked_guard(&self) -> bool {
         let guards = || self.sources.iter().filter(|it| it.is_guard);
-        let is_upset =
-            |it: &Source| it.was_asked() && !it.is_absent() && it.state != SourceState::Asked;
-        (self.denials() < self.denials_needed || guards().any(is_upset))
+        (self.denials() < self.denials_needed || guards().any(Source::has_upset))
             && (!self.unseen_guards.is_empty() || guards().any(|it| !it.was_asked()))
     }
 
     /// Whether there is another source to ask of the same kind: a guard, or for a fallback a fallback.
     pub fn has_unasked_peer(&self, id: SourceId) -> bool {
-        let fallbacks = self.count(|it| it.role == Role::Fallback && it.was_asked());
+        let fallbacks = self.asked(Source::is_fallback);
         self.has_unasked_guard() || !self[id].is_guard && fallbacks < self.caches.fallbacks.len()
     }
 
@@ -263,6 +260,13 @@ impl<'a> Roster<'a> {
     /// How many sources of the client's own choice lack the wanted list.
     pub fn denials(&self) -> usize {
         self.count(|it| it.is_absent() || it.is_polled_again && it.state != SourceState::Offered)
+    }
+
+    /// Whether independent sources agree that `held` is the newest. A server that the user has named is taken at its word.
+    pub fn corroborates(&self, held: Option<Period>) -> bool {
+        let needed = if self.caches.is_one_server() { 1 } else { 2 };
+        self.count(|it| it.is_witness() && it.is_absent()) > 0
+            && self.count(|it| it.state == SourceState::Absent(held)) >= needed
     }
 
     /// How many servers of the client's own choice are such, each once whatever its addresses.
@@ -352,12 +356,7 @@ impl<'a> Roster<'a> {
     fn next_other(&mut self) -> Option<SourceId> {
         // Turns are taken, so that neither hints nor a wish to spare the fallbacks hold up the witnesses.
         if !std::mem::take(&mut self.last_was_hint_or_retry) {
-            let witnesses = self
-                .sources
-                .iter()
-                .filter(|source| source.is_witness())
-                .count();
-            let spares_witnesses = witnesses >= WITNESSES_BEFORE_RETRIES;
+            let spares_witnesses = self.asked(Source::is_witness) >= WITNESSES_BEFORE_RETRIES;
             let id = self
                 .next_hinted()
                 .or_else(|| spares_witnesses.then(|| self.next_retry())?);
@@ -372,6 +371,27 @@ impl<'a> Roster<'a> {
         .or_else(|| self.next_retry())
     }
 
+    /// Whether the fallbacks would be too few, if those that are late were dead.
+    pub fn may_need_authorities(&self) -> bool {
+        let late = self.asked(|it| it.is_fallback() && it.state == SourceState::Late);
+        let failed = self.asked(|it| it.is_fallback() && it.has_failed());
+        late > 0 && !self.has_fallbacks_enough(failed + late)
+    }
+
+    /// A few fallbacks among many `dead` ones may all be liars, and mustn't have the last word.
+    fn has_fallbacks_enough(&self, dead: usize) -> bool {
+        self.caches.fallbacks.len() >= dead + FALLBACKS_ENOUGH
+            && 2 * dead <= self.asked(Source::is_fallback)
+    }
+
+    fn asked(&self, is_such: impl Fn(&Source) -> bool) -> usize {
+        (self
+            .sources
+            .iter()
+            .filter(|it| it.was_asked() && is_such(it)))
+        .count()
+    }
+
     /// The next of `witnesses` that hasn't been asked. While the client `is_served`, however slowly,
     /// that is no authority unless the fallbacks have failed.
     fn next_witness(&mut self, witnesses: Witnesses, is_served: bool) -> Option<SourceId> {
@@ -379,37 +399,28 @@ impl<'a> Roster<'a> {
         let may_be_swamped = self.is_poll && self.is_outage();
         let is_dead =
             |it: &Source| it.has_failed() || it.state == SourceState::Late && !may_be_swamped;
-        let asked = |is_such: &dyn Fn(&Source) -> bool| {
-            (self
-                .sources
-                .iter()
-                .filter(|it| it.was_asked() && is_such(it)))
-            .count()
-        };
         // An outage mustn't send every client to every witness. Only a denial can mean one.
         let is_denied = self.denials() > 0;
-        let live = asked(&|it| it.is_witness() && !it.is_guard && !is_dead(it));
-        let late = asked(&|it| it.is_witness() && !it.is_guard && it.state == SourceState::Late);
-        let is_lone_denial = may_be_swamped && !self.was_denied && self.denials() == 1;
-        if is_denied && live >= witnesses.count + late * usize::from(is_lone_denial) {
+        let live = self.asked(|it| it.is_witness() && !it.is_guard && !is_dead(it));
+        if is_denied && live >= witnesses.count {
             return None;
         }
-        // A few fallbacks among many dead ones may all be liars, and mustn't have the last word.
-        let dead = asked(&|it| it.role == Role::Fallback && is_dead(it));
-        let has_fallbacks_enough = self.caches.fallbacks.len() >= dead + FALLBACKS_ENOUGH
-            && 2 * dead <= asked(&|it| it.role == Role::Fallback);
-        let is_overloaded = self.retries < MAX_RETRIES
-            && asked(&|it| it.role == Role::Fallback && it.has_refused()) > 0;
+        let dead = self.asked(|it| it.is_fallback() && is_dead(it));
+        let has_fallbacks_enough = self.has_fallbacks_enough(dead);
+        let is_overloaded =
+            self.retries < MAX_RETRIES && self.asked(|it| it.is_fallback() && it.has_refused()) > 0;
         let has_authorities_enough = match is_denied {
-            true => asked(&|it| it.is_authority() && !is_dead(it)) >= AUTHORITY_DENIALS,
-            false => asked(&|it| it.is_authority() && it.is_busy()) >= AUTHORITY_WITNESSES,
+            true => self.asked(|it| it.is_authority() && !is_dead(it)) >= AUTHORITY_DENIALS,
+            false => self.asked(|it| it.is_authority() && it.is_busy()) >= AUTHORITY_WITNESSES,
         };
         let (fallbacks, authorities) = (&self.caches.fallbacks, &self.caches.authorities);
         let tables: &[_] = if has_authorities_enough
             || has_fallbacks_enough && (is_denied || may_be_swamped || is_overloaded || is_served)
         {
             &[fallbacks]
-        } else if !has_fallbacks_enough && dead > FALLBACKS_ENOUGH + asked(&Source::is_authority) {
+        } else if !has_fallbacks_enough
+            && dead > FALLBACKS_ENOUGH + self.asked(Source::is_authority)
+        {
             // The two kinds now take turns, as any number more may be dead.
             &[authorities, fallbacks]
         } else {
@@ -433,9 +444,7 @@ impl<'a> Roster<'a> {
     }
 
     fn next_hinted(&mut self) -> Option<SourceId> {
-        let asked =
-            |source: &&Source| matches!(source.role, Role::HintedBy(_)) && source.was_asked();
-        while self.sources.iter().filter(asked).count() < MAX_HINTS_ASKED {
+        while self.asked(|it| matches!(it.role, Role::HintedBy(_))) < MAX_HINTS_ASKED {
             let (hint, from) = self.hints.pop()?;
             // A guard or a witness is asked in its own turn, when its word counts.
             if self.is_own_choice(&hint.address.into()) {
@@ -451,10 +460,7 @@ impl<'a> Roster<'a> {
 
     fn next_retry(&mut self) -> Option<SourceId> {
         // Once a witness has said that there is no list, busy servers aren't worth waiting for.
-        let is_witnessed = self
-            .sources
-            .iter()
-            .any(|source| source.is_witness() && source.is_absent());
+        let is_witnessed = self.asked(|it| it.is_witness() && it.is_absent()) > 0;
         let most = match is_witnessed {
             true if self.witnesses == Witnesses::ALL => RETRIES_IN_AN_OUTAGE,
             true => 0,

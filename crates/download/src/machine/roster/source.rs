@@ -11,7 +11,7 @@ pub(in crate::machine) struct Source {
     pub server: Server,
     pub state: SourceState,
     pub is_guard: bool,
-    /// Whether it has ever offered a place. That is no failure, so it counts towards [`MAX_SEEN_BY`].
+    /// Whether it has ever told of a line. That is no failure, so it counts towards [`MAX_SEEN_BY`].
     pub had_line: bool,
     /// Whether it has failed in a way that no overload explains.
     pub has_erred: bool,
@@ -82,6 +82,12 @@ impl Source {
         self.is_absent() || self.state == SourceState::Offered
     }
 
+    /// Whether it has done anything else than deny the list, or be about to.
+    pub fn has_upset(&self) -> bool {
+        use SourceState::{Busy, Failed, Late, Offered};
+        self.had_line || self.was_asked() && matches!(self.state, Late | Busy | Offered | Failed)
+    }
+
     pub fn has_failed(&self) -> bool {
         self.state == SourceState::Failed
     }
@@ -92,6 +98,10 @@ impl Source {
 
     pub fn has_refused(&self) -> bool {
         self.state == SourceState::Busy
+    }
+
+    pub fn is_fallback(&self) -> bool {
+        self.role == Role::Fallback
     }
 
     pub fn is_authority(&self) -> bool {
