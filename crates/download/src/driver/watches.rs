@@ -39,7 +39,10 @@ struct State {
     open: Vec<Watch>,
     /// The call that the next download follows.
     call: Option<Call>,
+    /// No other server is watched, so that none sees more of the client.
+    guards: Vec<Endpoint>,
     callers: Vec<Endpoint>,
+    is_downloading: bool,
     was_denied: bool,
 }
 
@@ -52,8 +55,6 @@ struct Watch {
     denied: Timestamp,
     /// It goes once, and again if that only draws a token.
     sends: u32,
-    /// Whether the download that made it has ended without the list. Until then it isn't sent.
-    is_due: bool,
 }
 
 /// A way to a guard on which the client's address is proved.
@@ -74,13 +75,17 @@ impl Watches {
 
     /// Sends the new watches, and waits until a guard says that it has the list. Cancelling this loses nothing.
     pub async fn call(&mut self) {
+        self.state().is_downloading = false;
         poll_fn(|context| self.poll_call(context)).await;
     }
 
     pub(super) fn poll_call(&self, context: &mut Context<'_>) -> Poll<Endpoint> {
         let state = &mut *self.state();
-        let due = state.open.iter_mut().filter(|it| it.is_due);
-        let mut polled = due.map(|it| it.poll(context, &self.clock));
+        // One denial may only mean that a guard lags, and the next will then end the download.
+        if state.is_downloading && !state.was_denied && state.open.len() < 2 {
+            return Poll::Pending;
+        }
+        let mut polled = (state.open.iter_mut()).map(|it| it.poll(context, &self.clock));
         let call = ready!(polled.find(Poll::is_ready).unwrap_or(Poll::Pending));
         // The other guards can then call someone else in its place.
         state.open.drain(..).for_each(|it| it.end(&self.clock));
@@ -98,7 +103,7 @@ impl Watches {
         self.state().was_denied
     }
 
-    pub(super) fn begin(&self, job: &Job<'_>) {
+    pub(super) fn begin(&self, job: &Job<'_>, guards: &Guards) {
         let (mut state, quest) = (self.state(), (job.base, job.wanted));
         if state.quest != quest {
             *state = State {
@@ -106,6 +111,8 @@ impl Watches {
                 ..State::default()
             };
         }
+        state.guards = guards.polled(job.caches).cloned().collect();
+        state.is_downloading = true;
     }
 
     /// Takes what there is of `server`, which is about to be asked anew.
@@ -115,26 +122,27 @@ impl Watches {
         state.call.take_if(|it| it.guard == *server)
     }
 
-    /// Keeps the socket on which `server` has ended `exchange` with "nothing newer". Nothing is sent yet.
+    /// Keeps the socket on which a guard has ended `exchange` with "nothing newer". Nothing is sent yet.
     pub(super) fn add(&self, server: &Endpoint, socket: Arc<dyn Datagrams>, exchange: Exchange) {
-        self.state().open.push(Watch {
+        let mut state = self.state();
+        if !state.guards.contains(server) || state.callers.contains(server) {
+            return;
+        }
+        state.open.push(Watch {
             guard: server.clone(),
             reply: receive(socket.clone()),
             socket,
             exchange,
             denied: (self.clock)(),
             sends: 0,
-            is_due: false,
         });
     }
 
-    /// Drops all but the watches at guards that would be polled, so that no other server sees more of the client.
-    pub(super) fn finish(&self, job: &Job<'_>, guards: &Guards, report: &Report) {
-        let is_late = report.outcome != Outcome::Current;
-        let polled = Vec::from_iter(guards.polled(job.caches).filter(|_| is_late));
+    pub(super) fn finish(&self, job: &Job<'_>, report: &Report) {
         let state = &mut *self.state();
-        (state.open).retain(|it| polled.contains(&&it.guard) && !state.callers.contains(&it.guard));
-        state.open.iter_mut().for_each(|it| it.is_due = true);
+        if report.outcome == Outcome::Current {
+            state.open.clear();
+        }
         state.call = None;
         // Witnesses are first asked when the list is due.
         state.was_denied =
