@@ -40,6 +40,17 @@ fn a_download_that_ran_out_of_time_does_not_leave_the_next_the_same_dead_fallbac
 }
 
 #[test]
+fn the_last_call_before_the_top_reaches_the_eighth_fallback_past_dead_authorities() {
+    for (seed, top_s) in (0..200).zip((4..=20).cycle()) {
+        let mut net = Net::of(&[[Silent; 11].as_slice(), &[Honest]].concat());
+        (net.listed, net.fallbacks) = ((0..4).collect(), (4..12).collect());
+        (net.silent_authorities, net.time_to_top) = (9, Some(top_s * SECOND));
+        let took = net.warm(seed).took;
+        assert!(took < top_s * SECOND, "seed {seed}, {top_s} s: {took:?}");
+    }
+}
+
+#[test]
 fn the_polls_of_a_client_without_guards_reach_every_fallback() {
     for seed in 0..20 {
         let mut net = Net::without_guards(&[Frozen(99), Frozen(99), Frozen(99), Honest]);

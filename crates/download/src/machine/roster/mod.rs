@@ -147,7 +147,10 @@ impl<'a> Roster<'a> {
     /// That is no authority unless the fallbacks have failed.
     pub fn next_unasked(&mut self, now: Duration) -> Option<SourceId> {
         let id = self.next_guard().or_else(|| {
-            let has_more = self.asked(Source::is_witness) < Witnesses::ALL.count;
+            // Authorities that were asked in turn with dead fallbacks don't use up the places of the rest.
+            let most = Witnesses::ALL.count;
+            let has_more = self.asked(Source::is_witness) < most
+                || self.asked(Source::is_fallback) < most.min(self.caches.fallbacks.len());
             has_more.then(|| self.next_witness(Witnesses::ALL, true))?
         })?;
         Some(self.mark_asked(id, now))
