@@ -266,6 +266,14 @@ impl Exchange {
         self.fragments.last().is_some_and(Option::is_some)
     }
 
+    /// The authenticated answer of a reply that isn't whole, if its first fragments have come.
+    pub fn answer_so_far(&self) -> Option<Answer> {
+        let mut reader = self.question.reader();
+        let mut start = self.fragments.iter().map_while(Option::as_ref);
+        start.try_for_each(|bytes| reader.push(bytes)).ok()?;
+        reader.answer().cloned()
+    }
+
     /// Takes a datagram from the server. They may come in any order.
     pub fn handle(&mut self, datagram: &[u8]) -> Progress {
         let own = self.id();

@@ -10,6 +10,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
+use crate::nat64::is_local;
 use crate::time::{Instant, sleep, sleep_until};
 use crate::{Datagrams, Moving};
 
@@ -82,12 +83,6 @@ pub fn datagrams(
 
 /// That this machine has no IPv6, or no IPv4, says less than how the server failed.
 fn more_telling(earlier: Option<io::Error>, later: io::Error) -> io::Error {
-    let is_local = |error: &io::Error| {
-        matches!(
-            error.kind(),
-            ErrorKind::NetworkUnreachable | ErrorKind::AddrNotAvailable
-        )
-    };
     earlier
         .filter(|earlier| !is_local(earlier))
         .unwrap_or(later)

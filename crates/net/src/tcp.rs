@@ -7,7 +7,8 @@ use std::time::Duration;
 use tokio::net::{TcpSocket, UdpSocket};
 
 use crate::{
-    Binding, Connecting, Datagrams, Endpoint, Moving, Opening, Preparing, Stream, Transport, race,
+    Binding, Connecting, Datagrams, Endpoint, Moving, Nat64, Opening, Preparing, Stream, Transport,
+    race,
 };
 
 /// What each of a name's addresses gets before the next is tried too.
@@ -16,6 +17,8 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const OWN_HEAD_START: Duration = Duration::from_millis(500);
 /// Bounds the sockets that one name can take.
 const MAX_ADDRESSES: usize = 8;
+
+static NAT64: Nat64 = Nat64::new();
 
 /// Direct TCP connections and datagrams, with names resolved by the system.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,7 +71,8 @@ impl Transport for Tcp {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async {
             let addresses = resolve(server).await?.into_iter();
-            let attempts = addresses.map(|address| Self::connect_from(None, address));
+            let attempts =
+                addresses.map(|address| reach(address, |to| Self::connect_from(None, to)));
             race::first(attempts, HEAD_START).await
         })
     }
@@ -95,7 +99,7 @@ impl Transport for Tcp {
     fn datagram_socket<'a>(&'a self, server: &'a Endpoint) -> Binding<'a> {
         Box::pin(async {
             let addresses = resolve(server).await?.into_iter();
-            let attempts = addresses.map(|address| Self::datagram_socket_from(None, address));
+            let attempts = addresses.map(datagram_socket);
             race::first(attempts, HEAD_START).await
         })
     }
@@ -104,7 +108,7 @@ impl Transport for Tcp {
         Box::pin(async {
             let mut sockets = Vec::new();
             for address in resolve(server).await? {
-                let socket = Self::datagram_socket_from(None, address).await;
+                let socket = datagram_socket(address).await;
                 sockets.push(socket.map(|socket| Box::new(socket) as _));
             }
             race::datagrams(sockets, HEAD_START)
@@ -120,6 +124,18 @@ impl Datagrams for UdpSocket {
     fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a> {
         Box::pin(UdpSocket::recv(self, buffer))
     }
+}
+
+async fn datagram_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    reach(address, |to| Tcp::datagram_socket_from(None, to)).await
+}
+
+async fn reach<T, A>(address: SocketAddr, attempt: impl Fn(SocketAddr) -> A) -> io::Result<T>
+where
+    A: Future<Output = io::Result<T>>,
+{
+    let look_up = |name: Endpoint| async move { name.addresses().await };
+    NAT64.reach(address, look_up, attempt).await
 }
 
 async fn resolve(server: &Endpoint) -> io::Result<Vec<SocketAddr>> {

@@ -1,18 +1,19 @@
 //! How a simulated client, or any other part of the lab, reaches servers.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use lanternway_format::PublicKey;
 use lanternway_net::seal::{Agreement, Repeats, SealError};
-use lanternway_net::{Binding, Connecting, Endpoint, Opening, Stream, Tcp, Transport};
+use lanternway_net::{Connecting, Datagrams, Endpoint, Nat64, Opening, Stream, Tcp, Transport};
 
 use crate::{Speed, link, sim};
 
-/// NAT64's well-known prefix (RFC 6052).
-const NAT64_PREFIX: [u8; 12] = [0, 0x64, 0xff, 0x9b, 0, 0, 0, 0, 0, 0, 0, 0];
+/// What a name server behind NAT64 gives for `ipv4only.arpa`, under the well-known prefix.
+const KNOWN_ADDRESS: Ipv6Addr = Ipv6Addr::new(0x64, 0xff9b, 0, 0, 0, 0, 0xc000, 0xaa);
 /// What a proxy at the client's end holds, each way.
 const PROXY_BYTES: usize = 64 * 1024;
 
@@ -36,7 +37,8 @@ pub(crate) struct Path {
     /// A light client's shared questions, and how many of them it has asked.
     light: Option<(Arc<Repeats>, Arc<AtomicU32>)>,
     answers_handshakes: bool,
-    only_ipv6: bool,
+    /// If it has only IPv6: what it knows of the translator, and how long its name server takes.
+    only_ipv6: Option<(Arc<Nat64>, Duration)>,
 }
 
 impl Medium {
@@ -53,7 +55,7 @@ impl Medium {
             from,
             light: None,
             answers_handshakes: false,
-            only_ipv6: false,
+            only_ipv6: None,
         }
     }
 
@@ -70,10 +72,10 @@ impl Path {
     }
 
     /// With what `line` does at the client's end. The [`link`] does the rest.
-    pub fn on(self, line: Option<&Speed>) -> Self {
+    pub fn on(self, line: Option<&Speed>, round_trip: Duration) -> Self {
         Self {
             answers_handshakes: line.is_some_and(|it| it.answers_handshakes),
-            only_ipv6: line.is_some_and(|it| it.only_ipv6),
+            only_ipv6: (line.filter(|it| it.only_ipv6)).map(|_| (Arc::default(), round_trip)),
             ..self
         }
     }
@@ -87,33 +89,65 @@ impl Path {
         self.from.map(IpAddr::from)
     }
 
-    /// Where packets for `server` end up, unless it is a name.
-    fn address(&self, server: &Endpoint) -> io::Result<Option<SocketAddr>> {
-        let Some(address) = server.socket_addr().filter(|_| self.only_ipv6) else {
-            return Ok(server.socket_addr());
+    /// Makes `attempt` at where packets for `server` end up, by the product's way through a translator.
+    async fn reach<T, A>(&self, server: &Endpoint, attempt: impl Fn(Endpoint) -> A) -> io::Result<T>
+    where
+        A: Future<Output = io::Result<T>>,
+    {
+        let (Some((nat64, lookup)), Some(address)) = (&self.only_ipv6, server.socket_addr()) else {
+            return attempt(server.clone()).await;
         };
-        match address.ip() {
-            IpAddr::V6(ip) if ip.octets().starts_with(&NAT64_PREFIX) => {
+        let look_up = |_| async {
+            tokio::time::sleep(*lookup).await;
+            Ok(vec![(KNOWN_ADDRESS, 0).into()])
+        };
+        let translate = |to: SocketAddr| match to.ip() {
+            IpAddr::V6(ip) if ip.segments()[..6] == KNOWN_ADDRESS.segments()[..6] => {
                 let ip = Ipv4Addr::from_bits(ip.to_bits() as u32);
-                Ok(Some((ip, address.port()).into()))
+                Ok(attempt(SocketAddr::from((ip, to.port())).into()))
             }
-            _ => Err(io::ErrorKind::NetworkUnreachable.into()),
-        }
+            _ => Err(io::Error::from(io::ErrorKind::NetworkUnreachable)),
+        };
+        (nat64.reach(address, look_up, |to| {
+            let attempt = translate(to);
+            async { attempt?.await }
+        }))
+        .await
     }
 
     async fn connect_through(&self, server: &Endpoint) -> io::Result<Box<dyn Stream>> {
-        match (&self.medium, self.address(server)?) {
+        self.reach(server, |server| self.connect_to(server)).await
+    }
+
+    async fn connect_to(&self, server: Endpoint) -> io::Result<Box<dyn Stream>> {
+        match (&self.medium, server.socket_addr()) {
             (Medium::Simulated(network), _) => {
-                let (from, to) = self.ipv4_ends(server)?;
+                let (from, to) = self.ipv4_ends(&server)?;
                 Ok(Box::new(network.connect(from, to).await?))
             }
             (_, Some(address)) => Tcp::connect_from(self.own(), address).await,
-            (_, None) => Tcp.connect(server).await,
+            (_, None) => Tcp.connect(&server).await,
         }
     }
 
+    async fn datagrams_to(&self, server: Endpoint) -> io::Result<Box<dyn Datagrams>> {
+        Ok(match (&self.medium, server.socket_addr()) {
+            (Medium::Simulated(network), _) => {
+                let (from, to) = self.ipv4_ends(&server)?;
+                let port = network.bind(SocketAddrV4::new(from, 0));
+                Box::new(port.connected_to(SocketAddr::V4(to)))
+            }
+            (Medium::Shaped(trunk), _) if self.light.is_some() => {
+                let (from, to) = self.ipv4_ends(&server)?;
+                Box::new(trunk.open(from, to))
+            }
+            (_, Some(address)) => Box::new(Tcp::datagram_socket_from(self.own(), address).await?),
+            (_, None) => Box::new(Tcp.datagram_socket(&server).await?),
+        })
+    }
+
     fn ipv4_ends(&self, server: &Endpoint) -> io::Result<(Ipv4Addr, SocketAddrV4)> {
-        let server = self.address(server)?.and_then(sim::ipv4);
+        let server = server.socket_addr().and_then(sim::ipv4);
         let from = self.from.unwrap_or(Ipv4Addr::LOCALHOST);
         Ok((from, server.ok_or(io::ErrorKind::NetworkUnreachable)?))
     }
@@ -137,30 +171,8 @@ impl Transport for Path {
         true
     }
 
-    fn datagram_socket<'a>(&'a self, server: &'a Endpoint) -> Binding<'a> {
-        Box::pin(async {
-            match self.address(server)? {
-                Some(address) => Tcp::datagram_socket_from(self.own(), address).await,
-                None => Tcp.datagram_socket(server).await,
-            }
-        })
-    }
-
     fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
-        Box::pin(async {
-            Ok(match &self.medium {
-                Medium::Simulated(network) => {
-                    let (from, to) = self.ipv4_ends(server)?;
-                    let port = network.bind(SocketAddrV4::new(from, 0));
-                    Box::new(port.connected_to(SocketAddr::V4(to))) as _
-                }
-                Medium::Shaped(trunk) if self.light.is_some() => {
-                    let (from, to) = self.ipv4_ends(server)?;
-                    Box::new(trunk.open(from, to)) as _
-                }
-                _ => Box::new(self.datagram_socket(server).await?) as _,
-            })
-        })
+        Box::pin(self.reach(server, |server| self.datagrams_to(server)))
     }
 
     fn agree(&self, server: &PublicKey) -> Result<Agreement, SealError> {

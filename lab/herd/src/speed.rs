@@ -32,6 +32,8 @@ pub struct Speed {
     pub rival_after_ms: Option<i32>,
     /// Longer datagrams are lost, counted with IP's header. TCP's segments pass, as if clamped.
     pub mtu: Option<u32>,
+    /// Datagrams are policed to this many kB/s, after a burst of 16 kB.
+    pub datagram_downlink: Option<u32>,
     /// A connection, or the datagrams between two ports, pass no more once they have brought this many kB.
     pub flow_cut: Option<u32>,
     /// A proxy at the client's end accepts each connection at once, and then makes its own.

@@ -1,14 +1,13 @@
 //! One question by datagram, from its first packet until its reply is whole.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_net::Datagrams;
-use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_REPLY_BYTES, Progress};
+use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_PARTS, MAX_REPLY_BYTES, Progress};
 use lanternway_net::http::HttpError;
 use lanternway_net::pull::FirstFlight;
-use lanternway_net::seal::{self, Ask, SealError};
+use lanternway_net::seal::{self, AnswerKind, Ask, SealError};
 use lanternway_net::time::{Instant, sleep_until};
 
 use super::datagram::{send, send_unless_full, unreachable};
@@ -20,8 +19,8 @@ use crate::machine::{Answer, Event};
 const PAUSE_BETWEEN_PARTS: Duration = Duration::from_millis(40);
 /// What a fragment takes on the slowest link.
 const SLOWEST_FRAGMENT: Duration = Duration::from_millis(330);
-/// How often the gaps in one reply are asked for again.
-const MAX_REPAIRS: usize = 2;
+/// How often the gaps in one reply are asked for again. A short queue passes about one part each time.
+const MAX_REPAIRS: usize = MAX_PARTS as usize;
 /// A server that has restarted answers a join with a new token. One that keeps doing so is left.
 const MAX_REJOINS: usize = 2;
 
@@ -49,9 +48,11 @@ pub(super) struct Asker<'a> {
     flight: Option<FirstFlight>,
     /// Whether the flight is over. What a repair brings says nothing of the link's speed.
     is_measured: bool,
-    arrived_bytes: usize,
+    pub arrived_bytes: usize,
     repair_at: Option<Instant>,
     repairs: usize,
+    /// When a repair was asked for, unless a fragment has come since.
+    pub unanswered: Option<Instant>,
     last_fragment: Option<Instant>,
     /// How long the client's own link may hold the next one.
     spacing: Duration,
@@ -86,6 +87,7 @@ impl<'a> Asker<'a> {
             arrived_bytes: 0,
             repair_at: None,
             repairs: 0,
+            unanswered: None,
             last_fragment: None,
             spacing: Duration::ZERO,
         }
@@ -111,7 +113,17 @@ impl<'a> Asker<'a> {
                     }
                     padded_for = None;
                 }
-                result => return result,
+                Err(offence) => return Err(offence),
+                Ok((answer, body, flight)) => {
+                    self.has_place = false;
+                    self.outbox
+                        .mailbox
+                        .line()
+                        .handle_answer(flight.round_trip());
+                    (self.outbox)
+                        .count_answer(&answer, self.arrived_bytes.saturating_sub(body.len()));
+                    return Ok((answer, body, flight));
+                }
             }
         }
     }
@@ -139,6 +151,7 @@ impl<'a> Asker<'a> {
                 .repair_at
                 .and(self.repair_at.max(next_fragment))
                 .filter(|_| self.repairs < MAX_REPAIRS);
+            let rest = self.without_body();
             tokio::select! {
                 biased;
                 length = self.socket.recv(&mut buffer) => {
@@ -156,9 +169,33 @@ impl<'a> Asker<'a> {
                 // A reply with a gap is from a server that is alive, so the machine needn't decide.
                 () = sleep_until(repair_at.unwrap_or(self.outbox.mailbox.start)), if repair_at.is_some() => {
                     (self.repair_at, self.repairs) = (None, self.repairs + 1);
+                    self.unanswered = Some(Instant::now());
                     self.repeat().await?;
                 }
+                Some(reply) = rest => return Ok(reply),
             }
+        }
+    }
+
+    /// The path may have cut the flow. So if a repair goes unanswered, an answer of blocks is taken without its bytes,
+    /// and the link's carrier fetches those.
+    fn without_body(&self) -> impl Future<Output = Option<Reply>> + use<> {
+        let reply = self
+            .unanswered
+            .zip(self.flight)
+            .and_then(|(asked, flight)| {
+                let mut answer = self.exchange.answer_so_far()?;
+                let AnswerKind::Blocks(blocks) = &mut answer.kind else {
+                    return None;
+                };
+                blocks.range.end = blocks.range.start;
+                let due = asked + flight.round_trip() * 3 / 2 + PAUSE_BETWEEN_PARTS + self.spacing;
+                Some((due, (answer, Bytes::new(), flight)))
+            });
+        async move {
+            let (due, reply) = reply?;
+            sleep_until(due).await;
+            Some(reply)
         }
     }
 
@@ -196,9 +233,9 @@ impl<'a> Asker<'a> {
     }
 
     async fn handle(&mut self, datagram: &[u8]) -> Result<Option<Reply>, Offence> {
-        (self.outbox.mailbox.has_datagram).store(true, Relaxed);
         match self.exchange.handle(datagram) {
             Progress::Partial => {
+                self.unanswered = None;
                 let round_trip = self.measure(datagram).round_trip();
                 let gap = self
                     .last_fragment
@@ -234,8 +271,7 @@ impl<'a> Asker<'a> {
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
             Progress::Done(answer, body) => {
                 let flight = self.measure(datagram);
-                self.has_place = false;
-                (self.outbox).count_answer(&answer, self.arrived_bytes.saturating_sub(body.len()));
+                self.unanswered = None;
                 return Ok(Some((answer, body, flight)));
             }
         }

@@ -10,7 +10,7 @@ use lanternway_net::seal::{AnswerKind, Ask, SealError};
 use lanternway_net::{Datagrams, Transport, race};
 
 use super::asker::Asker;
-use super::carrier::{Carrier, Route};
+use super::carrier::{Carrier, Pull, Route};
 use super::{Order, Orders, Watches};
 use crate::machine::{Event, Subject};
 use crate::{Offence, Policy, Server};
@@ -36,7 +36,11 @@ pub(super) async fn exchange(
     let mut asker = Asker::new(exchange, &ask, &*socket, outbox);
     let (answer, body, flight) = asker.run(padded_for, &mut orders).await?;
     let (mailbox, wire_bytes) = (outbox.mailbox, body.len());
-    let mut carrier = match &answer.kind {
+    let pull = |wait| {
+        let pull = Pull::new(socket.clone(), outbox);
+        Some(pull.after_answer(asker.arrived_bytes, wait, asker.unanswered))
+    };
+    let carrier = match &answer.kind {
         AnswerKind::Blocks(blocks) => {
             if let Some(body) = blocks.whole(&body).filter(|_| super::is_for_all(&ask)) {
                 outbox.tell_sealed(super::as_body(&answer));
@@ -46,13 +50,13 @@ pub(super) async fn exchange(
             let (question, now) = (asker.exchange().question(), mailbox.now());
             (mailbox.puller()).handle_answer(now, outbox.id, question, blocks, flight);
             let (held, period) = (ask.held, blocks.outline.period);
-            let mut carrier = Carrier::new(route, Subject::Delta { held, period });
-            carrier.wait = Duration::from_millis(blocks.wait_ms.into());
-            for range in asker.wanted.drain(..) {
-                carrier.handle_order(range);
+            let pull = pull(Duration::from_millis(blocks.wait_ms.into()));
+            let mut carrier = Carrier::new(route, Subject::Delta { held, period }, pull);
+            for order in asker.wanted.drain(..) {
+                carrier.handle_order(order).await;
             }
             let offset = blocks.range.start.into();
-            carrier.handle_order(Order::Withdraw(offset..blocks.range.end.into()));
+            (carrier.handle_order(Order::Withdraw(offset..blocks.range.end.into()))).await;
             outbox.tell_sealed(answer);
             if !body.is_empty() {
                 outbox.tell(Event::Chunk {
@@ -65,9 +69,14 @@ pub(super) async fn exchange(
         }
         AnswerKind::Outline(outline) => {
             let (period, form) = (outline.period, outline.form);
+            mailbox.puller().handle_round_trip(flight.round_trip());
             (mailbox.puller()).open_in_form(outbox.id, crate::random::random(), period, form);
             outbox.tell_sealed(answer);
-            Carrier::new(route, Subject::Snapshot { period, form })
+            Carrier::new(
+                route,
+                Subject::Snapshot { period, form },
+                pull(Duration::ZERO),
+            )
         }
         kind => {
             if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, kind) {
@@ -79,14 +88,22 @@ pub(super) async fn exchange(
         }
     };
     drop(asker);
-    (carrier.pulls, carrier.socket) = (true, Some(socket));
+    drop(socket);
     Box::pin(carrier.run(orders)).await
 }
 
-pub(super) async fn open(
-    transport: &dyn Transport,
-    server: &Server,
-) -> Result<Box<dyn Datagrams>, Offence> {
+/// Pulls from a snapshot, which takes no question.
+pub(super) async fn pull(
+    route: Route<'_>,
+    subject: Subject,
+    orders: Orders,
+) -> Result<(), Offence> {
+    let socket = open(route.transport, &route.server).await.ok();
+    let pull = socket.map(|it| Pull::new(it.into(), route.outbox));
+    Carrier::new(route, subject, pull).run(orders).await
+}
+
+async fn open(transport: &dyn Transport, server: &Server) -> Result<Box<dyn Datagrams>, Offence> {
     let mut sockets = Vec::new();
     for endpoint in super::endpoints(server) {
         sockets.push(transport.datagrams(&endpoint).await);

@@ -10,9 +10,7 @@ use http::header::CONTENT_TYPE;
 use lanternway_format::Introduction;
 use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::{self as client, HttpError, Pipeline};
-use lanternway_net::seal::{
-    self, AnswerKind, Extent, Question, RECORD_BYTES, ReplyReader, SealError,
-};
+use lanternway_net::seal::{self, AnswerKind, Extent, Question, ReplyReader, SealError};
 use lanternway_net::time::Instant;
 use lanternway_net::{Stream, race, wire};
 use tokio::io::AsyncReadExt;
@@ -21,6 +19,9 @@ use super::carrier::{Carrier, Flow, Route};
 use super::{Order, Orders, Outbox, plain, portal};
 use crate::Offence;
 use crate::machine::{Answer, Event, Request, Subject};
+
+/// A longer delta may have to be fetched in parts, since a censor cuts flows at 16 kB.
+const WHOLE_BYTES: usize = 12 * 1024;
 
 /// If the reply describes a long body, the link goes on to carry it.
 pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result<(), Offence> {
@@ -63,7 +64,7 @@ async fn ask<'a>(
         Request::Outline => None,
     };
     let subject = plain::exchange(stream, open(route), server, held, outbox).await?;
-    Ok(subject.map(|subject| Carrier::new(route.clone(), subject)))
+    Ok(subject.map(|subject| Carrier::new(route.clone(), subject, None)))
 }
 
 /// Connects, and tells the machine.
@@ -150,7 +151,7 @@ async fn sealed<'a>(
             form: outline.form,
         },
         AnswerKind::Blocks(blocks) if !blocks.is_whole() => return Err(Offence::WrongRange),
-        AnswerKind::Blocks(blocks) if blocks.range.len() > RECORD_BYTES => Subject::Delta {
+        AnswerKind::Blocks(blocks) if blocks.range.len() > WHOLE_BYTES => Subject::Delta {
             held,
             period: blocks.outline.period,
         },
@@ -163,10 +164,12 @@ async fn sealed<'a>(
     outbox.count_answer(&answer, wire_bytes);
     let flow = Flow::after_question(sealed, reader, wire_bytes, round_trip);
     outbox.tell_sealed(answer);
-    Ok(Some(Carrier::new(route.clone(), subject).with_flow(flow)))
+    Ok(Some(
+        Carrier::new(route.clone(), subject, None).with_flow(flow),
+    ))
 }
 
-/// Reads a body that has no blocks, or that has only one record and so no use for them.
+/// Reads a body that has no blocks, or that is too short to need them.
 /// `wire_bytes` have come with the answer.
 async fn read_whole(
     mut sealed: Pipeline,

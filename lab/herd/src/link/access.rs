@@ -16,6 +16,8 @@ use crate::draw::Draw;
 
 /// However short its buffer, a line holds this many full packets.
 const MIN_BUFFER_PACKETS: u64 = 4;
+/// What the policer of datagrams lets pass at once.
+const DATAGRAM_BURST_KB: u32 = 16;
 /// A rival's round trip, without what the line adds.
 const RIVAL_ROUND_TRIP: Duration = Duration::from_millis(30);
 
@@ -31,6 +33,7 @@ pub(super) struct Access {
     bottleneck: Bottleneck,
     began: Duration,
     rival: Option<Rival>,
+    datagrams: Queue,
     /// What each flow has brought, on a line that cuts them.
     flows: HashMap<Flow, u64>,
     /// All that has reached it from servers, whether it passed or not.
@@ -62,6 +65,7 @@ impl Access {
             },
             began: now,
             rival: (speed.rival_after_ms).map(|_| Rival::new(start, round_trip)),
+            datagrams: Queue::default(),
             flows: HashMap::new(),
             offered_bytes: 0,
             seed,
@@ -88,6 +92,9 @@ impl Access {
             *self.flows.entry(flow).or_default() += wire_bytes;
         }
         let time = self.own_time(now);
+        if let Some(rate) = self.speed().datagram_downlink.filter(|_| flow.is_udp) {
+            (self.datagrams).police(wire_bytes, rate, DATAGRAM_BURST_KB, time)?;
+        }
         if let Some(rival) = &mut self.rival {
             rival.run_until(time, |at| self.bottleneck.pass(FULL_PACKET_BYTES, at));
         }

@@ -15,29 +15,22 @@ use lanternway_net::seal::{AnswerKind, ReplyReader, SealError};
 use lanternway_net::time::Instant;
 use lanternway_net::wire;
 
-use super::Route;
 use super::wanted::Wanted;
+use super::{FIRST_WINDOW_BYTES, Pulse, Route, Step};
 use crate::Offence;
 use crate::driver::{narrow, portal, stream};
 use crate::machine::{Answer, Subject};
 
 /// A connection that is being made.
-pub(in crate::driver) type Opening<'a> =
-    Pin<Box<dyn Future<Output = Result<Flow, Offence>> + Send + 'a>>;
+pub(super) type Opening<'a> = Pin<Box<dyn Future<Output = Result<Flow, Offence>> + Send + 'a>>;
 
 pub(in crate::driver) struct Flow {
     pipeline: Pipeline,
     asked: VecDeque<Asked>,
     /// Whether the server may have closed it in good faith, as it has stood idle or had a reply.
-    pub is_used: bool,
-    /// What has come of bodies, as it was on the wire.
-    pub(super) brought_bytes: u64,
-    /// The longer of the handshake and the wait for the first head.
-    pub(super) round_trip: Duration,
-    /// What the server last told of its queue.
-    pub(super) wait: Duration,
-    /// When something last came, or was asked for while nothing else was owed.
-    pub(super) heard: Instant,
+    pub(super) is_used: bool,
+    /// Its round trip is the longer of the handshake and the wait for the first head.
+    pub(super) pulse: Pulse,
     ignores_ranges: bool,
 }
 
@@ -60,24 +53,8 @@ enum Stage {
     Flowing,
 }
 
-/// What has happened on a flow.
-pub(super) enum Step {
-    Promise(Duration),
-    Bytes {
-        offset: u64,
-        bytes: Bytes,
-        wire_bytes: usize,
-    },
-    /// A reply is whole.
-    End,
-    /// The server is busy, or lacks the body.
-    Refusal(Answer),
-    /// It may be a file server, which has only the snapshot in use.
-    UnknownPath,
-}
-
 impl Flow {
-    pub fn open(route: Route<'_>) -> Opening<'_> {
+    pub(super) fn open(route: Route<'_>) -> Opening<'_> {
         Box::pin(async move {
             let began = Instant::now();
             let stream = stream::connect(&route).await?;
@@ -96,10 +73,11 @@ impl Flow {
         let mut flow = Self::new(pipeline, round_trip);
         let answer = reader.answer().expect("it has been read");
         if let AnswerKind::Blocks(blocks) = &answer.kind {
-            flow.wait = Duration::from_millis(blocks.wait_ms.into()).min(wire::MAX_PROMISE);
+            (flow.pulse).handle_promise(Duration::from_millis(blocks.wait_ms.into()));
         }
         let end = answer.body_bytes() as u64;
-        flow.brought_bytes = wire_bytes as u64;
+        flow.pulse.brought_bytes = wire_bytes as u64;
+        flow.pulse.owed_from = Some(Instant::now());
         flow.asked.push_back(Asked {
             left: 0..end,
             end,
@@ -118,10 +96,7 @@ impl Flow {
             pipeline,
             asked: VecDeque::new(),
             is_used: false,
-            brought_bytes: 0,
-            round_trip,
-            wait: Duration::ZERO,
-            heard: Instant::now(),
+            pulse: Pulse::new(round_trip),
             ignores_ranges: false,
         }
     }
@@ -140,7 +115,7 @@ impl Flow {
         let is_kept = self.pipeline.is_kept() && !self.ignores_ranges;
         match self.asked.front() {
             Some(first) => is_kept && first.stage == Stage::Flowing,
-            None => is_kept || self.brought_bytes == 0,
+            None => is_kept || self.pulse.brought_bytes == 0,
         }
     }
 
@@ -157,14 +132,12 @@ impl Flow {
         let mut needless_bytes = 0;
         for left in self.asked() {
             if let Some(first) = wanted.first_in(left) {
-                return needless_bytes + first - left.start <= super::FIRST_WINDOW_BYTES;
+                return needless_bytes + first - left.start <= FIRST_WINDOW_BYTES;
             }
             needless_bytes += left.end - left.start;
         }
         match self.asked.front() {
-            Some(first) => {
-                first.stage == Stage::Flowing && needless_bytes <= super::FIRST_WINDOW_BYTES
-            }
+            Some(first) => first.stage == Stage::Flowing && needless_bytes <= FIRST_WINDOW_BYTES,
             None => self.takes_request(),
         }
     }
@@ -194,9 +167,7 @@ impl Flow {
             }
         };
         self.pipeline.send(&request);
-        if self.is_idle() {
-            self.heard = Instant::now();
-        }
+        self.pulse.owed_from.get_or_insert_with(Instant::now);
         self.asked.push_back(Asked {
             end: range.end,
             left: range,
@@ -217,17 +188,17 @@ impl Flow {
                 None => std::future::pending().await,
                 Some(Stage::Head) => {
                     let head = self.pipeline.head().await?;
-                    if self.brought_bytes == 0 {
-                        self.round_trip = self.round_trip.max(self.heard.elapsed());
+                    if let (0, Some(sent)) = (self.pulse.brought_bytes, self.pulse.owed_from) {
+                        self.pulse.round_trip = self.pulse.round_trip.max(sent.elapsed());
                     }
                     self.handle_head(&head, route, subject)?
                 }
                 Some(_) => self.read_body(route, subject).await?,
             };
-            self.heard = Instant::now();
+            self.pulse.owed_from = (!self.is_idle()).then(Instant::now);
             if let Some(step) = step {
                 if let Step::Promise(wait) = step {
-                    self.wait = wait.min(wire::MAX_PROMISE);
+                    self.pulse.handle_promise(wait);
                 }
                 return Ok(step);
             }
@@ -298,11 +269,12 @@ impl Flow {
                 self.is_used = true;
                 return Ok(Some(Step::End));
             };
-            if self.brought_bytes == 0 && (self.ignores_ranges || asked.reader.is_some()) {
+            if self.pulse.brought_bytes == 0 && (self.ignores_ranges || asked.reader.is_some()) {
                 portal::check_start(&chunk)?;
             }
             wire_bytes = chunk.len();
-            self.brought_bytes += wire_bytes as u64;
+            self.pulse.brought_bytes += wire_bytes as u64;
+            (route.outbox.mailbox.line()).handle_arrival(self.pulse.brought_bytes);
             bytes = chunk;
             if let Some(reader) = &mut asked.reader {
                 reader.push(&bytes)?;

@@ -1,31 +1,42 @@
-//! Brings one link's ranges of a long body, over streams.
+//! Brings one link's ranges of a long body, and chooses what carries them.
 //!
-//! Each run of wanted bytes is one request, on a connection that is kept. What is withdrawn is read and let go if it
-//! is short, and otherwise the connection is closed when it comes to that.
+//! **A link pulls by datagram where a question has been answered so, and streams bring what the pull doesn't.** They take
+//! over if it fails or falls silent, and [`race`] it if it is slow.
 //!
-//! Some paths cut every flow after its first kilobytes, with a reset or in silence. So when a flow stops in mid-reply,
-//! the link asks for a little less than it brought on each of several new ones. Silence may have other causes, so the
-//! silent flow is kept, and if it goes on after all then the link goes back to one. What a link has learnt is its own,
-//! or one server could choose the lengths that others see.
+//! Some paths cut every flow after its first kilobytes, with a reset or in silence. So when a pull or a stream stops, the
+//! link asks for a little less than that brought on each of several new streams. Silence may have other causes, so the
+//! silent one is kept, and if it goes on after all then the link goes back to it. The length that a link has learnt is
+//! its own, or one server could choose the lengths that others see.
 
 mod flow;
+mod line;
 mod pull;
+mod pulse;
+mod race;
+#[cfg(test)]
+mod tests;
 mod wanted;
 
 use std::future::poll_fn;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
+use lanternway_net::Transport;
 use lanternway_net::http::HttpError;
 use lanternway_net::time::{Instant, sleep_until};
-use lanternway_net::{Datagrams, Transport};
 
 pub(super) use self::flow::Flow;
-use self::flow::{Opening, Step};
+use self::flow::Opening;
+pub(super) use self::line::Line;
+pub(super) use self::pull::Pull;
+use self::pulse::Pulse;
+use self::race::Race;
 use self::wanted::Wanted;
-use super::{Order, Orders, Outbox};
+use super::{Order, Orders, Outbox, narrow};
 use crate::machine::{Answer, Event, Subject};
 use crate::{Offence, Policy, Server};
 
@@ -33,9 +44,9 @@ use crate::{Offence, Policy, Server};
 const FIRST_WINDOW_BYTES: u64 = 14_480;
 /// A path that cuts flows sooner is given up, since heads and outlines would be most of what it brings.
 const LEAST_FLOW_BYTES: u64 = 2048;
-/// How many short flows a download has at once, though each link may have one. Their first windows
-/// fill 1.6 Mbit/s at a round trip of 200 ms.
-const SHORT_FLOWS: usize = 6;
+/// How many short flows a download has at once, though each link may have one. More overflow the queue of a line
+/// of 1.6 Mbit/s, and a flow that has to repeat packets is then cut before its end.
+const SHORT_FLOWS: usize = 5;
 
 /// The way to one server.
 #[derive(Clone)]
@@ -52,25 +63,44 @@ pub(super) struct Carrier<'a> {
     route: Route<'a>,
     subject: Subject,
     wanted: Wanted,
-    /// Whether it tries datagrams first.
-    pub pulls: bool,
-    /// That of the link's question, and the wait that its answer told of.
-    pub socket: Option<Arc<dyn Datagrams>>,
-    pub wait: Duration,
+    pull: Option<Pull<'a>>,
+    race: Race,
     opening: Vec<Opening<'a>>,
     flows: Vec<Flow>,
-    /// The last flow that fell silent.
-    silent: Option<Flow>,
+    silent: Option<Silent>,
     /// The most to ask of one flow, if the path seems to cut them.
     flow_bytes: Option<u64>,
-    /// One for each of its short flows.
+    /// One for each of its short flows, of the download's [`SHORT_FLOWS`].
     places: Vec<Arc<()>>,
     false_alarms: u32,
 }
 
+/// What has fallen silent.
+enum Silent {
+    Pull,
+    Flow(Box<Flow>),
+}
+
+/// What has happened on a pull or a flow.
+enum Step {
+    Promise(Duration),
+    Bytes {
+        offset: u64,
+        bytes: Bytes,
+        wire_bytes: usize,
+    },
+    /// A reply is whole.
+    End,
+    /// The server is busy, or lacks the body.
+    Refusal(Answer),
+    /// It may be a file server, which has only the snapshot in use.
+    UnknownPath,
+}
+
 enum Happening {
+    Pulled(io::Result<Step>),
     Opened(Result<Flow, Offence>),
-    Step(usize, Result<Step, Offence>),
+    Streamed(usize, Result<Step, Offence>),
     Stirred(Result<Step, Offence>),
 }
 
@@ -92,14 +122,13 @@ impl<'a> Route<'a> {
 }
 
 impl<'a> Carrier<'a> {
-    pub fn new(route: Route<'a>, subject: Subject) -> Self {
+    pub fn new(route: Route<'a>, subject: Subject, pull: Option<Pull<'a>>) -> Self {
         Self {
             route,
             subject,
             wanted: Wanted::default(),
-            pulls: false,
-            socket: None,
-            wait: Duration::ZERO,
+            pull,
+            race: Race::default(),
             opening: Vec::new(),
             flows: Vec::new(),
             silent: None,
@@ -118,32 +147,17 @@ impl<'a> Carrier<'a> {
 
     /// Runs until the server refuses or fails.
     pub async fn run(mut self, mut orders: Orders) -> Result<(), Offence> {
-        if self.pulls
-            && let Some(refusal) = self.pull(&mut orders).await
-        {
-            self.route.outbox.tell(Event::Answer(refusal));
-            return Ok(());
-        }
-        self.route
-            .outbox
-            .mailbox
-            .puller()
-            .close(self.route.outbox.id);
         loop {
             while let Ok(order) = orders.try_recv() {
-                self.handle_order(order);
+                self.handle_order(order).await;
             }
             self.ask()?;
-            let due = self
-                .flows
-                .iter()
-                .filter_map(|it| self.silent_from(it))
-                .min();
+            let due = self.next_silence();
             let refusal = tokio::select! {
                 biased;
                 happening = poll_fn(|context| self.poll(context)) => self.handle(happening)?,
                 Some(order) = orders.recv() => {
-                    self.handle_order(order);
+                    self.handle_order(order).await;
                     None
                 }
                 () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
@@ -158,52 +172,106 @@ impl<'a> Carrier<'a> {
         }
     }
 
-    pub fn handle_order(&mut self, order: Order) {
-        match order {
-            Order::Want(range) => self.wanted.add(range),
-            Order::Withdraw(range) => self.wanted.remove(&range),
+    pub async fn handle_order(&mut self, order: Order) {
+        match (order, &mut self.pull) {
+            (Order::Want(range), _) => self.wanted.add(range),
+            (Order::Withdraw(range), _) => self.wanted.remove(&range),
+            (Order::Pull(datagram), Some(pull)) => {
+                let sent = pull.send(&datagram).await;
+                sent.unwrap_or_else(|_| self.end_pull());
+            }
             _ => {}
         }
     }
 
-    /// Closes the flows that are of no use, and asks for what no other is bringing.
+    /// Whether the pull is what brings the bytes. Any stream is then a racer.
+    fn is_pulling(&self) -> bool {
+        self.pull.is_some() && self.silent.is_none()
+    }
+
+    /// Asks for what nothing is bringing.
     fn ask(&mut self) -> Result<(), Offence> {
-        let is_cut = self.flow_bytes.is_some();
-        let is_spent = |it: &Flow| is_cut && it.is_idle() && it.brought_bytes > 0;
-        (self.flows).retain(|it| it.is_worth_keeping(&self.wanted) && !is_spent(it));
-        let mut unasked = self.wanted.clone();
-        (self.flows.iter().flat_map(Flow::asked)).for_each(|range| unasked.remove(range));
-        let most_bytes = self.flow_bytes.unwrap_or(u64::MAX);
-        for flow in &mut self.flows {
-            while flow.takes_request()
-                && (flow.is_idle() || !is_cut)
-                && let Some(range) = unasked.take(most_bytes)
-            {
-                flow.ask(&self.route, self.subject, range)?;
+        self.close_useless();
+        if self.is_pulling() {
+            return self.race();
+        }
+        let mut unasked = self.unasked();
+        match self.flow_bytes {
+            Some(flow_bytes) => self.ask_short_flows(&mut unasked, flow_bytes)?,
+            None => {
+                for flow in &mut self.flows {
+                    while flow.takes_request()
+                        && let Some(range) = unasked.take(u64::MAX)
+                    {
+                        flow.ask(&self.route, self.subject, range)?;
+                    }
+                }
             }
         }
+        let most_bytes = self.flow_bytes.unwrap_or(u64::MAX);
         // These are for the flows that are being opened.
         (self.opening.iter()).for_each(|_| _ = unasked.take(most_bytes));
-        let short_flows = &self.route.outbox.mailbox.short_flows;
-        loop {
-            let count = self.flows.len() + self.opening.len();
-            (self.places).resize(if is_cut { count } else { 0 }, short_flows.clone());
-            let has_room = count == 0 || is_cut && Arc::strong_count(short_flows) <= SHORT_FLOWS;
-            if !has_room || unasked.take(most_bytes).is_none() {
-                return Ok(());
-            }
+        while self.has_room() && unasked.take(most_bytes).is_some() {
             self.opening.push(Flow::open(self.route.clone()));
+        }
+        Ok(())
+    }
+
+    fn close_useless(&mut self) {
+        for flow in std::mem::take(&mut self.flows) {
+            // A racer's first reply tells its speed, whether or not its bytes are still wanted.
+            if flow.is_worth_keeping(&self.wanted) || self.is_pulling() && !flow.is_used {
+                self.flows.push(flow);
+            } else if !flow.is_idle() && self.is_cut_likely() {
+                // The machine has probably withdrawn its bytes because it had stopped.
+                self.shorten(self.length_of_cut(&flow.pulse));
+            }
         }
     }
 
+    /// Each has one request. TCP is silent for seconds after losses, so until a cut is likely all but one only connect.
+    fn ask_short_flows(&mut self, unasked: &mut Wanted, flow_bytes: u64) -> Result<(), Offence> {
+        let (idle, busy): (Vec<_>, _) = self.flows.drain(..).partition(Flow::is_idle);
+        self.flows = busy;
+        for mut flow in idle.into_iter().filter(|it| !it.is_used) {
+            if let Some(range) = unasked.take(flow_bytes) {
+                if self.flows.is_empty() || self.is_cut_likely() {
+                    flow.ask(&self.route, self.subject, range)?;
+                }
+                self.flows.push(flow);
+            }
+        }
+        Ok(())
+    }
+
+    fn unasked(&self) -> Wanted {
+        let mut unasked = self.wanted.clone();
+        (self.flows.iter().flat_map(Flow::asked)).for_each(|range| unasked.remove(range));
+        unasked
+    }
+
+    /// Whether one more flow may be opened.
+    fn has_room(&mut self) -> bool {
+        let count = self.flows.len() + self.opening.len();
+        let (is_cut, line) = (self.flow_bytes.is_some(), self.route.outbox.mailbox.line());
+        (self.places).resize(count * usize::from(is_cut), line.short_flows.clone());
+        count == 0 || is_cut && Arc::strong_count(&line.short_flows) <= SHORT_FLOWS
+    }
+
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Happening> {
+        if let Some(Poll::Ready(step)) = self.pull.as_mut().map(|it| pin!(it.next()).poll(context))
+        {
+            return Poll::Ready(Happening::Pulled(step));
+        }
         let mut poll = |flow: &mut Flow| pin!(flow.next(&self.route, self.subject)).poll(context);
-        if let Some(Poll::Ready(step)) = self.silent.as_mut().map(&mut poll) {
+        if let Some(Silent::Flow(flow)) = &mut self.silent
+            && let Poll::Ready(step) = poll(flow)
+        {
             return Poll::Ready(Happening::Stirred(step));
         }
         for (index, flow) in self.flows.iter_mut().enumerate() {
             if let Poll::Ready(step) = poll(flow) {
-                return Poll::Ready(Happening::Step(index, step));
+                return Poll::Ready(Happening::Streamed(index, step));
             }
         }
         for index in 0..self.opening.len() {
@@ -218,31 +286,60 @@ impl<'a> Carrier<'a> {
     /// Returns the server's refusal, which ends the link.
     fn handle(&mut self, happening: Happening) -> Result<Option<Answer>, Offence> {
         match happening {
-            Happening::Opened(flow) => self.flows.push(flow?),
-            Happening::Stirred(Ok(step)) => {
-                self.go_back();
-                return Ok(self.tell(step));
+            Happening::Pulled(Ok(step)) => {
+                let has_stirred = self
+                    .pull
+                    .as_ref()
+                    .is_some_and(|it| it.pulse.owed_from.is_none());
+                if self.silent.is_some() && has_stirred {
+                    self.go_back();
+                }
+                if let (Step::Promise(wait), Some(pull)) = (&step, &mut self.pull) {
+                    pull.pulse.handle_promise(*wait);
+                }
+                return Ok(self.take(step));
             }
-            Happening::Stirred(Err(_)) => self.silent = None,
-            // A full server explains the silence, and the silent flow has a place in its line.
-            Happening::Step(_, Ok(Step::Refusal(Answer::Busy(_)))) if self.silent.is_some() => {
+            Happening::Pulled(Err(_)) => self.end_pull(),
+            Happening::Opened(Ok(flow)) => self.flows.push(flow),
+            Happening::Opened(Err(_)) if self.is_pulling() => self.give_up_race(),
+            Happening::Opened(Err(offence)) => return Err(offence),
+            Happening::Streamed(_, step) if self.is_pulling() => self.handle_racer(step),
+            // A full server explains the silence, and the silent one has a place in its line.
+            Happening::Streamed(_, Ok(Step::Refusal(Answer::Busy(_)))) if self.silent.is_some() => {
                 self.flows.clear();
                 self.go_back();
             }
-            Happening::Step(index, Ok(Step::UnknownPath)) => {
+            Happening::Streamed(index, Ok(Step::UnknownPath)) => {
                 self.flows.remove(index);
                 self.route.is_file_server = true;
             }
-            Happening::Step(_, Ok(step)) => return Ok(self.tell(step)),
-            Happening::Step(index, Err(offence)) => {
+            Happening::Streamed(_, Ok(step)) => return Ok(self.take_from_stream(step)),
+            Happening::Streamed(index, Err(offence)) => {
                 let flow = self.flows.remove(index);
                 self.handle_failure(&flow, offence)?;
             }
+            Happening::Stirred(Ok(step)) => {
+                self.go_back();
+                return Ok(self.take_from_stream(step));
+            }
+            Happening::Stirred(Err(_)) => self.silent = None,
         }
         Ok(None)
     }
 
-    fn tell(&mut self, step: Step) -> Option<Answer> {
+    fn take_from_stream(&mut self, step: Step) -> Option<Answer> {
+        let Outbox { id, mailbox } = self.route.outbox;
+        match &step {
+            Step::Bytes { offset, bytes, .. } => {
+                (mailbox.puller()).withdraw(id, narrow(*offset..offset + bytes.len() as u64));
+            }
+            Step::End if self.flow_bytes.is_some() => mailbox.line().is_cut_likely = true,
+            _ => {}
+        }
+        self.take(step)
+    }
+
+    fn take(&mut self, step: Step) -> Option<Answer> {
         let outbox = self.route.outbox;
         match step {
             Step::Promise(wait) => outbox.tell(Event::Queue(wait)),
@@ -252,7 +349,6 @@ impl<'a> Carrier<'a> {
                 wire_bytes,
             } => {
                 self.wanted.remove(&(offset..offset + bytes.len() as u64));
-                outbox.mailbox.note_arrival();
                 outbox.tell(Event::Chunk {
                     offset,
                     bytes,
@@ -263,6 +359,12 @@ impl<'a> Carrier<'a> {
             Step::Refusal(answer) => return Some(answer),
         }
         None
+    }
+
+    fn end_pull(&mut self) {
+        if self.pull.take().is_some() {
+            self.silent = None;
+        }
     }
 
     /// Passes the offence on, unless another flow may do better.
@@ -276,44 +378,97 @@ impl<'a> Carrier<'a> {
                 server.endpoint = server.second.take().ok_or(offence)?.into();
             }
             Offence::Http(_) if flow.is_used && !flow.is_in_mid_reply() => {}
-            Offence::Http(_) => self.flow_bytes = Some(self.shorter_than(flow).ok_or(offence)?),
+            Offence::Http(_) => {
+                let flow_bytes = self.shorter_than(&flow.pulse).ok_or(offence)?;
+                self.shorten(Some(flow_bytes));
+            }
             _ => return Err(offence),
         }
         Ok(())
     }
 
-    /// When a flow that has begun counts as cut. While any link's bytes come, the client's own line may be the cause,
-    /// and more flows would only crowd it.
-    fn silent_from(&self, flow: &Flow) -> Option<Instant> {
-        self.shorter_than(flow).filter(|_| !flow.is_idle())?;
-        let patience = self.route.policy.patience.max(flow.round_trip * 3 / 2) + 2 * flow.wait;
-        let since = flow.heard.max(self.route.outbox.mailbox.last_arrival());
-        Some(since + patience * (1 << self.false_alarms.min(8)))
+    /// When the pull, or else one of the flows, next counts as silent.
+    fn next_silence(&self) -> Option<Instant> {
+        match self.pull.as_ref().filter(|_| self.is_pulling()) {
+            Some(pull) => self.pull_silent_from(pull),
+            None => (self.flows.iter().filter_map(|it| self.flow_silent_from(it))).min(),
+        }
+    }
+
+    /// One that has stopped short of a cut may be waiting behind the other links' bytes, so its time counts from those.
+    fn pull_silent_from(&self, pull: &Pull<'_>) -> Option<Instant> {
+        let mut since = pull.pulse.owed_from.filter(|_| self.wanted.bytes() > 0)?;
+        if self.length_of_cut(&pull.pulse).is_none() {
+            since = since.max(self.route.outbox.mailbox.line().last_arrival);
+        }
+        Some(since + self.patience(&pull.pulse))
+    }
+
+    /// TCP repairs any silence but a cut. Where flows are cut, what it repeats counts too, so a short one may die early.
+    fn flow_silent_from(&self, flow: &Flow) -> Option<Instant> {
+        let is_short = self.flow_bytes.is_some() && self.is_cut_likely();
+        let may_be_cut = is_short || self.length_of_cut(&flow.pulse).is_some();
+        Some(flow.pulse.owed_from.filter(|_| may_be_cut)? + self.patience(&flow.pulse))
+    }
+
+    fn patience(&self, pulse: &Pulse) -> Duration {
+        pulse.patience(self.route.policy) * (1 << self.false_alarms.min(8))
+    }
+
+    fn is_cut_likely(&self) -> bool {
+        self.route.outbox.mailbox.line().is_cut_likely
     }
 
     fn handle_silence(&mut self) {
-        for index in (0..self.flows.len()).rev() {
-            if (self.silent_from(&self.flows[index])).is_some_and(|it| it <= Instant::now()) {
-                let flow = self.flows.remove(index);
-                (self.flow_bytes, self.silent) = (self.shorter_than(&flow), Some(flow));
+        let is_past = |time: Option<Instant>| time.is_some_and(|it| it <= Instant::now());
+        if let Some(pull) = self.pull.as_ref().filter(|_| self.is_pulling()) {
+            if is_past(self.pull_silent_from(pull)) {
+                self.shorten(self.length_of_cut(&pull.pulse));
+                self.silent = Some(Silent::Pull);
+            }
+        } else if let Some(index) =
+            (self.flows.iter()).position(|it| is_past(self.flow_silent_from(it)))
+        {
+            let flow = self.flows.remove(index);
+            self.shorten(self.length_of_cut(&flow.pulse));
+            if self.silent.is_none() || !self.is_cut_likely() {
+                (self.pull, self.silent) = (None, Some(Silent::Flow(flow.into())));
             }
         }
     }
 
-    /// What should pass, with its head and its outline, on a path that has cut this flow.
-    fn shorter_than(&self, flow: &Flow) -> Option<u64> {
-        let bytes = flow.brought_bytes.min(self.flow_bytes.unwrap_or(u64::MAX));
-        Some(bytes * 7 / 8).filter(|it| *it >= LEAST_FLOW_BYTES)
+    /// What to ask of each flow, unless another has passed the length at which this one stopped.
+    fn length_of_cut(&self, pulse: &Pulse) -> Option<u64> {
+        let longest_bytes = self.route.outbox.mailbox.line().longest_flow_bytes;
+        (self.shorter_than(pulse)).filter(|_| pulse.brought_bytes >= longest_bytes * 4 / 5)
     }
 
-    /// The path cuts no flows after all. The silent one stays, unless another has begun to bring its bytes.
+    /// What should pass, with its head and its outline, on a path that has cut this one.
+    fn shorter_than(&self, pulse: &Pulse) -> Option<u64> {
+        let so_far = self.flow_bytes.unwrap_or(u64::MAX);
+        Some(pulse.brought_bytes.min(so_far) * 3 / 4).filter(|it| *it >= LEAST_FLOW_BYTES)
+    }
+
+    fn shorten(&mut self, flow_bytes: Option<u64>) {
+        self.flow_bytes = flow_bytes.or(self.flow_bytes);
+    }
+
+    /// The silence had another cause. A silent flow stays unless another has begun to bring its bytes.
     fn go_back(&mut self) {
         (self.flow_bytes, self.false_alarms) = (None, self.false_alarms + 1);
+        self.route.outbox.mailbox.line().is_cut_likely = false;
         self.opening.clear();
-        self.flows.retain(|it| it.brought_bytes > 0);
-        if let Some(mut flow) = self.silent.take().filter(|_| self.flows.is_empty()) {
-            flow.heard = Instant::now();
-            self.flows.push(flow);
+        self.flows.retain(|it| it.pulse.brought_bytes > 0);
+        match (self.silent.take(), &mut self.pull) {
+            (_, Some(pull)) => {
+                pull.pulse.owed_from = None;
+                self.end_race();
+            }
+            (Some(Silent::Flow(mut flow)), _) if self.flows.is_empty() => {
+                flow.pulse.owed_from = (!flow.is_idle()).then(Instant::now);
+                self.flows.push(*flow);
+            }
+            _ => {}
         }
     }
 }

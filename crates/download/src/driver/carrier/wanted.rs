@@ -31,10 +31,22 @@ impl Wanted {
 
     /// Removes the start of the first range, up to this length.
     pub fn take(&mut self, most_bytes: u64) -> Option<Range<u64>> {
-        let first = self.0.first()?;
+        let first = self.0.first().filter(|_| most_bytes > 0)?;
         let taken = first.start..first.end.min(first.start.saturating_add(most_bytes));
         self.remove(&taken);
         Some(taken)
+    }
+
+    /// Removes the end of the last range, up to this length.
+    pub fn take_last(&mut self, most_bytes: u64) -> Option<Range<u64>> {
+        let last = self.0.last().filter(|_| most_bytes > 0)?;
+        let taken = last.start.max(last.end.saturating_sub(most_bytes))..last.end;
+        self.remove(&taken);
+        Some(taken)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|it| it.end - it.start).sum()
     }
 
     /// The lowest wanted byte of `range`.

@@ -1,0 +1,110 @@
+//! Reaches IPv4 addresses from a network that has only IPv6, through its translator (NAT64).
+//!
+//! Such a network's name servers give each IPv4 host an address under the translator's prefix. Most servers are listed
+//! by address and not by name, so the prefix is learnt from a name whose addresses are known (RFC 7050).
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use crate::time::{Instant, timeout};
+use crate::{Endpoint, Host};
+
+const KNOWN_NAME: &str = "ipv4only.arpa";
+const KNOWN_ADDRESSES: [Ipv4Addr; 2] =
+    [Ipv4Addr::new(192, 0, 0, 170), Ipv4Addr::new(192, 0, 0, 171)];
+/// Where an IPv4 address's bytes stand, under a prefix of each length (RFC 6052).
+const PLACES: [[usize; 4]; 6] = [
+    [12, 13, 14, 15],
+    [9, 10, 11, 12],
+    [7, 9, 10, 11],
+    [6, 7, 9, 10],
+    [5, 6, 7, 9],
+    [4, 5, 6, 7],
+];
+/// How long a lookup's result is used. That covers most downloads, and a phone may then be on another network.
+const MEMORY: Duration = Duration::from_secs(10);
+/// A host with no network at all must still fail soon.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a host knows of its network's translator.
+#[derive(Debug, Default)]
+pub struct Nat64(Mutex<Option<(Instant, Option<Prefix>)>>);
+
+#[derive(Clone, Copy, Debug)]
+struct Prefix {
+    sample: Ipv6Addr,
+    places: [usize; 4],
+}
+
+impl Nat64 {
+    /// One that knows nothing yet.
+    pub const fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
+    /// Makes `attempt` at `address`. If this host has no route to that, it is made again through the translator.
+    /// `look_up` gives a name's addresses, and is called only then.
+    pub async fn reach<T, A, L>(
+        &self,
+        address: SocketAddr,
+        look_up: impl FnOnce(Endpoint) -> L,
+        attempt: impl Fn(SocketAddr) -> A,
+    ) -> io::Result<T>
+    where
+        A: Future<Output = io::Result<T>>,
+        L: Future<Output = io::Result<Vec<SocketAddr>>>,
+    {
+        let (ip, error) = match (address.ip(), attempt(address).await) {
+            (IpAddr::V4(ip), Err(error)) if is_local(&error) => (ip, error),
+            (_, result) => return result,
+        };
+        let prefix = self.prefix(look_up).await.ok_or(error)?;
+        attempt((prefix.address_of(ip), address.port()).into()).await
+    }
+
+    async fn prefix<L>(&self, look_up: impl FnOnce(Endpoint) -> L) -> Option<Prefix>
+    where
+        L: Future<Output = io::Result<Vec<SocketAddr>>>,
+    {
+        let known = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, prefix)) = known().filter(|(at, _)| at.elapsed() < MEMORY) {
+            return prefix;
+        }
+        let host = Host::Name(KNOWN_NAME.into());
+        let found = timeout(PATIENCE, look_up(Endpoint { host, port: 0 })).await;
+        let mut found = found.into_iter().flatten().flatten();
+        let prefix = found.find_map(|it| Prefix::of(it.ip()));
+        *known() = Some((Instant::now(), prefix));
+        prefix
+    }
+}
+
+/// Whether this host lacks a route or an address of that version, which says nothing of the server.
+pub(crate) fn is_local(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::NetworkUnreachable | ErrorKind::AddrNotAvailable
+    )
+}
+
+impl Prefix {
+    fn of(known: IpAddr) -> Option<Self> {
+        let IpAddr::V6(sample) = known.to_canonical() else {
+            return None;
+        };
+        let holds_known =
+            |it: &[usize; 4]| KNOWN_ADDRESSES.contains(&it.map(|at| sample.octets()[at]).into());
+        let places = PLACES.into_iter().find(holds_known)?;
+        Some(Self { sample, places })
+    }
+
+    fn address_of(self, ip: Ipv4Addr) -> Ipv6Addr {
+        let mut bytes = self.sample.octets();
+        for (place, byte) in self.places.into_iter().zip(ip.octets()) {
+            bytes[place] = byte;
+        }
+        bytes.into()
+    }
+}

@@ -1,0 +1,80 @@
+//! Reaching IPv4 addresses through NAT64. Nothing here opens a socket or asks a name server.
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lanternway_net::{Endpoint, Nat64};
+
+/// Where an attempt at `192.0.2.33:9` ends up, if IPv4 fails with `kind` and the name server gives `answer`.
+async fn reach(
+    nat64: &Nat64,
+    kind: ErrorKind,
+    answer: &str,
+    lookups: &Cell<u32>,
+) -> io::Result<String> {
+    let look_up = async |name: Endpoint| {
+        assert_eq!(name.to_string(), "ipv4only.arpa:0");
+        lookups.set(lookups.get() + 1);
+        if answer == "silence" {
+            std::future::pending::<()>().await;
+        }
+        let found = ["192.0.0.170", answer].map(|it| SocketAddr::new(it.parse().unwrap(), 0));
+        Ok(found.to_vec())
+    };
+    let attempt = async |to: SocketAddr| match to {
+        SocketAddr::V4(_) => Err(kind.into()),
+        SocketAddr::V6(_) => Ok(to.to_string()),
+    };
+    (nat64.reach("192.0.2.33:9".parse().unwrap(), look_up, attempt)).await
+}
+
+#[tokio::test]
+async fn each_length_of_prefix_gives_the_address_of_rfc_6052() {
+    for (answer, address) in [
+        ("2001:db8:c000:aa::", "2001:db8:c000:221::"),
+        ("2001:db8:1c0:0:aa::", "2001:db8:1c0:2:21::"),
+        ("2001:db8:122:c000:0:aa00::", "2001:db8:122:c000:2:2100::"),
+        ("2001:db8:122:3c0:0:aa::", "2001:db8:122:3c0:0:221::"),
+        (
+            "2001:db8:122:344:c0:0:aa00:0",
+            "2001:db8:122:344:c0:2:2100:0",
+        ),
+        ("2001:db8:122:344::c000:aa", "2001:db8:122:344::c000:221"),
+        ("64:ff9b::c000:ab", "64:ff9b::c000:221"),
+    ] {
+        let kind = ErrorKind::NetworkUnreachable;
+        let reached = reach(&Nat64::new(), kind, answer, &0.into()).await;
+        assert_eq!(reached.unwrap(), format!("[{address}]:9"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_translator_the_first_error_stands() {
+    for answer in [
+        "192.0.0.171",
+        "::ffff:192.0.0.170",
+        "2001:db8::1",
+        "silence",
+    ] {
+        let kind = ErrorKind::NetworkUnreachable;
+        let reached = reach(&Nat64::new(), kind, answer, &0.into()).await;
+        assert_eq!(reached.unwrap_err().kind(), kind);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_name_is_looked_up_only_without_a_route_and_then_once_in_ten_seconds() {
+    let (nat64, lookups) = (Nat64::new(), Cell::new(0));
+    for (kind, after_s, count) in [
+        (ErrorKind::ConnectionRefused, 0, 0),
+        (ErrorKind::NetworkUnreachable, 0, 1),
+        (ErrorKind::AddrNotAvailable, 9, 1),
+        (ErrorKind::NetworkUnreachable, 1, 2),
+    ] {
+        tokio::time::sleep(Duration::from_secs(after_s)).await;
+        let reached = reach(&nat64, kind, "64:ff9b::c000:aa", &lookups).await;
+        assert_eq!((reached.is_ok(), lookups.get()), (count > 0, count));
+    }
+}

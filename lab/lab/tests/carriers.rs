@@ -1,0 +1,85 @@
+//! The choice between datagrams and streams, with the real client and caches on simulated links.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+/// The seconds that cold and warm clients take on this line, and the connections that caches accept for each client.
+fn run(line: &str, settings: &[&str]) -> ([f64; 2], f64) {
+    let scenario = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../scenarios/herd/bad-links.toml"
+    );
+    let line = format!("clients.speeds = [{{ name = 'it', {line} }}]");
+    let own = [
+        &line,
+        "clients.count = 20",
+        "clients.round_trip_ms = [20, 20]",
+    ];
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"))
+        .args(["simulate", "--json", scenario])
+        .args(own.iter().chain(settings).flat_map(|it| ["--set", it]))
+        .output()
+        .unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let waits = &report["periods"][0]["waits"];
+    let slowest = |class: &str| {
+        assert_eq!(waits[class]["unfinished"], 0, "{waits}");
+        waits[class]["max"].as_f64().unwrap()
+    };
+    let connections = report["caches_work"]["connections"].as_f64().unwrap();
+    (
+        ["cold", "warm"].map(slowest),
+        connections / waits["cold"]["count"].as_f64().unwrap(),
+    )
+}
+
+const FAR_BEHIND: &str = "clients.behind = [{ periods = [24, 24], share = 1 }]";
+
+#[test]
+#[ignore = "long"]
+fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
+    for rate in [12, 60] {
+        let line = format!("downlink = 12500, delay_ms = 180, datagram_downlink = {rate}");
+        let ([cold, _], _) = run(&line, &[]);
+        assert!(cold < 4.0, "{rate}: {cold}");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_slow_line_costs_one_stream_and_a_fast_or_a_far_one_none() {
+    for (line, most) in [
+        ("downlink = 125, delay_ms = 180", 1.0),
+        ("downlink = 1250, delay_ms = 80", 0.0),
+        ("downlink = 80, delay_ms = 320", 0.0),
+    ] {
+        let (_, connections) = run(
+            line,
+            &["clients.behind = [{ periods = [1, 1], share = 1 }]"],
+        );
+        assert!(connections <= most, "{line}: {connections}");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn where_each_flow_dies_short_streams_bring_lists_and_long_deltas() {
+    for streams_only in [false, true] {
+        let only = format!("clients.streams_only = {streams_only}");
+        let line = "downlink = 1000, delay_ms = 180, flow_cut = 16";
+        let ([cold, warm], _) = run(line, &[FAR_BEHIND, &only]);
+        assert!(cold < 7.0 && warm < 3.0, "{streams_only}: {cold} {warm}");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_client_with_only_ipv6_loses_one_lookup() {
+    let line = "downlink = 200, delay_ms = 80";
+    let (open, _) = run(line, &[]);
+    let (translated, _) = run(&format!("{line}, only_ipv6 = true"), &[]);
+    for (open, translated) in open.into_iter().zip(translated) {
+        assert!(translated < open + 0.25, "{translated} and {open}");
+    }
+}
