@@ -60,9 +60,9 @@ pub(super) struct Inflow {
     meter: Meter,
     /// From then on the link has room, if nothing more comes.
     pub busy_until: Duration,
-    busy_since: Duration,
-    /// Whether two full packets have come back to back. The link is then fast, or else policed.
-    pub has_burst: bool,
+    pub busy_since: Duration,
+    /// The highest rate at which a full packet has followed another.
+    pub peak_bytes_per_s: f64,
 }
 
 impl Inflow {
@@ -92,7 +92,10 @@ impl Inflow {
         // The time that the first bytes took on the link can't be seen, so they don't count.
         if let Some(heard) = self.heard.replace(now) {
             let gap = (now - heard).min(patience);
-            self.has_burst |= length > 1000 && gap < GRACE / 10;
+            if length > 1000 {
+                let bytes_per_s = length as f64 / gap.max(GRACE / 25).as_secs_f64();
+                self.peak_bytes_per_s = self.peak_bytes_per_s.max(bytes_per_s);
+            }
             self.meter.add(length, gap);
         }
         if now > self.busy_until + patience || self.busy_until.is_zero() {
@@ -106,6 +109,11 @@ impl Inflow {
     /// has dropped. It is added to every patience. A trickle can't stretch it, as it fills no queue.
     pub fn queue_time(&self) -> Duration {
         self.time_for(self.meter.bytes.min(QUEUE_BYTES) as u64)
+    }
+
+    /// Whether packets have come back to back. The link is then fast, or else policed.
+    pub fn has_burst(&self) -> bool {
+        self.peak_bytes_per_s > 10.0 * THIN_BYTES_PER_S
     }
 
     /// Until when a reply that was `due` may be behind others in the link's queue. An idle link has no queue.

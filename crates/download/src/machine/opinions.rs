@@ -39,10 +39,17 @@ pub(super) fn ask(
     let waited = session.now - leader.started.unwrap_or(session.now);
     let is_slow = left > SLOW || stage == Stage::Promised && waited > 2 * SLOW;
     let could_gain = left > elsewhere || stage == Stage::Stalled;
+    // In a rush honest caches break their promises, and more witnesses would only be as slow.
+    let is_excused = waited
+        < if leader.has_lines(session) {
+            VERY_SLOW
+        } else {
+            SLOW
+        };
+    let is_moving =
+        stage == Stage::Promised || is_excused || left < VERY_SLOW * 3 / 2 && !is_trickled;
     // If another source lacks the list, this one may lack it too, and claim a line only to keep us waiting.
-    let is_believed = (stage == Stage::Promised || left < VERY_SLOW * 3 / 2)
-        && !is_trickled
-        && session.roster.denials() == 0;
+    let is_believed = is_moving && session.roster.denials() == 0;
     // Only those that keep their times can show that the client's own link is slow, or that every line is long.
     let is_useful = |it: &&Lane| {
         it.vouches && it.rest.is_none() && (!it.is_late(session) || is_link_full && it.has_sent())
@@ -66,8 +73,10 @@ pub(super) fn ask(
         let is_turn = questions.asked_in_time(session) == 0 || is_guard && !outlook.is_late();
         // If its guards agree and its own link is full, no witness could help a running client.
         let guards = useful.iter().filter(|it| session.roster[**it].is_guard);
-        let is_served =
-            is_link_full && guards.count() > 1 && !doubts::is_surprising(leader, session);
+        let is_served = is_link_full
+            && guards.count() > 1
+            && left < VERY_SLOW * 3 / 2
+            && !doubts::is_surprising(leader, session);
         let is_enough = is_believed
             && !is_guard
             && (is_served || session.roster.has_heard_enough(useful.iter().copied()));

@@ -14,7 +14,7 @@ pub(super) const NEVER: Duration = Duration::from_secs(1 << 32);
 /// One source must keep up this share of what several sent, or it was they that were slow.
 const KEPT_SHARE: f64 = 0.7;
 /// How long a very slow link may bring nothing.
-const PAUSE: Duration = Duration::from_secs(3);
+pub(super) const PAUSE: Duration = Duration::from_secs(3);
 
 /// One source sends all, as the client's own link seems to be the limit.
 #[derive(Clone, Copy)]
@@ -111,7 +111,9 @@ impl Offer {
         session.now < self.inflow.busy_until
             && self.inflow.time_for(self.left_bytes()) > session.patience()
             && self.inflow.is_link_like()
-            && (!self.inflow.has_burst || self.is_measured(session) && !self.has_lines(session))
+            && (!self.inflow.has_burst() || self.is_measured(session))
+            && (!self.has_lines(session)
+                || 2.0 * self.inflow.bytes_per_s() > self.inflow.peak_bytes_per_s)
     }
 
     /// Whether one source alone has just been quicker than all are together.
@@ -159,14 +161,12 @@ impl Offer {
                     .full_until
                     .max(inflow.busy_until + 3 * session.patience())
                 && (share > least_share || now < narrowed.since + 2 * session.patience());
-            let is_quick = inflow.has_burst && !self.is_measured(session)
+            let is_silent = |it: usize| self.lanes[it].is_late(session) && now >= self.full_until;
+            let has_stopped = self.place_of(narrowed.main).is_none_or(is_silent);
+            let is_quick = inflow.has_burst() && !self.is_measured(session)
                 || share > 2.0
                 || self.has_quicker(session);
-            if !is_steady
-                || is_quick
-                || self.place_of(narrowed.main).is_none()
-                || self.has_lines(session)
-            {
+            if !is_steady || is_quick || has_stopped || self.has_lines(session) {
                 (self.narrowed, self.narrows_from) = (None, 2 * now * u32::from(!is_quick));
             }
             return;
@@ -182,7 +182,8 @@ impl Offer {
             return;
         }
         let lowest = first(self.missing(), 1);
-        let rate = |it: &Lane| it.measured(session).unwrap_or(inflow.bytes_per_s());
+        let usual = inflow.bytes_per_s() / self.lanes.len() as f64;
+        let rate = |it: &Lane| it.measured(session).unwrap_or(usual);
         let merit = |it: &Lane| rate(it) * if it.blocks & lowest != 0 { 2.0 } else { 1.0 };
         let on_time = (self.lanes.iter()).filter(|it| it.blocks != 0 && !it.is_late(session));
         let main = on_time.max_by(|a, b| merit(a).total_cmp(&merit(b)));
