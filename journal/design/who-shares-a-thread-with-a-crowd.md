@@ -15,7 +15,14 @@ A test with 400 ready strangers shows it: all 400 went first.
 
 The link's scheduler is still shared. A reply that has to wait for the link is released by the crowd's thread, between two of its steps. Datagrams, and anyone who isn't a known server, still share that thread.
 
-REAL
+**The scenario doesn't show the gain.** `late-list-catching-up` ran once with each build at each of two sizes, with 1,300 relays, and with all its processes on three cores. These are the seconds from signing until the last authority served, for the late list and the next:
+
+| Size | Before | After |
+|---|---|---|
+| A third | 0.9, 0.14 | 0.4, 0.17 |
+| Whole | 1.2, 1.4 | 1.8, 1.5 |
+
+All four runs were void. At the whole size the generators were 2 to 6 s late and left no full record, and the signing itself was slow: the next list took 1.2 s before and 6.9 s after. So those can't judge the change. It needs authorities with cores of their own.
 
 ## Monitoring
 

@@ -29,3 +29,8 @@ I had expected that reading first would help, as offers then come in time. But a
 
 Padded questions alone overfill these caches' inbound links, and a full queue drops the longest datagram, which is a question's first part. Only that part drew an offer. So a client whose shorter second part had arrived heard nothing, and asked again.
 Now whichever part comes first draws it. At 0.14 of a core 591 gave up in place of 2,656, and at 0.1 it was 14,957. The client changed a little between those runs too.
+
+## A real cache's profile
+
+Four real caches served 8,000 clients, most of them several lists behind, under `perf`. That includes their start, and their building of deltas. The kernel had 31% of the time, the runtime 8%, the allocator 6%, X25519 5% and the scheduler 2%.
+No function of ours had over 1%, so nothing was cut. In a simulated `grown`, three fifths of the charged time is for sends, which carry under two datagrams each, since a slow client divides its rate among a dozen caches.

@@ -52,3 +52,12 @@ So it does as well at p99 as unbounded claims, and costs the median 2.5 s. Its s
 | Counting what each pull has been sent, in place of the offset | Only reasoned. A cache sees a twelfth of a client's progress, and many short pulls would pass one long one |
 
 I had guessed that the 6% of idle link could be won at the caches. Half is the headroom, and the rest lies in the first second and around the failures.
+
+## With the new client
+
+With the new scheduler of blocks and the mended pull, as they first landed, `grown` takes 8.7 warm and 47.6 cold, and 53.3 cold if the caches go by arrival. Fast lines take 20 to 31 s, and slow phones on streams 37.
+Slow phones that pull take 37 to 44 at the median, where the trial's client took 32 from the same order. That is the client's to mend.
+
+Dropping the head start for far clients costs light loads a little. In the tests' herd under a flood, the cold p99 is 0.85 on three seeds, and 0.80 with it. In `default` it is 1.97, and 2.02 with it.
+
+A delta that is too long for one reply waits in the line of questions, and then again. Giving such deltas a third or a half of the link, in place of an eighth, gained nothing in `third-fails-behind`: 5.06 and 6.21 on two seeds became 5.06 and 6.34, or 5.12 and 6.46.
