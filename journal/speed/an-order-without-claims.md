@@ -61,3 +61,15 @@ Slow phones that pull take 37 to 44 at the median, where the trial's client took
 Dropping the head start for far clients costs light loads a little. In the tests' herd under a flood, the cold p99 is 0.85 on three seeds, and 0.80 with it. In `default` it is 1.97, and 2.02 with it.
 
 A delta that is too long for one reply waits in the line of questions, and then again. Giving such deltas a third or a half of the link, in place of an eighth, gained nothing in `third-fails-behind`: 5.06 and 6.21 on two seeds became 5.06 and 6.34, or 5.12 and 6.46.
+
+## Other loads
+
+About twenty loads ran on seed 1, before and after the order, with the old scheduler of blocks. Three were over a tenth slower. With the new scheduler none of those three waits is, and putting the old share of snapshots back changes them by under 2%.
+
+| Load | Before | With the order | And the new client |
+|---|---|---|---|
+| `second-herd`, cold | 5.6 | 6.8 | 4.5 |
+| `all-caches-restart`, cold | 7.8 | 8.7 | 6.8 |
+| `far-and-slow`, warm | 11.1 | 12.5 | 11.4 |
+
+[The refund to sealed streams](../bugs/sealed-streams-get-less-than-their-eighth.md) has a cost in `ten-times-by-stream`. Its p99 stays at 13.5, but a client makes 2.5 requests in place of 2.1, and the slowest waits 18 s in place of 15.
