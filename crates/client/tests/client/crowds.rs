@@ -65,6 +65,38 @@ async fn clients_that_fetch_ahead_get_the_list_from_the_authorities_by_its_top()
     );
 }
 
+/// Nobody has the next list, and the fallbacks are down.
+#[tokio::test(start_paused = true)]
+async fn an_outage_sends_each_client_to_four_authorities_a_period_and_not_all_at_once() {
+    let stage = Stage::new(PERIOD, 10..14);
+    let old = stage.list(100, &[0, 1, 2, 3].map(|it| cache(it, true)), 0..9);
+    for servers in [0..4, FIRST_AUTHORITY..FIRST_AUTHORITY + 9] {
+        stage.serve(servers, &holding(&[&old]), NO_QUEUE);
+    }
+    for _ in 0..100 {
+        tokio::spawn(
+            stage
+                .client()
+                .holding(old.clone())
+                .build()
+                .unwrap()
+                .follow(),
+        );
+    }
+    let mut each_second = Vec::new();
+    for second in 0..150 {
+        stage.sleep_until(stage.top_of(100) + second * SECOND).await;
+        let dialled = std::mem::take(&mut *stage.dialled.lock().unwrap());
+        each_second.push(dialled.iter().filter(|it| **it >= FIRST_AUTHORITY).count());
+    }
+    assert_eq!(
+        each_second.iter().sum::<usize>(),
+        2 * 4 * 100,
+        "{each_second:?}"
+    );
+    assert!(each_second.iter().all(|it| *it < 200), "{each_second:?}");
+}
+
 #[test]
 fn a_client_that_has_asked_all_its_witnesses_asks_none_again_for_a_period() {
     let world = World::new([]);

@@ -91,9 +91,10 @@ fn a_false_offer_of_a_short_line_does_not_cost_the_place_in_a_true_one() {
     net.change = Some((SECOND, 2, short));
     let run = net.warm(0);
     assert_eq!((run.took, run.joined), (undisturbed, vec![0, 2]));
-    // One that comes before the client has joined puts that off until it is broken.
-    let run = Net::of(&[long, long, long, short]).warm(0);
-    assert!(run.took < 8 * SECOND + 3 * ROUND_TRIP + SECOND / 2);
+    // Each that comes before the client has joined puts that off until it is broken.
+    let run = Net::of(&[long, long, short, short]).warm(0);
+    let broken = Duration::from_millis(425);
+    assert_eq!(run.took, 8 * SECOND + 3 * ROUND_TRIP + 2 * broken);
 }
 
 #[test]
