@@ -73,16 +73,8 @@ async fn an_outage_sends_each_client_to_four_authorities_a_period_and_not_all_at
     for servers in [0..4, FIRST_AUTHORITY..FIRST_AUTHORITY + 9] {
         stage.serve(servers, &holding(&[&old]), NO_QUEUE);
     }
-    for _ in 0..100 {
-        tokio::spawn(
-            stage
-                .client()
-                .holding(old.clone())
-                .build()
-                .unwrap()
-                .follow(),
-        );
-    }
+    let clients = (0..100).map(|_| stage.client().holding(old.clone()).build().unwrap());
+    clients.for_each(|it| drop(tokio::spawn(it.follow())));
     let mut each_second = Vec::new();
     for second in 0..150 {
         stage.sleep_until(stage.top_of(100) + second * SECOND).await;
