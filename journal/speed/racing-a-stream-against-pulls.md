@@ -1,6 +1,6 @@
 # One block on a stream tells a throttle from a slow link
 
-[A later entry](a-policer-wins-the-race.md) lets a client turn back, and spares far ones the trial.
+[A later entry](a-policer-wins-the-race.md) lets a client turn back, and spares far ones the trial. The race has since [moved into the carrier](../design/pulls-or-streams.md#throttled-datagrams).
 
 ## The problem
 

@@ -13,7 +13,7 @@ use crate::seal::{Agreement, SealError};
 
 /// Opens byte streams to servers. Implement it to refresh over the anonymity network itself.
 ///
-/// The client opens one stream for each request, and drops the future or the stream to give up.
+/// The client opens a stream for each question, or for a server's share of a long update, and drops the future or the stream to give up.
 pub trait Transport: Send + Sync {
     /// Connects to `server`. An error of the kind [`NotConnected`](io::ErrorKind::NotConnected)
     /// says that the transport itself is down, and nothing about the server.

@@ -33,6 +33,8 @@ enum Conduct {
     /// Its first connection pauses after 20 kB, and the others take this long to begin.
     Pauses(Duration, Duration),
     SendsOtherRange,
+    /// It states the right range and the greatest length, and sends more than that range.
+    SendsTooMuch,
     HasOtherPeriod,
     Busy,
 }
@@ -84,16 +86,24 @@ async fn serve(conduct: Conduct, far: DuplexStream, number: usize, asked: Asked)
         if let (Conduct::Pauses(_, others), 1..) = (conduct, number) {
             sleep(others).await;
         }
+        let sends_more = conduct == Conduct::SendsTooMuch;
         let head = format!(
             "HTTP/1.1 {status} -\r\nlanternway-period: {}\r\ncontent-length: {}\r\n\
              content-range: bytes {}-{}/{BODY_BYTES}\r\n\r\n",
             7 + u8::from(conduct == Conduct::HasOtherPeriod),
-            range.end - range.start,
+            if sends_more {
+                u64::MAX - 2
+            } else {
+                range.end - range.start
+            },
             range.start,
             range.end - 1,
         );
         far.write_all(head.as_bytes()).await?;
-        for packet in Vec::from_iter(range.map(byte_at)).chunks(1000) {
+        for packet in
+            Vec::from_iter((range.start..range.end + 50_000 * u64::from(sends_more)).map(byte_at))
+                .chunks(1000)
+        {
             match conduct {
                 Conduct::Resets(most) if sent_bytes >= most => return Ok(()),
                 Conduct::FallsSilent(most) if sent_bytes >= most => std::future::pending().await,
@@ -115,6 +125,8 @@ async fn serve(conduct: Conduct, far: DuplexStream, number: usize, asked: Asked)
 struct Statuses {
     /// How many pieces it says that it has sent. Without a number it is silent.
     sent_below: Option<u32>,
+    /// If it seems to have begun slowly: the wait that it told of.
+    slow_after: Option<Duration>,
     owed: tokio::sync::Semaphore,
 }
 
@@ -144,9 +156,12 @@ impl Datagrams for Statuses {
     }
 }
 
-async fn run_pull(sent_below: Option<u32>) -> Run {
-    let owed = tokio::sync::Semaphore::new(0);
-    let statuses = Statuses { sent_below, owed };
+async fn run_pull(sent_below: Option<u32>, slow_after: Option<Duration>) -> Run {
+    let statuses = Statuses {
+        sent_below,
+        slow_after,
+        owed: tokio::sync::Semaphore::new(0),
+    };
     run_with(Conduct::Honest, &WHOLE, None, Some(statuses)).await
 }
 
@@ -180,7 +195,18 @@ async fn run_with(
     };
     let route = Route::new(&web, server, &Policy::DIRECT, Outbox { id, mailbox });
     let ((sender, orders), mut missing) = (mpsc::unbounded_channel(), Wanted::default());
-    let pull = statuses.map(|it| Pull::new(Arc::new(it), route.outbox));
+    let pull = statuses.map(|statuses| {
+        let (wait, pull) = (
+            statuses.slow_after,
+            Pull::new(Arc::new(statuses), route.outbox),
+        );
+        let Some(wait) = wait else {
+            return pull;
+        };
+        let mut line = mailbox.line();
+        (line.first_pulled, line.pulled_bytes, line.left_bytes) = (Some(start), 1000, BODY_BYTES);
+        pull.after_answer(1000, wait, None)
+    });
     mailbox.puller().open(id, [0; 4], 7);
     let mut link =
         pin!(Carrier::new(route, Subject::Snapshot { period: 7, form }, pull).run(orders));
@@ -252,7 +278,7 @@ async fn each_run_of_wanted_bytes_is_one_request_on_one_connection() {
 #[tokio::test(start_paused = true)]
 async fn a_stream_takes_over_from_a_pull_that_is_silent_or_loses_every_piece() {
     for sent_below in [None, Some(3)] {
-        let run = run_pull(sent_below).await;
+        let run = run_pull(sent_below, None).await;
         assert_eq!((run.missing_bytes, run.asked.len()), (0, 1));
         assert!(run.took < Duration::from_secs(2), "{:?}", run.took);
     }
@@ -260,7 +286,17 @@ async fn a_stream_takes_over_from_a_pull_that_is_silent_or_loses_every_piece() {
 
 #[tokio::test(start_paused = true)]
 async fn a_pull_that_waits_in_a_line_costs_no_stream_however_late_it_is() {
-    assert!(run_pull(Some(0)).await.asked.is_empty());
+    assert!(run_pull(Some(0), None).await.asked.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_pull_is_raced_unless_its_cache_has_told_of_a_line() {
+    let raced = run_pull(Some(0), Some(Duration::ZERO)).await;
+    assert_eq!((raced.wire_bytes, raced.asked.len()), (BODY_BYTES, 1));
+    for wait_ms in [50, 500] {
+        let run = run_pull(Some(0), Some(Duration::from_millis(wait_ms))).await;
+        assert!(run.asked.is_empty());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -342,4 +378,11 @@ async fn a_refusal_another_period_or_another_range_ends_the_link() {
         end(Conduct::SendsOtherRange).await,
         Event::Failed(Offence::WrongRange)
     ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_is_read_no_further_than_its_range_whatever_length_it_states() {
+    let run = run_with(Conduct::SendsTooMuch, &RUNS, None, None).await;
+    assert!(matches!(run.end, Some(Event::Failed(Offence::WrongRange))));
+    assert_eq!(run.wire_bytes, 100_000);
 }
