@@ -57,7 +57,8 @@ pub fn may_dial(address: SocketAddr, network: &Network) -> bool {
         && (network.is_test() || is_public(ip))
 }
 
-pub(crate) fn is_public(ip: IpAddr) -> bool {
+/// Whether the address means the same host everywhere on the internet.
+pub fn is_public(ip: IpAddr) -> bool {
     match ip {
         IpAddr::V4(ip) => {
             let special = matches!(

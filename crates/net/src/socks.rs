@@ -68,7 +68,7 @@ impl Socks5 {
     }
 
     async fn log_in(&self) -> io::Result<Box<dyn Stream>> {
-        let mut stream = Tcp.connect(&self.proxy).await?;
+        let mut stream = Tcp::connect_to_proxy(&self.proxy).await?;
         // One method only: a proxy that chose to skip the login wouldn't isolate the stream.
         let method = self.login.as_ref().map_or(NO_LOGIN, |_| PASSWORD_LOGIN);
         stream.write_all(&[VERSION, 1, method]).await?;

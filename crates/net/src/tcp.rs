@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use lanternway_format::admission::is_public;
 use tokio::net::{TcpSocket, UdpSocket};
 
 use crate::{
@@ -42,6 +43,14 @@ impl Tcp {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
         Ok(Box::new(socket.connect(server).await?))
+    }
+
+    /// Connects by this host's own routes alone. Through a translator, the network's name server would choose
+    /// who is told the login and the destinations that were meant for the proxy.
+    pub(crate) async fn connect_to_proxy(proxy: &Endpoint) -> io::Result<Box<dyn Stream>> {
+        let addresses = resolve(proxy).await?.into_iter();
+        let attempts = addresses.map(|address| Self::connect_from(None, address));
+        race::first(attempts, HEAD_START).await
     }
 
     /// A UDP socket connected to `server`, from the address `own` if one is given.
@@ -134,6 +143,10 @@ async fn reach<T, A>(address: SocketAddr, attempt: impl Fn(SocketAddr) -> A) -> 
 where
     A: Future<Output = io::Result<T>>,
 {
+    // Beyond a translator it would mean another host (RFC 6052, section 3.1).
+    if !is_public(address.ip()) {
+        return attempt(address).await;
+    }
     let look_up = |name: Endpoint| async move { name.addresses().await };
     NAT64.reach(address, look_up, attempt).await
 }
@@ -165,4 +178,27 @@ fn the_second_address_tried_is_of_the_other_version() {
         alternate(found),
         parse(["[::1]:1", "127.0.0.1:1", "[::2]:1"])
     );
+}
+
+#[tokio::test]
+async fn an_address_of_the_hosts_own_network_is_not_translated() {
+    // No socket is opened. The prefix is learnt first, so that no name server is asked.
+    let translator = async |_| Ok(vec!["[64:ff9b::c000:aa]:0".parse().unwrap()]);
+    let attempt = async |to: SocketAddr| match to {
+        SocketAddr::V4(_) => Err(io::ErrorKind::NetworkUnreachable.into()),
+        SocketAddr::V6(_) => Ok(()),
+    };
+    let at = |ip: &str| SocketAddr::new(ip.parse().unwrap(), 9);
+    (NAT64.reach(at("192.0.1.1"), translator, attempt).await).unwrap();
+    reach(at("192.0.1.1"), attempt).await.unwrap();
+    for ip in [
+        "10.0.0.1",
+        "192.168.0.1",
+        "127.0.0.1",
+        "169.254.0.1",
+        "100.64.0.1",
+        "0.0.0.0",
+    ] {
+        assert!(reach(at(ip), attempt).await.is_err(), "{ip}");
+    }
 }

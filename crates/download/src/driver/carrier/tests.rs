@@ -317,6 +317,7 @@ async fn simple_web_servers_send_each_byte_once() {
     ] {
         let run = run_with(conduct, &RUNS, None, None).await;
         assert_eq!((run.missing_bytes, run.wire_bytes), (0, wire_bytes));
+        assert!(run.asked.len() <= 3, "{:?}", run.asked);
     }
 }
 
@@ -354,12 +355,8 @@ async fn once_a_silent_flow_has_gone_on_the_link_no_longer_keeps_flows_short() {
         None,
     )
     .await;
-    let bytes = |asked: &Vec<Range<u64>>| asked.iter().map(|it| it.end - it.start).sum::<u64>();
-    assert!(
-        run.asked.iter().map(bytes).max() > Some(200_000),
-        "{:?}",
-        run.asked
-    );
+    // Short flows to the end would be 27.
+    assert!(run.asked.len() < 16, "{:?}", run.asked);
     assert_eq!(run.missing_bytes, 0);
 }
 
