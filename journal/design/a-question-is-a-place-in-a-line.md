@@ -42,6 +42,23 @@ The client also asks as many sources at once as have let it down, up to three. I
 | Knock in every poll, and open no stream in a crowd | Its connections; its MB dropped on the way in | 6,287; 27 | 2,234; 10 |
 | Close all streams at a long line, and let no swamped server stretch the wait for other offers | Clients that give up in `lasting-overload` with `cpu = 0.06` | 24,182 | 20,793 |
 
+## On fresh seeds
+
+These are seeds 4, 5 and 6, with the new scheduler of blocks and the caches' new order. "Before" is of seeds 1 to 3, so the columns aren't paired. None ran on real sockets.
+
+| Load | Before | Now | Its floor | Target |
+|---|---|---|---|---|
+| `most-caches-hostile`, warm | 3.7, 4.0, 3.8 | 2.3, 2.1, 3.0 | 0.64 | 2 |
+| The same, cold | 6.0, 6.0, 5.6 | 10.8, 5.1, 12.0 | 3.3 | 4 |
+| `third-fails-behind`, warm, in floors | 2.9, 2.7, 3.3 | 2.3, 2.9, 2.3 | 1.9 to 2.8 s | 1.7 |
+| `late-list` | 2.5, 2.3, 2.8 | 2.0, 2.0, 2.3 | 1.2 to 1.4 | 1.7 |
+| `a-country-returns`, warm | 2.4, 2.4, 2.4 | 2.3, 2.3, 2.4 | 1.6 | 2 |
+| `grown`, warm, in floors | 1.9, 1.6, 1.9 | 1.6, 3.0, 2.3 | 10.1, 2.0 and 2.9 s | 1.35 |
+| Its authorities' share of bytes | 0.8 to 1.1% | 1.2, 0.3, 0.3% | | 0.5% |
+
+On seed 4 of `grown` over 1% of cold clients hadn't finished after a minute. In the slow cold starts of `most-caches-hostile` that I read, the hinted caches lied and the two live fallbacks had lines.
+In `grown` the slowest warm clients wait for the blocks of long deltas. In `a-country-returns` they have no datagrams, and lose 330 ms before their stream opens. A connection beside a sleeper's question would save about a round trip of that, and wasn't tried.
+
 ## What failed
 
 [The trials' patch](questions/trials.patch) has the first four. They are warm waits in `third-fails-behind`, as the mean of seeds 1 and 2, where the kept rules take 5.63 and the old ones 6.27.
@@ -50,6 +67,7 @@ The client also asks as many sources at once as have let it down, up to three. I
 - **Joining the first long line at once:** 6.21.
 - **A second place to save a quarter,** as before: 5.66. In `lasting-overload` it made over 1% give up. The least of four rough offers is too low, so the place then looks worse than the other three. It now must save half.
 - **A third of the rest before witnesses:** 5.28, but 4.3 servers then see a client in place of 3.6. Privacy binds.
+- **No rest before witnesses in a short line, once a server has lied.** `most-caches-hostile` stayed at 2.13, on seeds 1 and 5.
 - **Polls that wait for every silent server.** I guessed that calls and polls inside the download made that free. Clients with fast clocks had to ask anew from the list that they had just got, and waited 10 s beside liars. Mixes found it: 7.7 became 16.6. All those waiting clients also made their last call at the same instant, and `late-list-on-slow-caches` went from 6 to 19.
 - **Repeating a question whose reply had begun.** Each repeat drew a fragment that renewed the patience, and a cache that truncates held clients for 9 s.
 - **Believing a round trip of 11 s that three servers show.** A first download took 310 s in place of 227.
