@@ -13,7 +13,8 @@
 | Are today's | They refuse the old delta, and the client got no more bytes at all |
 | Serve deltas to older lists too | Every second try ended with a stale list, which no second source confirmed. None ended with the current one |
 
-**Why it stays.** Each server has a later list by then, so none vouches for that stale one. The client may not name it, as a cache could have chosen it to mark the client, and its next delta is as long again.
-Servers would also have to make a delta from each base to every usable list, which multiplies the work that a stranger can ask of them. With periods of an hour, a link of the manual's 100 kbit/s carries 45 MB in one.
+**Why that failed.** Each server has a later list by then, so none vouched for the stale one. The client might not name it, as a cache could have chosen it to mark the client, and its next delta was as long again.
 
-**Test.** `a_long_delta_goes_on_in_the_next_period`, in simulation, is expected to fail.
+**Fix.** [The question names the earlier list](../design/no-waking-is-wasted.md), if the client's own clock chose that. It is then no cache's choice, and is a base once it has come. Caches build such deltas within a fixed share.
+
+**Test.** `a_long_delta_goes_on_in_the_next_period`, with the real client and real caches in virtual time.

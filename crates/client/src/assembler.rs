@@ -55,6 +55,9 @@ pub(crate) struct Assembler<'a> {
     pub wanted: Period,
     /// When the download began, by a clock that stands still while the machine sleeps.
     pub began: Instant,
+    /// The period of a long update that was begun when it was the wanted one. However late that ends, its list
+    /// is no server's choice, and is a base.
+    pub resumed: Option<Period>,
     /// How the newest document came.
     pub via: Via,
     /// The documents that are set aside until the download ends, and how each came.
@@ -78,6 +81,7 @@ impl<'a> Assembler<'a> {
         };
         Self {
             began: Instant::now(),
+            resumed: None,
             client,
             lease,
             trust: held.trust.clone(),
@@ -119,7 +123,7 @@ impl<'a> Assembler<'a> {
             || self
                 .client
                 .is_overtaken(period, self.wanted, self.began.elapsed());
-        if is_stale && self.parent.is_none() {
+        if is_stale && self.parent.is_none() && Some(period) != self.resumed {
             self.client.held().keep_base();
         }
         self.client.adopt(document);
@@ -181,7 +185,8 @@ impl<'a> Assembler<'a> {
 impl Receiver for Assembler<'_> {
     fn check(&mut self, update: &Bytes, limit_bytes: usize) -> Result<Period, Rejection> {
         // The list is about to need that memory.
-        (self.client.held().prefix).take_if(|start| update.starts_with(&start.bytes));
+        let start = (self.client.held().prefix).take_if(|start| update.starts_with(&start.bytes));
+        self.resumed = start.and_then(|it| Some(it.goal?.period)).or(self.resumed);
         self.was_misfit = false;
         let base = self.base.clone();
         let (via, document) = match split_steps(update)? {

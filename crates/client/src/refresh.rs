@@ -182,8 +182,9 @@ impl Client {
                 attempt.wanted,
             )
         };
-        let began = Instant::now();
+        let (job, began) = (job.resumed(), Instant::now());
         assembler.began = began;
+        assembler.resumed = job.eventually.and(Some(job.wanted));
         let (mut told, mut kept) = (None, extent_of(prefix.as_ref()));
         let observe = |download: &Download<'_>| {
             // At once, since the program may be killed, or drop this future, at any moment.
@@ -236,30 +237,45 @@ impl Client {
         if assembler.doubted > assembler.newest {
             (report.held, report.corroborated) = (assembler.newest, false);
         }
+        // Any other list before the wanted one was a server's choice.
+        let is_half_way = job.eventually.is_some()
+            && (Some(job.wanted)..Some(attempt.wanted)).contains(&assembler.newest);
+        report.corroborated &= !is_half_way || report.held == Some(job.wanted);
         let was_answered = self.is_denied_by_enough(&report);
         let via = self
             .settle_premature(assembler.premature, attempt.wanted, &mut report)
             .await
             .unwrap_or(assembler.via);
         report.source.take_if(|_| via == Via::Unchanged);
-        let mut held = self.held();
-        if let Some((base, found)) = assembler.base.zip(report.other_base) {
-            held.handle_other_base(base, found);
+        {
+            let mut held = self.held();
+            if let Some((base, found)) = assembler.base.zip(report.other_base) {
+                held.handle_other_base(base, found);
+            }
+            let is_overtaken = |held| {
+                Some(held) != assembler.resumed
+                    && self.is_overtaken(held, attempt.wanted, began.elapsed())
+            };
+            if report.corroborated && !report.held.is_some_and(is_overtaken) {
+                held.name_newest();
+            }
+            if was_answered && (assembler.parent.is_some() || via != Via::Unchanged) {
+                held.parent_sought_of = held.lists.newest_period();
+            }
         }
-        let is_overtaken = (report.held)
-            .is_some_and(|held| self.is_overtaken(held, attempt.wanted, began.elapsed()));
-        if report.corroborated && !is_overtaken {
-            held.name_newest();
-        }
-        if was_answered && (assembler.parent.is_some() || via != Via::Unchanged) {
-            held.parent_sought_of = held.lists.newest_period();
+        if is_half_way {
+            let rest = self.download_from_base(attempt, watches, lease, &report.hinted);
+            let (later_via, later) = Box::pin(rest).await;
+            return (via.max(later_via), joined(report, later));
         }
         (via, report)
     }
 
     /// A client of whole lists may be sent the map first, and must still have the start of its list after that.
     pub(crate) fn would_displace_list(&self, start: Option<&[u8]>) -> bool {
-        let is_list = |it: &[u8]| lanternway_codec::peek(it).is_ok_and(|it| it.form == Form::List);
+        let is_list = |it: &[u8]| {
+            lanternway_codec::peek(it).is_ok_and(|it| it.form == Form::List && it.base.is_none())
+        };
         self.0.settings.holding.is_whole
             && !start.is_some_and(is_list)
             && (self.held().prefix.as_ref()).is_some_and(|it| is_list(&it.bytes))

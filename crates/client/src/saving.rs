@@ -48,12 +48,20 @@ impl Client {
             let _ = self.save_without_lock(saved, store);
         }
         let (mut tries, mut draws) = (0, Vec::new());
-        loop {
+        let is_prefix_spent = self.held().prefix.is_none();
+        let done = loop {
             tries += 1;
             if let Some(done) = self.try_save(saved, &mut draws, tries < MAX_TRIES) {
-                return done;
+                break done;
             }
+        };
+        // Only now, or a kill would leave neither the start of a download nor its list.
+        if let Some(store) = &self.0.settings.store
+            && saved.prefix.take_if(|_| is_prefix_spent).is_some()
+        {
+            store.save_prefix(None);
         }
+        done
     }
 
     /// Stores what must not wait for another client: the start of a download, the bucket, and a switch.
@@ -69,7 +77,7 @@ impl Client {
         if saved.bucket != bucket && store.save_bucket(bucket).is_ok() {
             saved.bucket = bucket;
         }
-        if saved.prefix != extent_of(prefix.as_ref()) {
+        if prefix.is_some() && saved.prefix != extent_of(prefix.as_ref()) {
             saved.prefix = extent_of(prefix.as_ref());
             store.save_prefix(prefix.as_ref());
         }

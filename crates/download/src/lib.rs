@@ -32,7 +32,7 @@ use lanternway_net::seal::Hint;
 pub use self::caches::{Caches, Server};
 pub use self::driver::{MirrorVisit, Watches, run, run_observed};
 pub use self::guards::Guards;
-pub use self::machine::Prefix;
+pub use self::machine::{Goal, Prefix};
 pub use self::policy::Policy;
 pub use self::report::{Fault, Offence, OtherBase, Outcome, Rejection, Report, ServerTime, Way};
 pub use self::size_limit::{Outsized, SizeLimit};
@@ -59,6 +59,9 @@ pub struct Job<'a> {
     pub hinted: &'a [Hint],
     /// The period to reach. If it is held already, one cache is asked to confirm that.
     pub wanted: Period,
+    /// The later period that the client is after, if it first [finishes](Self::resumed) the update to `wanted`.
+    /// Servers are then asked for that very update.
+    pub eventually: Option<Period>,
     /// The period by the clock as the download starts. The machine may have slept since `wanted` was chosen.
     pub present: Period,
     /// Which of the client's witnesses to ask before doing without `wanted`, by their places in its
@@ -104,6 +107,7 @@ impl<'a> Job<'a> {
             prefix: None,
             hinted: &[],
             wanted,
+            eventually: None,
             present: wanted,
             witnesses: Witnesses::ALL,
             time_to_top: None,

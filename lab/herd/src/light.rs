@@ -55,6 +55,7 @@ pub(crate) async fn run(
             held_bytes: 0,
             prefix: None,
             wanted: attempt.wanted,
+            eventually: None,
             present: attempt.wanted,
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,

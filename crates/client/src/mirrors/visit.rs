@@ -143,6 +143,14 @@ impl<'a> Reader<'a> {
         // Another source may have brought a list meanwhile.
         let mut assembler = Assembler {
             began: self.began,
+            resumed: matches!(
+                update,
+                Ok(Update::List {
+                    is_from_snapshot: true,
+                    ..
+                })
+            )
+            .then_some(wanted),
             ..Assembler::new(client, wanted, self.lease)
         };
         let newest = match update {
@@ -208,7 +216,11 @@ impl Folder for Reader<'_> {
         } else if !self.client.would_displace_list(Some(start)) {
             // At once, since the program may be killed at any moment.
             let bytes = Bytes::copy_from_slice(start);
-            self.client.held().prefix = Some(Prefix { outline, bytes });
+            self.client.held().prefix = Some(Prefix {
+                outline,
+                bytes,
+                goal: None,
+            });
             self.client.start_save();
         }
     }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `guards`, `guard-addresses`, `guard-periods`, `guard-pins` | The [guards] |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
-//! | `partial` | The start of a download that was cut short |
+//! | `partial` | The [start of a download](partial) that was cut short |
 //! | `bucket` | What mirrors have been told of the list held |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
@@ -14,19 +14,17 @@ mod changes;
 mod documents;
 mod guards;
 mod names;
+mod partial;
 mod records;
 mod splits;
 
-use std::io::{self, Write as _};
+use std::io;
 use std::path::{Path, PathBuf};
 
-use lanternway_download::Prefix;
-use lanternway_files::config::{self, FileError};
+use lanternway_files::config::FileError;
 use lanternway_files::{Lock, fs};
-use lanternway_format::{Digest, MAX_DOCUMENT_BYTES};
 
 const LOCK_FILE: &str = "lock";
-const PARTIAL_FILE: &str = "partial";
 
 /// Why guards weren't stored.
 pub(crate) enum Unsaved {
@@ -79,29 +77,6 @@ impl Store {
     pub fn lock(&self) -> Option<Lock> {
         self.make_folder().ok()?;
         Lock::take(&self.folder.join(LOCK_FILE))
-    }
-
-    pub fn load_prefix(&self) -> Option<Prefix> {
-        let path = Some(self.folder.join(PARTIAL_FILE)).filter(|path| fs::is_file(path))?;
-        let file = config::read_bytes(&path, MAX_DOCUMENT_BYTES as u64).ok()?;
-        let (outline, bytes) = file.split_first_chunk()?;
-        Some(Prefix {
-            outline: Digest(*outline),
-            bytes: bytes.to_vec().into(),
-        })
-    }
-
-    /// It isn't synced, and a failure is ignored: the blocks are checked again before they are used,
-    /// and without them the download only takes longer.
-    pub fn save_prefix(&self, prefix: Option<&Prefix>) {
-        let path = self.folder.join(PARTIAL_FILE);
-        let _ = match prefix {
-            Some(prefix) => fs::File::create(path).and_then(|mut file| {
-                file.write_all(&prefix.outline.0)?;
-                file.write_all(&prefix.bytes)
-            }),
-            None => fs::remove_file(path),
-        };
     }
 
     /// A system that is short of room may remove an app's folder at any time.

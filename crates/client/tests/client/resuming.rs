@@ -1,4 +1,6 @@
-//! A checked block is kept within a download, and a prefix of whole quarters between downloads.
+//! A checked block is kept within a download, and the start of an update between downloads.
+//!
+//! `lab/herd/src/wakings.rs` has the real client and real caches, across periods.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,8 +16,6 @@ use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
 const BLOCK_BYTES: usize = 14_336;
-/// A snapshot has 35 blocks.
-const QUARTERS: [usize; 3] = [8 * BLOCK_BYTES, 17 * BLOCK_BYTES, 26 * BLOCK_BYTES];
 
 /// A client at 128 kbit/s that is stopped after this long. The last four caches are fallbacks.
 fn stopped_after(time_limit: Duration, conducts: &[Conduct]) -> Net {
@@ -65,7 +65,7 @@ fn a_cold_start_that_is_stopped_every_twenty_seconds_finishes_at_the_third_try()
 }
 
 #[test]
-fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
+fn wherever_a_download_stops_the_next_shows_only_one_of_a_few_round_lengths() {
     let mut lengths = Vec::new();
     for seconds in 1..32 {
         let mut net = stopped_after(seconds * SECOND, &[Honest]);
@@ -83,7 +83,12 @@ fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
         lengths.push(kept);
     }
     lengths.dedup();
-    assert_eq!(lengths[1..], QUARTERS);
+    let is_round = |length: &usize| {
+        let blocks = length / BLOCK_BYTES;
+        length.is_multiple_of(BLOCK_BYTES) && blocks >> blocks.trailing_zeros().min(6) < 16
+    };
+    assert!(lengths.iter().all(is_round), "{lengths:?}");
+    assert!((12..=18).contains(&lengths.len()), "{lengths:?}");
 }
 
 #[test]
@@ -156,21 +161,73 @@ async fn a_new_process_resumes_from_the_state_folder() {
     assert!(!state.path().join("partial").exists());
 }
 
-fn finishes_a_long_delta_in_short_tries(periods_between: u64) -> bool {
-    let mut net = stopped_after(7 * SECOND, &[Honest]);
-    (0..5).any(|seed| {
-        net.wanted += periods_between;
-        net.download(Some(LARGE_BASE), seed).report.outcome == Outcome::Current
-    })
+/// The first server chooses when the client may have what. Only what the clock chose is ever asked for by name.
+#[test]
+fn a_list_of_a_servers_choice_is_not_asked_for_again() {
+    for (conduct, goal) in [(Honest, Some(100)), (Frozen(98), None), (Frozen(104), None)] {
+        let mut net = stopped_after(20 * SECOND, &[conduct]);
+        net.cold(0);
+        let asked_for = net.prefix.unwrap().goal.map(|it| it.period.0);
+        assert_eq!(asked_for, goal, "{conduct:?}");
+    }
 }
 
-/// A known issue: see journal/bugs/a-long-delta-begins-again.md.
 #[test]
-#[should_panic(expected = "each try began again")]
-fn a_long_delta_goes_on_in_the_next_period() {
-    assert!(finishes_a_long_delta_in_short_tries(0));
+fn a_liars_bytes_make_way_for_those_of_the_next_honest_server() {
+    let mut net = stopped_after(30 * SECOND, &[Dripping]);
+    net.downlink = u32::MAX;
+    net.cold(0);
+    assert!(net.prefix.is_some());
+    (net.conducts[0], net.downlink, net.policy.time_limit) = (Honest, 16_000, 15 * SECOND);
+    assert!((0..3).any(|seed| net.cold(seed).report.outcome == Outcome::Current));
+}
+
+#[test]
+fn a_liar_that_is_heard_alone_for_a_moment_does_not_undo_earlier_wakings() {
+    let mut net = stopped_after(20 * SECOND, &[Honest, Honest]);
+    net.listed.clear();
+    net.cold(0);
+    let kept = net.prefix.clone();
+    (net.conducts, net.downlink, net.policy.time_limit) =
+        (vec![Dripping, Silent], u32::MAX, 5 * SECOND);
+    for seed in 0..4 {
+        assert!(net.cold(seed).report.wire_bytes > 2 * BLOCK_BYTES as u64);
+        assert!(kept.is_some() && net.prefix == kept);
+    }
+}
+
+/// It is asked for list 100, which the client had begun, and gives list 102 when 105 is in use.
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_asked_for_an_earlier_list_cannot_have_another_named() {
+    let (world, mut links) = (World::new([address(0)]), Links::default());
+    links.downlink = Some((10_000, Arc::new(Mutex::new(tokio::time::Instant::now()))));
+    let list = |period| {
+        let body = world
+            .test
+            .body(Period(period), None, (0..5000).map(entry).collect());
+        world.only(&world.test.sign(body))
+    };
+    let state = tempfile::tempdir().unwrap();
+    let client = || {
+        let client = world.client().transport(links.clone());
+        client.state_dir(state.path()).build().unwrap()
+    };
+    links.put(0, Cache::new(&list(100), mock::Conduct::Honest));
     assert!(
-        finishes_a_long_delta_in_short_tries(1),
-        "each try began again"
+        tokio::time::timeout(10 * SECOND, client().refresh())
+            .await
+            .is_err()
     );
+    world.sleep_until(world.top_of(105)).await;
+    let liar = links.put(0, Cache::new(&list(102), mock::Conduct::Honest));
+    for _ in 0..2 {
+        let _stale = client().refresh().await;
+    }
+    assert!(
+        liar.requests.lock().unwrap()[0]
+            .0
+            .contains("outline?period=100")
+    );
+    assert_eq!(client().newest_period(), Some(Period(102)));
+    assert!(!liar.periods_named().contains(&102));
 }

@@ -22,7 +22,7 @@ pub(super) async fn exchange(
     held: Option<u64>,
     outbox: Outbox<'_>,
 ) -> Result<Option<Subject>, Offence> {
-    let path = held.map_or(wire::OUTLINE_PATH.to_owned(), wire::update_path);
+    let path = held.map_or(wire::outline_path(outbox.mailbox.goal), wire::update_path);
     let (form, is_outline) = (outbox.mailbox.form_from(held.unwrap_or(0)), held.is_none());
     let result = get(
         stream,

@@ -10,7 +10,7 @@ use http::header::CONTENT_TYPE;
 use lanternway_format::Introduction;
 use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::{self as client, HttpError, Pipeline};
-use lanternway_net::seal::{self, AnswerKind, Extent, Question, ReplyReader, SealError};
+use lanternway_net::seal::{self, AnswerKind, Question, ReplyReader, SealError};
 use lanternway_net::time::Instant;
 use lanternway_net::{Stream, race, wire};
 use tokio::io::AsyncReadExt;
@@ -56,7 +56,7 @@ async fn ask<'a>(
     let (server, outbox) = (&route.server.endpoint, route.outbox);
     let held = match request {
         Request::Sealed(held, key) => {
-            let ask = outbox.mailbox.ask(held, 0, Extent::ALL);
+            let ask = outbox.mailbox.ask(held, 0, None);
             let question = route.transport.agree(&key)?.seal(&ask);
             return sealed(Pipeline::new(stream, server), route, held, question).await;
         }

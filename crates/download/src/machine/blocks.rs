@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::Digest;
 use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::seal::Outline;
 
@@ -13,18 +12,6 @@ use super::roster::SourceId;
 
 /// Some of an update's blocks, one bit for each. An outline has at most 64.
 pub(super) type BlockSet = u64;
-
-/// The start of an update that a download didn't finish, for the next one to build on.
-///
-/// It is a whole number of quarters, since a server could mark a client by choosing where it stops.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Prefix {
-    /// The digest of the outline. Under any other outline the bytes aren't used, so that a server
-    /// can't find out how far they agree with bytes of its own choice.
-    pub outline: Digest,
-    /// The bytes. They are checked again before they are used.
-    pub bytes: Bytes,
-}
 
 pub(super) struct Blocks {
     /// Without its tail and hints, which differ from source to source.
@@ -196,37 +183,19 @@ impl Blocks {
         update
     }
 
-    /// Puts the whole quarters that have come in `prefix`, if it lacks them and the update isn't whole.
-    pub fn update_prefix(&self, prefix: &mut Option<Prefix>) {
-        let (count, whole) = (self.checked.len(), self.missing.trailing_zeros() as usize);
-        let quarters = (0..4).map(|quarters| count * quarters / 4);
-        let kept = quarters.filter(|kept| *kept <= whole).max().unwrap_or(0);
-        let kept_bytes = kept as u64 * self.block_bytes();
-        let is_current = |it: &Prefix| it.bytes.len() as u64 == kept_bytes && self.is_source_of(it);
-        if kept > 0 && self.missing != 0 && !prefix.as_ref().is_some_and(is_current) {
-            let blocks = Vec::from_iter(self.checked[..kept].iter().map(|(bytes, _)| &bytes[..]));
-            let (outline, bytes) = (self.digest(), blocks.concat().into());
-            *prefix = Some(Prefix { outline, bytes });
+    /// The bytes of its first `count` blocks, which have come.
+    pub fn start(&self, count: usize) -> Bytes {
+        let blocks = Vec::from_iter(self.checked[..count].iter().map(|(bytes, _)| &bytes[..]));
+        blocks.concat().into()
+    }
+
+    /// Takes a block that an earlier download kept, and returns whether it matches the outline.
+    pub fn insert(&mut self, number: usize, bytes: Bytes) -> bool {
+        let is_true = (self.outline).check(number as u64 * self.block_bytes(), &bytes);
+        if is_true {
+            (self.checked[number].0, self.missing) = (bytes, self.missing & !(1 << number));
         }
-    }
-
-    pub fn resume(&mut self, prefix: &Prefix) {
-        let is_whole = self.is_source_of(prefix) && self.outline.check(0, &prefix.bytes);
-        if is_whole && (prefix.bytes.len() as u64) < self.length() {
-            let block_bytes = self.block_bytes() as usize;
-            for (number, block) in prefix.bytes.chunks_exact(block_bytes).enumerate() {
-                self.checked[number].0 = prefix.bytes.slice_ref(block);
-                self.missing &= !(1 << number);
-            }
-        }
-    }
-
-    pub fn is_source_of(&self, prefix: &Prefix) -> bool {
-        prefix.outline == self.digest()
-    }
-
-    fn digest(&self) -> Digest {
-        Digest::of(&self.outline.to_bytes())
+        is_true
     }
 
     fn find(&self, sender: SourceId, block: u32) -> Option<usize> {

@@ -23,6 +23,7 @@ pub(super) fn ask(
         && stage == Stage::Slow
         && left <= 2 * session.patience();
     if is_nearly_done
+        || leader.is_settled()
         || is_link_full && !leader.is_measured(session) && session.now >= leader.full_until
     {
         return;

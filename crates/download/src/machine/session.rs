@@ -127,7 +127,8 @@ impl<'a> Session<'a> {
 
     /// Whether an update to this period would leave the client without the one that it wants.
     pub fn is_stale(&self, period: Option<Period>) -> bool {
-        period.is_some_and(|period| period < self.job.wanted)
+        let (wanted, eventually) = (self.job.wanted, self.job.eventually);
+        period.is_some_and(|period| period != wanted && period < eventually.unwrap_or(wanted))
     }
 
     /// Whether a client could use the list of this period while it lacks the wanted one.

@@ -189,7 +189,7 @@ impl Net {
             time_to_top: self.time_to_top,
             ..job
         };
-        let mut download = Download::new(job, &mut guards);
+        let mut download = Download::new(job.resumed(), &mut guards);
         let mut wire = Wire::new(self);
         while let Some(timeout) = download.poll_timeout() {
             while let Some(action) = download.poll_action() {

@@ -158,9 +158,12 @@ impl Flow {
                 (get.headers_mut()).insert(RANGE, value.try_into().expect("plain ASCII"));
                 (get, None)
             }
-            Subject::Delta { held, .. } => {
+            Subject::Delta { held, period } => {
                 let key = route.server.key.ok_or(SealError::WeakKey)?;
-                let ask = route.outbox.mailbox.ask(held, 0, narrow(range.clone()));
+                let ask = route
+                    .outbox
+                    .mailbox
+                    .ask(held, 0, Some((period, range.clone())));
                 let question = route.transport.agree(&key)?.seal(&ask);
                 let post = stream::post(&question, true);
                 (post, Some(question.reader()))
