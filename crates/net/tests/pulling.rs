@@ -32,6 +32,8 @@ struct Line {
     late_one_in: u64,
     /// From this time on, another download adds a second's delay each second, up to two.
     rival_from_s: f64,
+    /// The servers from this one on send no piece between these two times, as others have the turn.
+    held: (u32, u128, u128),
 }
 
 const FAST: Line = Line {
@@ -44,6 +46,7 @@ const FAST: Line = Line {
     outage_ms: (0, 0),
     late_one_in: u64::MAX,
     rival_from_s: f64::INFINITY,
+    held: (0, 0, 0),
 };
 
 struct Run {
@@ -148,7 +151,9 @@ impl Run {
     fn serve(&mut self, body: &[u8], senders: &mut BTreeMap<u32, Sender>) {
         senders.retain(|_, sender| self.now < sender.expiry());
         for (&server, sender) in senders {
-            if sender.due().is_some_and(|due| due <= self.now) {
+            let (first, from_ms, until_ms) = self.line.held;
+            let is_held = server >= first && (from_ms..until_ms).contains(&self.now.as_millis());
+            if !is_held && sender.due().is_some_and(|due| due <= self.now) {
                 let run = sender.take(self.now).unwrap();
                 self.send(server, &run.datagrams([1; 4], body, None));
                 if sender.owes_status() {
@@ -369,6 +374,33 @@ fn a_piece_that_comes_after_it_was_given_up_is_taken_once_and_asked_for_no_more(
         ]
     ));
     assert!(!asks_again(&mut puller, at(260)));
+}
+
+/// Its backlog would pass for a queue, and each loss for congestion.
+#[test]
+fn a_server_that_fell_behind_is_soon_as_quick_as_before() {
+    let line = Line {
+        bytes_per_s: 125_000.0,
+        room_bytes: 30_000.0,
+        lost_one_in: 30,
+        held: (0, 700, 1200),
+        ..FAST
+    };
+    at_each_round_trip(line)
+        .iter()
+        .for_each(|run| run.assert_within(1.4, 1.15));
+}
+
+#[test]
+fn servers_that_hold_back_leave_the_line_to_the_others() {
+    let line = Line {
+        bytes_per_s: 125_000.0,
+        round_trip: Duration::from_millis(50),
+        held: (1, 300, 5000),
+        ..FAST
+    };
+    let finished = Run::new(line).finished[&0];
+    assert!(finished < Duration::from_secs(2), "{finished:?}");
 }
 
 #[test]

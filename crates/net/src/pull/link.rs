@@ -26,6 +26,9 @@ const ROUND_TRIPS_AHEAD: f64 = 1.5;
 const QUEUE_GAIN: f64 = 1.25;
 /// That is at most what the line brings in this time, since a line that slows looks the same.
 const MAX_QUEUE_S: f64 = 3.0;
+/// A server is asked for half a round trip's pieces at a time, and to send them this much faster. So one that has
+/// fallen behind catches up, whose backlog would otherwise pass for a queue for ever.
+const CATCH_UP: f64 = 1.2;
 /// A link is spared a cut if another has lost this many times its share.
 const SPARED: f64 = 8.0;
 /// No piece is waited for longer than this once it has been overtaken.
@@ -65,6 +68,8 @@ pub(super) struct Link {
     queue: Duration,
     /// What is asked for ahead on account of that queue.
     queued_bytes: f64,
+    /// The rate allows nothing more to be asked for before then.
+    next_ask: Option<Duration>,
     /// How long it waits while the server has never answered.
     pub first_patience: Duration,
     pub first_flight: Option<FirstFlight>,
@@ -76,6 +81,8 @@ pub(super) struct Link {
     expected_from: Duration,
     /// How many silences there have been since the last piece.
     repeats: u32,
+    /// Whether the server has since said that it sent nothing. Others may then have its share of the line.
+    is_held_up: bool,
     /// How many new tokens have come since the last piece.
     new_tokens: u32,
     /// Whether the server has answered a proved pull, and so holds our place while we wait.
@@ -100,6 +107,7 @@ impl Link {
             speed: 0.0,
             queue: Duration::ZERO,
             queued_bytes: 0.0,
+            next_ask: None,
             first_patience: FIRST_PATIENCE,
             first_flight: None,
             is_changed: false,
@@ -107,6 +115,7 @@ impl Link {
             last_sent: None,
             expected_from: Duration::ZERO,
             repeats: 0,
+            is_held_up: false,
             new_tokens: 0,
             has_place: false,
             has_refused: false,
@@ -161,6 +170,7 @@ impl Link {
             return None;
         }
         (self.expected_from, self.repeats, self.new_tokens) = (now, 0, 0);
+        self.is_held_up = false;
         // A repeated first pull brings its pieces again, which says nothing of their order.
         let is_only_copy = piece.due.is_some() || self.first_sent == self.last_sent;
         if let Some(since) = piece.overtaken.filter(|_| is_only_copy) {
@@ -195,6 +205,7 @@ impl Link {
         if !self.is_proved() {
             self.first_flight(now).has_gap = self.pieces.gap_since().is_some();
         }
+        self.is_held_up = self.repeats > 0 && self.pieces.gap_since().is_none();
         self.has_place = self.pull.token == status.token;
         if !self.has_place {
             // The last pull may have been ignored. But if a router gives each datagram another
@@ -292,15 +303,30 @@ impl Link {
         let ahead_bytes = rate * round_trip.as_secs_f64() * ROUND_TRIPS_AHEAD + self.queued_bytes;
         let ahead_bytes = (ahead_bytes.min(most_bytes) as u32).saturating_add(2 * piece_bytes);
         let free_bytes = ahead_bytes.saturating_sub(self.pieces.asked_bytes);
+        // One that waits for its turn is asked for all that it may send then.
+        let (is_waiting, before) = (self.is_waiting(now), self.pieces.asked_bytes);
+        let due = self.next_ask.take_if(|due| *due <= now || is_waiting);
         // A pull for every piece would cost the server as much as the pieces do.
-        if free_bytes >= self.pieces.wanted_bytes().min(ahead_bytes / 4) {
-            while self.pieces.ask(now, piece_bytes, ahead_bytes) {
+        if self.next_ask.is_none() && free_bytes >= self.pieces.wanted_bytes().min(ahead_bytes / 4)
+        {
+            let batch_bytes =
+                rate * round_trip.as_secs_f64() / 2.0 + f64::from(before + piece_bytes);
+            // So is one whose rest takes less than a round trip, which spares a pull.
+            let is_last = f64::from(self.pieces.wanted_bytes()) < rate * round_trip.as_secs_f64();
+            let most_bytes = if is_waiting || is_last {
+                u32::MAX
+            } else {
+                batch_bytes as u32
+            };
+            while (self.pieces).ask(now, piece_bytes, ahead_bytes.min(most_bytes)) {
                 self.is_changed = true;
             }
+            let time = Duration::from_secs_f64(f64::from(self.pieces.asked_bytes - before) / rate);
+            self.next_ask = Some(due.unwrap_or(now).min(now) + time).filter(|next| *next > now);
         }
+        let rate = rate * CATCH_UP;
         let (told, asked_bytes) = (f64::from(self.pull.bytes_per_s), self.pieces.asked_bytes);
-        let has_unsent =
-            f64::from(asked_bytes) > told * round_trip.as_secs_f64() || self.is_waiting(now);
+        let has_unsent = f64::from(asked_bytes) > told * round_trip.as_secs_f64() || is_waiting;
         let is_notable = told > rate * NOTABLE_CHANGE || has_unsent && rate > told * NOTABLE_CHANGE;
         self.is_changed |= is_notable && !self.pieces.is_idle();
         if self.is_changed && asked_bytes > 0 {
@@ -312,7 +338,12 @@ impl Link {
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.loss_at().into_iter().chain(self.repeat_at()).min()
+        let next_ask =
+            (self.next_ask).filter(|due| self.pieces.wanted_bytes() > 0 && !self.is_waiting(*due));
+        [self.loss_at(), self.repeat_at(), next_ask]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// When the first missing piece counts as lost. It may only have been overtaken (RFC 8985).
@@ -384,7 +415,7 @@ impl Link {
 
     /// Whether it takes a share of the line.
     pub fn is_sending(&self, now: Duration) -> bool {
-        self.pieces.has_work() && self.is_proved() && !self.is_waiting(now)
+        self.pieces.has_work() && self.is_proved() && !self.is_waiting(now) && !self.is_held_up
     }
 
     /// Whether the server has promised to start only later.
