@@ -63,6 +63,21 @@ A sealed record has 16,384 bytes, so a flow that is cut at 16 kB brings nothing 
 
 The length isn't shared, or one cache could mark a client by the ranges that it asks of others.
 
+### A policer looks like a cut
+
+Behind a policer TCP stops after the burst, and is often silent for seconds. The silence also refills the policer, so the first short flow comes whole. Five more then starve each other and the silent flow, and each was replaced in turn.
+These are 300 clients of `throttled-phones`, all policed and without datagrams:
+
+| Rule | Warm p99, s | Cold p99, s | Connections | With flows cut and no datagrams: warm, cold |
+|---|---|---|---|---|
+| As above | 40 | 6 never finish | 6,485 | 3.8, 7.6 |
+| Never suspect a cut | 12.8 | 93 | 1,338 | Not run. Single clients took 20 to 50 times a plain request's time |
+| Go back to one flow whenever a short one stops | 23 | 4 never finish | 2,882 | 10.2, 14.5 |
+| Wait until two links have stopped at the same length | 17 | 2 never finish | 3,707 | 6.1, 11.9 |
+| **Give the suspicion up once more short flows have stopped than have come whole, or the silent one goes on, and then wait 16 times as long** | 13.2 | 66 | 1,853 | 4.2, 8.1 |
+
+A liar can set that flag by pausing, and so slow a censored client's download by seconds.
+
 ## Throttled datagrams
 
 The race of [the earlier entry](../speed/racing-a-stream-against-pulls.md) is now the carrier's, and nothing is switched: the stream works from the end of a link's bytes towards the pull, for as long as its replies keep their lead.

@@ -83,3 +83,11 @@ fn a_client_with_only_ipv6_loses_one_lookup() {
         assert!(translated < open + 0.25, "{translated} and {open}");
     }
 }
+
+#[test]
+#[ignore = "long"]
+fn a_policers_pauses_are_not_taken_for_cuts_again_and_again() {
+    let line = "downlink = 16, delay_ms = 130, policed_burst = 16";
+    let (_, connections) = run(line, &["clients.streams_only = true"]);
+    assert!(connections < 60.0, "{connections}");
+}

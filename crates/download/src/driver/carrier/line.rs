@@ -20,6 +20,10 @@ pub(in crate::driver) struct Line {
     pub(super) longest_flow_bytes: u64,
     /// Whether a short flow has come whole, and nothing that was silent has gone on since.
     pub(super) is_cut_likely: bool,
+    /// Whether a silent flow has gone on after all, or most short flows have stopped too.
+    pub(super) was_misled: bool,
+    /// How many more short flows have come whole than have stopped.
+    short_flows_ahead: i32,
     /// What all pulls have brought, and when they began to.
     pub(super) pulled_bytes: u64,
     pub(super) first_pulled: Option<Instant>,
@@ -36,6 +40,8 @@ impl Line {
             last_arrival: start,
             longest_flow_bytes: 0,
             is_cut_likely: false,
+            was_misled: false,
+            short_flows_ahead: 0,
             pulled_bytes: 0,
             first_pulled: None,
             trial: None,
@@ -46,6 +52,21 @@ impl Line {
     pub fn handle_answer(&mut self, round_trip: Duration) {
         let least = self.datagram_round_trip.get_or_insert(round_trip);
         *least = round_trip.min(*least);
+    }
+
+    pub(super) fn handle_whole_short_flow(&mut self) {
+        self.is_cut_likely = true;
+        self.short_flows_ahead += 1;
+    }
+
+    /// Returns whether more have now stopped than have come whole, which no cut explains.
+    pub(super) fn handle_lost_short_flow(&mut self) -> bool {
+        self.short_flows_ahead -= 1;
+        let is_misled = self.short_flows_ahead < 0;
+        if is_misled {
+            (self.was_misled, self.short_flows_ahead) = (true, 0);
+        }
+        is_misled
     }
 
     /// Notes bytes on a flow or a pull that has now brought this many.

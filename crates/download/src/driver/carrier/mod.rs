@@ -44,6 +44,11 @@ use crate::{Offence, Policy, Server};
 const FIRST_WINDOW_BYTES: u64 = 14_480;
 /// A path that cuts flows sooner is given up, since heads and outlines would be most of what it brings.
 const LEAST_FLOW_BYTES: u64 = 2048;
+/// Flows that are cut later than this bring enough for the machine to replace them itself.
+const MOST_CUT_BYTES: u64 = 80_000;
+/// Behind a policer TCP is often silent for seconds, and each new flow starves the others. So once a download has
+/// mistaken that for a cut, a flow must be silent for so many times as long.
+const MISLED_PATIENCES: u32 = 16;
 /// How many short flows a download has at once, though each link may have one. More overflow the queue of a line
 /// of 1.6 Mbit/s, and a flow that has to repeat packets is then cut before its end.
 const SHORT_FLOWS: usize = 5;
@@ -319,6 +324,7 @@ impl<'a> Carrier<'a> {
                 self.handle_failure(&flow, offence)?;
             }
             Happening::Stirred(Ok(step)) => {
+                self.route.outbox.mailbox.line().was_misled = true;
                 self.go_back();
                 return Ok(self.take_from_stream(step));
             }
@@ -333,7 +339,7 @@ impl<'a> Carrier<'a> {
             Step::Bytes { offset, bytes, .. } => {
                 (mailbox.puller()).withdraw(id, narrow(*offset..offset + bytes.len() as u64));
             }
-            Step::End if self.flow_bytes.is_some() => mailbox.line().is_cut_likely = true,
+            Step::End if self.flow_bytes.is_some() => mailbox.line().handle_whole_short_flow(),
             _ => {}
         }
         self.take(step)
@@ -408,7 +414,9 @@ impl<'a> Carrier<'a> {
     fn flow_silent_from(&self, flow: &Flow) -> Option<Instant> {
         let is_short = self.flow_bytes.is_some() && self.is_cut_likely();
         let may_be_cut = is_short || self.length_of_cut(&flow.pulse).is_some();
-        Some(flow.pulse.owed_from.filter(|_| may_be_cut)? + self.patience(&flow.pulse))
+        let was_misled = !is_short && self.route.outbox.mailbox.line().was_misled;
+        let patiences = if was_misled { MISLED_PATIENCES } else { 1 };
+        Some(flow.pulse.owed_from.filter(|_| may_be_cut)? + self.patience(&flow.pulse) * patiences)
     }
 
     fn patience(&self, pulse: &Pulse) -> Duration {
@@ -429,7 +437,11 @@ impl<'a> Carrier<'a> {
         } else if let Some(index) =
             (self.flows.iter()).position(|it| is_past(self.flow_silent_from(it)))
         {
-            let flow = self.flows.remove(index);
+            let (flow, mailbox) = (self.flows.remove(index), self.route.outbox.mailbox);
+            if self.flow_bytes.is_some() && mailbox.line().handle_lost_short_flow() {
+                self.flows.clear();
+                return self.go_back();
+            }
             self.shorten(self.length_of_cut(&flow.pulse));
             if self.silent.is_none() || !self.is_cut_likely() {
                 (self.pull, self.silent) = (None, Some(Silent::Flow(flow.into())));
@@ -440,7 +452,8 @@ impl<'a> Carrier<'a> {
     /// What to ask of each flow, unless another has passed the length at which this one stopped.
     fn length_of_cut(&self, pulse: &Pulse) -> Option<u64> {
         let longest_bytes = self.route.outbox.mailbox.line().longest_flow_bytes;
-        (self.shorter_than(pulse)).filter(|_| pulse.brought_bytes >= longest_bytes * 4 / 5)
+        (self.shorter_than(pulse))
+            .filter(|_| (longest_bytes * 4 / 5..MOST_CUT_BYTES).contains(&pulse.brought_bytes))
     }
 
     /// What should pass, with its head and its outline, on a path that has cut this one.
