@@ -1,14 +1,15 @@
 //! One download from mirrors and servers together.
 //!
 //! They are asked in order: the program's mirrors, the servers, and the network file's mirrors. The next joins in when
-//! all before it have ended or gone quiet. Nobody is believed that there is no newer list.
+//! all before it have ended or gone quiet. One that has ended is polled while the others go on, so nobody need be cut off.
+//! Nobody is believed that there is no newer list.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use lanternway_download::pace::{Try, poll_interval};
-use lanternway_download::{Fault, Offence, OtherBase, Outcome, Report, Watches};
+use lanternway_download::{Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{LeanDocument, Period};
 use lanternway_net::Endpoint;
 use lanternway_net::time::{Instant, sleep_until};
@@ -133,16 +134,18 @@ impl Client {
                 });
                 running.push(Box::pin(async move {
                     (
-                        self.ask_party(&party, attempt, watches, &lease).await,
+                        self.ask_party(&party, attempt, watches, &lease, None).await,
                         party,
                     )
                 }));
                 continue;
             }
             let open = || started.iter().filter(|it| it.lease.strong_count() > 0);
-            let deadline = open().try_fold(Instant::now(), |last, it| {
-                Some(last.max(it.at + self.allowance(&it.party, spent.is_some(), is_denied)?))
-            });
+            // A search has a list to deliver. So it waits out no blocked server, nor any mirror once the list is denied.
+            let is_dispensable = |it: &Started| is_denied || it.party == Party::Servers;
+            let deadline = (open().map(|it| it.at).max())
+                .filter(|_| spent.is_some() && open().all(is_dispensable))
+                .map(|last| last + self.0.settings.policy.silence_limit);
             if lease.is_none() && deadline.is_some_and(|it| it <= Instant::now()) {
                 self.held().mirrors.are_servers_blocked |=
                     open().any(|it| it.party == Party::Servers);
@@ -165,17 +168,14 @@ impl Client {
             let Some((brought, party)) = ended else {
                 return haul;
             };
-            let seems_late = self.seems_late(attempt, &brought.report);
             // One whose own time says that there is a later list has merely fallen behind.
-            is_denied |= seems_late
-                && (watches.is_some()
-                    || spent.is_some() && !self.all_say_begun(attempt.wanted, &brought.report));
-            let interval = match seems_late && watches.is_some() && party != Party::Servers {
-                true => poll_interval(self.schedule()),
-                false => SLOW,
-            };
+            is_denied |= (lacking(&brought.report))
+                .any(|it| it.is_none() || it >= self.period_reached())
+                && !self.all_say_begun(attempt.wanted, &brought.report);
             let first = started.iter().find(|it| it.party == party).cloned();
-            polls.extend(first.map(|it| Box::pin(self.poll(it, interval, attempt))));
+            polls.extend(
+                first.map(|it| Box::pin(self.poll(it, attempt, newest_of(&brought.report)))),
+            );
             match party {
                 Party::Servers => self.handle_servers(&brought.report, &mut waiting),
                 mirror => self.handle_mirror(mirror, &brought, &mut haul.report),
@@ -188,28 +188,17 @@ impl Client {
         }
     }
 
-    /// How long a party that shows no progress is waited for, unless that is until it ends.
-    ///
-    /// Once the list is denied it may not exist, and those who are blocked or lie must not hold up the next download.
-    /// A search needn't wait out blocked servers either, as it has a list to deliver.
-    fn allowance(&self, party: &Party, is_search: bool, is_denied: bool) -> Option<Duration> {
-        let silence_limit = self.0.settings.policy.silence_limit;
-        match party {
-            Party::Servers if is_search => Some(silence_limit),
-            Party::Servers => is_denied.then(|| self.time_to_hear_witnesses()),
-            _ => is_denied.then_some(silence_limit),
-        }
-    }
-
-    /// Silent guards are waited for before any witness is asked.
-    fn time_to_hear_witnesses(&self) -> Duration {
-        let policy = &self.0.settings.policy;
-        let has_guards = self.held().lists.newest().is_some();
-        policy.silence_limit * u32::from(has_guards) + 2 * policy.patience * SILENT_PATIENCES
-    }
-
     /// Goes on asking a party that has ended, so that the wait for others keeps the client from no list.
-    async fn poll(&self, first: Started, interval: Duration, mut attempt: Try) -> (Haul, Party) {
+    ///
+    /// A mirror is asked only for lists after the newest that it was `seen` to have. So a poll takes two short replies
+    /// from a link that another source may need, and follows from nothing but the mirror's own words.
+    async fn poll(
+        &self,
+        first: Started,
+        mut attempt: Try,
+        mut seen: Option<Period>,
+    ) -> (Haul, Party) {
+        let interval = poll_interval(self.schedule()).min(SLOW);
         let Started { party, mut at, .. } = first;
         attempt.time_to_top = None;
         loop {
@@ -222,10 +211,12 @@ impl Client {
             if !self.parties().contains(&party) {
                 continue;
             }
-            let brought = Box::pin(self.ask_party(&party, attempt, None, &Lease::default())).await;
+            let brought =
+                Box::pin(self.ask_party(&party, attempt, None, &Lease::default(), seen)).await;
             if brought.via != Via::Unchanged {
                 return (brought, party);
             }
+            seen = seen.max(newest_of(&brought.report));
         }
     }
 
@@ -263,11 +254,13 @@ impl Client {
     }
 
     fn head_start(&self, party: &Party) -> Duration {
-        let silence = self.0.settings.policy.patience * SILENT_PATIENCES;
-        let are_servers_blocked = self.held().mirrors.are_servers_blocked;
+        let (policy, held) = (&self.0.settings.policy, self.held());
+        let silence = policy.patience * SILENT_PATIENCES;
         match party {
-            Party::Servers if are_servers_blocked => silence / 2,
-            Party::Servers => self.time_to_hear_witnesses(),
+            Party::Servers if held.mirrors.are_servers_blocked => silence / 2,
+            // Silent guards are waited for before any witness is asked.
+            Party::Servers if held.lists.newest().is_some() => policy.silence_limit + 2 * silence,
+            Party::Servers => 2 * silence,
             _ => silence,
         }
     }
@@ -278,10 +271,11 @@ impl Client {
         attempt: Try,
         watches: Option<&Watches>,
         lease: &Lease,
+        seen: Option<Period>,
     ) -> Haul {
         match party {
             Party::Named(mirror) | Party::Guessed(mirror) | Party::Spare(mirror) => {
-                Box::pin(self.ask_mirror(mirror, attempt.wanted, lease)).await
+                Box::pin(self.ask_mirror(mirror, attempt.wanted, lease, seen)).await
             }
             Party::Servers => {
                 let (via, report) = self.run_download(attempt, watches, lease).await;
@@ -320,20 +314,24 @@ impl Client {
         report.denials > (report.failed_witnesses).min(self.network().founders().liars())
     }
 
-    /// Whether the wanted list is the only one missed, and a source that has kept up lacks it too.
-    fn seems_late(&self, attempt: Try, report: &Report) -> bool {
-        let reached = self.period_reached();
-        let has_kept_up = |it: &Fault| matches!(it.offence, Offence::Stale { newest } if newest.is_none() || newest >= reached);
-        reached.is_some_and(|it| it.next() == attempt.wanted)
-            && report.faults.iter().any(has_kept_up)
-    }
-
     /// Whether two sources, or the only one that the user allows, have the stale list that is held and no other.
     fn is_agreed(&self, vouchers: usize) -> bool {
         let named = self.held().mirrors.named.len();
         let allowed = (self.0.settings.only.as_ref()).map_or(2, |it| it.len() + named);
         vouchers >= allowed.clamp(1, 2)
     }
+}
+
+/// The newest list of each source that lacked the wanted one, if it said.
+fn lacking(report: &Report) -> impl Iterator<Item = Option<Period>> {
+    report.faults.iter().filter_map(|it| match it.offence {
+        Offence::Stale { newest } => Some(newest),
+        _ => None,
+    })
+}
+
+fn newest_of(report: &Report) -> Option<Period> {
+    lacking(report).max().flatten()
 }
 
 impl Haul {

@@ -24,12 +24,19 @@ struct Reader<'a> {
 }
 
 impl Client {
-    pub(super) async fn ask_mirror(&self, mirror: &Mirror, wanted: Period, lease: &Lease) -> Haul {
+    /// The lists up to `seen` are passed over.
+    pub(super) async fn ask_mirror(
+        &self,
+        mirror: &Mirror,
+        wanted: Period,
+        lease: &Lease,
+        seen: Option<Period>,
+    ) -> Haul {
         let mut reader = Reader::new(self, mirror, lease);
-        let mut assembler = reader.update(wanted).await;
+        let mut assembler = reader.update(wanted, seen).await;
         if assembler.needs_whole {
             self.0.settings.holding.ask_for_whole();
-            assembler = reader.update(wanted).await;
+            assembler = reader.update(wanted, seen).await;
         }
         let Assembler { via, premature, .. } = assembler;
         let mut report = reader.visit.report;
@@ -101,7 +108,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    async fn update(&mut self, wanted: Period) -> Assembler<'a> {
+    async fn update(&mut self, wanted: Period, seen: Option<Period>) -> Assembler<'a> {
         let client = self.client;
         let asking = Assembler::new(client, wanted, self.lease);
         let (base, held) = (asking.base.as_ref(), asking.newest);
@@ -126,7 +133,7 @@ impl<'a> Reader<'a> {
             form: base.map_or(first_form, |it| it.list.form()),
             wanted: target,
             present: (client.schedule()).period_at(client.0.settings.clock.machine_time()),
-            given: given.filter(|it| Some(*it) <= held),
+            given: (given.filter(|it| Some(*it) <= held)).max(seen.filter(|it| *it < wanted)),
             nonce: crate::random::random(),
         };
         let update = mirror::update(self, want).await;

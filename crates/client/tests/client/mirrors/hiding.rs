@@ -140,7 +140,6 @@ async fn a_late_list_comes_from_a_mirror_while_silent_servers_are_waited_for() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "held up")]
 #[ignore = "long"]
 async fn silent_servers_do_not_hold_up_a_mirror_that_is_back_after_two_missed_lists() {
     let mut waits_s = Vec::new();
