@@ -71,6 +71,11 @@ fn bursts_that_fill_thin_links_delay_no_period() {
     assert!(counts.get(Counter::ReportsOfFullLinks) > 0);
 }
 
+#[test]
+fn a_founder_whose_clock_was_never_right_recovers_again_after_a_restart() {
+    run(Family::Clocks, [773_001]);
+}
+
 /// Nine origins could fill links of 100 kbit/s before any acknowledgement shows that they are full.
 #[test]
 #[ignore = "long"]
