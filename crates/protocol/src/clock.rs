@@ -376,7 +376,14 @@ impl Clocks {
         let spread = |outliers: usize| least[last - outliers] - most[outliers];
         let is_divided = spread(last / 2) > millis(schedule.skew())
             || spread(outliers) > millis(schedule.length);
-        let offset = own.clamp(least[last / 2], most[count / 2]);
+        let middle = Offset {
+            least: least[last / 2],
+            most: most[count / 2],
+        };
+        // A clock that is plainly wrong has no say, or with two liars it would be half of six.
+        let is_sound = middle.is_near(own, millis(schedule.skew()));
+        let middle = if is_sound { middle } else { self.median(cx)? };
+        let offset = own.clamp(middle.least, middle.most);
         let time = timestamp(offset + millis(cx.now.monotonic));
         // Rounds open, and are sat out, a few skews early at most.
         let was_ahead = used > schedule.round_at(time + schedule.length / 4);

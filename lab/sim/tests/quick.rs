@@ -76,6 +76,11 @@ fn a_founder_whose_clock_was_never_right_recovers_again_after_a_restart() {
     run(Family::Clocks, [773_001]);
 }
 
+#[test]
+fn a_wrong_clock_and_two_liars_do_not_set_the_time_that_one_with_five_peers_tells() {
+    run(Family::Clocks, [773_006]);
+}
+
 /// Nine origins could fill links of 100 kbit/s before any acknowledgement shows that they are full.
 #[test]
 #[ignore = "long"]
