@@ -21,7 +21,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -160,7 +160,7 @@ impl<'a> Carrier<'a> {
             let due = self.next_silence();
             let refusal = tokio::select! {
                 biased;
-                happening = poll_fn(|context| self.poll(context)) => self.handle(happening)?,
+                happening = self.next() => self.handle(happening)?,
                 Some(order) = orders.recv() => {
                     self.handle_order(order).await;
                     None
@@ -263,29 +263,37 @@ impl<'a> Carrier<'a> {
         count == 0 || is_cut && Arc::strong_count(&line.short_flows) <= SHORT_FLOWS
     }
 
-    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Happening> {
-        if let Some(Poll::Ready(step)) = self.pull.as_mut().map(|it| pin!(it.next()).poll(context))
-        {
-            return Poll::Ready(Happening::Pulled(step));
-        }
-        let mut poll = |flow: &mut Flow| pin!(flow.next(&self.route, self.subject)).poll(context);
-        if let Some(Silent::Flow(flow)) = &mut self.silent
-            && let Poll::Ready(step) = poll(flow)
-        {
-            return Poll::Ready(Happening::Stirred(step));
-        }
-        for (index, flow) in self.flows.iter_mut().enumerate() {
-            if let Poll::Ready(step) = poll(flow) {
-                return Poll::Ready(Happening::Streamed(index, step));
+    /// Each wait lives as long as this one, since a socket wakes nobody for a wait that was dropped.
+    async fn next(&mut self) -> Happening {
+        let (route, subject) = (&self.route, self.subject);
+        let mut pull = pin!(self.pull.as_mut().map(Pull::next));
+        let mut silent = match &mut self.silent {
+            Some(Silent::Flow(flow)) => Some(Box::pin(flow.next(route, subject))),
+            _ => None,
+        };
+        let mut flows =
+            Vec::from_iter((self.flows.iter_mut()).map(|it| Box::pin(it.next(route, subject))));
+        poll_fn(|context| {
+            if let Some(Poll::Ready(step)) = pull.as_mut().as_pin_mut().map(|it| it.poll(context)) {
+                return Poll::Ready(Happening::Pulled(step));
             }
-        }
-        for index in 0..self.opening.len() {
-            if let Poll::Ready(opened) = self.opening[index].as_mut().poll(context) {
-                drop(self.opening.remove(index));
-                return Poll::Ready(Happening::Opened(opened));
+            if let Some(Poll::Ready(step)) = silent.as_mut().map(|it| it.as_mut().poll(context)) {
+                return Poll::Ready(Happening::Stirred(step));
             }
-        }
-        Poll::Pending
+            for (index, flow) in flows.iter_mut().enumerate() {
+                if let Poll::Ready(step) = flow.as_mut().poll(context) {
+                    return Poll::Ready(Happening::Streamed(index, step));
+                }
+            }
+            for index in 0..self.opening.len() {
+                if let Poll::Ready(opened) = self.opening[index].as_mut().poll(context) {
+                    drop(self.opening.remove(index));
+                    return Poll::Ready(Happening::Opened(opened));
+                }
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     /// Returns the server's refusal, which ends the link.

@@ -383,3 +383,40 @@ async fn a_reply_is_read_no_further_than_its_range_whatever_length_it_states() {
     assert!(matches!(run.end, Some(Event::Failed(Offence::WrongRange))));
     assert_eq!(run.wire_bytes, 100_000);
 }
+
+/// The lab's sockets keep a waker that the kernel's forget, so only this shows a wait that is dropped.
+#[tokio::test]
+async fn a_datagram_on_a_real_socket_wakes_its_link() {
+    let bind = || tokio::net::UdpSocket::bind("127.0.0.1:0");
+    let (near, far) = (bind().await.unwrap(), bind().await.unwrap());
+    near.connect(far.local_addr().unwrap()).await.unwrap();
+    far.connect(near.local_addr().unwrap()).await.unwrap();
+    let web = Web(Conduct::Honest, Asked::default());
+    let mailbox = &Mailbox::new(Instant::now(), Period(7), Form::List, false);
+    let (id, form) = (LinkId(1), Form::List);
+    let server = Server {
+        endpoint: far.local_addr().unwrap().into(),
+        second: None,
+        key: None,
+    };
+    let route = Route::new(&web, server, &Policy::DIRECT, Outbox { id, mailbox });
+    let pull = Pull::new(Arc::new(near), route.outbox);
+    mailbox.puller().open(id, [0; 4], 7);
+    mailbox.puller().want(id, 0..1000);
+    mailbox.puller().poll_transmit(mailbox.now());
+    let carrier = Carrier::new(route, Subject::Snapshot { period: 7, form }, Some(pull));
+    let refusal = Status {
+        id: [0; 4],
+        token: [1; 8],
+        sent_below: 0,
+        verdict: Verdict::Lacks,
+    };
+    // From a task of its own, so that nothing else wakes this one.
+    tokio::spawn(async move { far.send(&refusal.to_bytes()).await });
+    let (_sender, orders) = mpsc::unbounded_channel();
+    tokio::select! {
+        biased;
+        () = sleep(Duration::from_secs(20)) => panic!("it was never woken"),
+        ended = carrier.run(orders) => ended.unwrap(),
+    }
+}
