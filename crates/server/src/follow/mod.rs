@@ -147,6 +147,7 @@ impl Follower {
                 Some(document) = self.glance(&link, &sources, held.as_ref()) => document,
                 document = self.wait_when_overdue(&link, &sources, held.as_ref()), if !waits_on_authority => document,
                 document = self.search_when_overdue(&link, &sources, held.as_ref()) => document,
+                document = self.bypass_strangers(&link), if held.is_none() => document,
             };
             tracing::info!(period = document.period().0, digest = %document.digest(), "serving a new document");
             self.store_newest(document).await;
@@ -299,8 +300,6 @@ impl Follower {
         senders.count() > self.trust().committee().liars() || is_fresh && !claimants.is_empty()
     }
 
-    /// A document from the far future would outrank every true one, here and with each client that
-    /// was given it. Refusing it costs less: at worst, this one cache falls behind.
     async fn ask_next(
         &self,
         link: &Link,
@@ -312,6 +311,12 @@ impl Follower {
             true => self.ask_for_feed(link, source, patience).await?,
             false => self.ask_after(link, source, held, patience).await?,
         };
+        self.accept_newest(source, document)
+    }
+
+    /// A document from the far future would outrank every true one, here and with each client that
+    /// was given it. Refusing it costs less: at worst, this one cache falls behind.
+    fn accept_newest(&self, source: &Endpoint, document: Option<Document>) -> Answer {
         let period = period_of(document.as_ref());
         if document.is_some() || self.authorities().contains(source) {
             self.archive.note_published(period);

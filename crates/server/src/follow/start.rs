@@ -2,7 +2,8 @@
 //!
 //! It asks for a [feed](crate::archive::Feed), follows referrals to a server that has room, and offers the bytes to
 //! other empty caches as they come. Only they are ever sent unchecked bytes, and they blame nobody for false ones.
-//! Strangers can thus cost a cache [`REFERRAL_TIME`], after which it asks for a bare snapshot and is referred no more.
+//! Anyone can take the authorities' places, and so have every empty cache referred to itself. So after [`STRANGERS_TIME`]
+//! a cache also asks the authorities for a bare snapshot, and after [`REFERRAL_TIME`] it is referred no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::MutexGuard;
@@ -17,11 +18,13 @@ use lanternway_net::http::{self, HeaderMap};
 use lanternway_net::wire::{self, REFERRAL_TIME};
 use lanternway_net::{Endpoint, SentFrom};
 use rand::seq::SliceRandom as _;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::{Answer, Follower, Patience, limit_beside};
+use super::{Answer, FEED_PATIENCE, Follower, Patience, limit_beside};
 use crate::archive::{Head, Offer};
 
+/// The last of 2,000 honest caches has its first list by then, so the authorities are still spared that crowd.
+const STRANGERS_TIME: Duration = Duration::from_secs(10);
 /// More than two of the longest round trips, which a prompt answer takes.
 const REFERRAL_STEP: Duration = Duration::from_millis(750);
 /// Several times the depth of a tree of honest caches.
@@ -35,7 +38,7 @@ const HISTORY_TIME: Duration = Duration::from_hours(1);
 pub(super) struct Start {
     /// An authority takes no feed, since it serves nothing that it hasn't stored.
     is_allowed: bool,
-    /// When it was first fed or referred.
+    /// When it first had to rely on a feed that isn't an authority's, or got a false one.
     began: Option<Instant>,
     /// Those whose feeds were no good.
     failed: BTreeSet<Endpoint>,
@@ -58,6 +61,33 @@ impl Follower {
         self.start().is_allowed = true;
     }
 
+    /// Asks the authorities for a bare snapshot once strangers have had their time. It runs beside the requests for
+    /// feeds, since a stranger who trickles can hold all of those.
+    pub(super) async fn bypass_strangers(&self, link: &Link) -> Document {
+        let spent = || self.start().began.map_or(Duration::ZERO, |it| it.elapsed());
+        while spent() < STRANGERS_TIME {
+            sleep(STRANGERS_TIME.saturating_sub(spent())).await;
+        }
+        let mut search = Search::new(|source| {
+            async move {
+                let document = self.ask_after(link, &source, None, Patience::None).await?;
+                self.accept_newest(&source, document)
+            }
+            .boxed()
+        });
+        loop {
+            let mut order = self.authorities();
+            order.shuffle(&mut rand::rng());
+            let found = match search.pass(order, FEED_PATIENCE, true).await {
+                None => search.rest(FEED_PATIENCE).await,
+                found => found,
+            };
+            if let Some((_, document)) = found {
+                return document;
+            }
+        }
+    }
+
     /// Asks an authority or a fallback for a feed, and then whomever that refers it to.
     pub(super) async fn ask_for_feed(
         &self,
@@ -72,11 +102,14 @@ impl Follower {
         else {
             return Ok(None);
         };
-        self.start().began.get_or_insert_with(Instant::now);
         let (source, headers) = (
             transfer.reply.source.clone(),
             transfer.reply.headers.clone(),
         );
+        // A slow link would only be given a second copy.
+        if !self.authorities().contains(&source) {
+            self.start().began.get_or_insert_with(Instant::now);
+        }
         let list_bytes = wire::number(&headers, &wire::LIST_BYTES);
         let oldest = Period(wire::number(&headers, &wire::PERIOD).unwrap_or(0));
         let limit_bytes = list_bytes.map_or(usize::MAX, |it| limit_beside(it as usize));
@@ -102,7 +135,9 @@ impl Follower {
             tracing::info!(
                 "no first list from {source}, which may have been passing on another's: {error}"
             );
-            self.start().failed.insert(source.clone());
+            let start = &mut *self.start();
+            start.failed.insert(source.clone());
+            start.began.get_or_insert_with(Instant::now);
         })?;
         let start = &mut *self.start();
         (start.parents, start.offer) = (parents, offer);

@@ -13,6 +13,7 @@ use lanternway_net::{Clock, wire};
 use lanternway_server::{Archive, Follower, Gate, LONG_HISTORY_DOCUMENTS, Limits, Server};
 use tempfile::TempDir;
 
+use crate::following::follow;
 use crate::support::*;
 
 /// One server, which is the only fallback and the only listed cache.
@@ -282,4 +283,36 @@ async fn a_goal_that_cannot_be_built_is_passed_over() {
         ..to_goal(10, 20)
     };
     assert_eq!(peek(&world.answer(&for_map).await.1).unwrap().period.0, 40);
+}
+
+#[tokio::test]
+async fn no_step_and_no_earlier_snapshot_outlasts_the_twin_that_it_was_built_from() {
+    let truth = World::new([20, 24, 100, 198, 199, 200], 200, |_, _| {});
+    let (test, mut documents) = (truth.test.clone(), vec![truth.document(20).clone()]);
+    for period in [24, 100, 198, 199] {
+        documents.push(test.sign(test.body(Period(period), documents.last(), relays(999))));
+    }
+    let host = Host::open(&test, &documents, Limits::default());
+    host.archive.keep_long_history();
+    let cache = World {
+        test,
+        host,
+        documents,
+    };
+    let answers_as = async |world: &World| {
+        let update = cache.answer(&after(20, 200)).await.1;
+        let [first, _] = split_steps(&update).unwrap().unwrap();
+        let snapshot = fetch(cache.host.address, &wire::snapshot_path(100)).await;
+        assert!(first == encode_lean(Some(world.document(20)), world.document(24)));
+        assert!(*snapshot.body() == encode_lean(None, world.document(100)));
+    };
+    answers_as(&cache).await;
+    let following = follow(&cache.test, &cache.host);
+    eventually("it is on the true chain", async || {
+        let held = cache.host.archive.load(Period(24)).ok().flatten();
+        held.is_some_and(|it| it.id() == truth.document(24).id())
+    })
+    .await;
+    following.abort();
+    answers_as(&truth).await;
 }

@@ -1,6 +1,7 @@
 //! What a server gives an empty cache, and what that passes on.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
@@ -9,6 +10,7 @@ use lanternway_net::http::{get, send};
 use lanternway_net::{Tcp, wire};
 use lanternway_server::Limits;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::time::timeout;
 
 use crate::following::{authorities_at, follow, listener};
 use crate::support::*;
@@ -85,4 +87,68 @@ async fn unchecked_bytes_go_to_starters_as_they_come_and_to_nobody_else() {
     eventually("it is withdrawn", async || start().await.status() == 503).await;
     assert_eq!(cache.archive.periods(), [Period(0); 0]);
     following.abort();
+}
+
+/// Answers every request with these bytes, and then keeps the connection open.
+async fn answering(reply: Vec<u8>) -> SocketAddr {
+    let (listener, address) = listener().await;
+    tokio::spawn(async move {
+        let mut open = Vec::new();
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let _request = stream.read(&mut [0; 1024]).await;
+            let _may_have_hung_up = stream.write_all(&reply).await;
+            open.push(stream);
+        }
+    });
+    address
+}
+
+#[tokio::test]
+#[ignore = "long"]
+async fn a_stranger_with_every_place_neither_keeps_a_cache_closed_nor_gives_it_an_old_list() {
+    for stalls in [true, false] {
+        let upstream = free_address();
+        let test = network_at(3, |file| authorities_at(upstream, file));
+        let documents = chain(&test, 1..=3, relays(10));
+        let authority = Host::closed(upstream, &test, &documents, Limits::default());
+        authority.gate.open();
+        let old = lanternway_codec::encode(None, &documents[0]);
+        let length = old.len() + usize::from(stalls);
+        let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {length}\r\n\r\n");
+        let stranger = answering([head.as_bytes(), &old].concat()).await;
+        for claim in std::iter::repeat_n("none".into(), 7).chain([stranger.to_string()]) {
+            assert_eq!(ask(upstream, as_starter(&claim)).await.status(), 200);
+        }
+
+        let cache = Host::closed(free_address(), &test, &[], Limits::default());
+        let (mut newest, following) = (cache.archive.subscribe(), follow(&test, &cache));
+        let first = timeout(
+            wire::REFERRAL_TIME * 2 / 3,
+            newest.wait_for(Option::is_some),
+        )
+        .await;
+        assert_eq!(*first.unwrap().unwrap(), Some(Period(3)));
+        following.abort();
+    }
+}
+
+/// The unspecified address stands for the private ones, which a test network allows. It too leads to this host.
+#[tokio::test]
+async fn a_cache_follows_no_referral_to_an_address_that_no_cache_may_have() {
+    for (host, is_followed) in [("127.0.0.1", true), ("0.0.0.0", false)] {
+        let (referred, address) = listener().await;
+        let (name, port, busy) = (wire::CACHES, address.port(), wire::BUSY);
+        let reply = format!(
+            "HTTP/1.1 503 -\r\n{name}: {host}:{port}\r\ncontent-length: {}\r\n\r\n{busy}",
+            busy.len()
+        );
+        let upstream = answering(reply.into()).await;
+        let test = network_at(1, |file| authorities_at(upstream, file));
+        let cache = Host::closed(free_address(), &test, &[], Limits::default());
+        let following = follow(&test, &cache);
+        let patience = Duration::from_secs(if is_followed { 20 } else { 2 });
+        let knock = timeout(patience, referred.accept()).await;
+        assert_eq!(knock.is_ok(), is_followed, "{host}");
+        following.abort();
+    }
 }
