@@ -44,6 +44,10 @@ enum Step {
     CutBeforeProtocol,
     /// A document is written into, long after it was made.
     DamageDocument,
+    /// The records' file of changes is removed, as by a script that knows only the database.
+    RemoveChanges,
+    /// It loses its second half, which passes for a write that a crash has cut short.
+    CutChanges,
     Run0_4,
     /// Release 0.4 starts, and can write nothing in the data folder.
     FullDisk0_4,
@@ -131,6 +135,12 @@ impl World {
                 fs::write(&document, "document").unwrap();
                 sleep(WHILE);
                 fs::write(&document, "damaged").unwrap();
+            }
+            RemoveChanges => fs::remove_file(tail::path_of(&here.disk())).unwrap(),
+            CutChanges => {
+                let path = tail::path_of(&here.disk());
+                let changes = fs::read(&path).unwrap();
+                fs::write(path, &changes[..changes.len() / 2]).unwrap();
             }
             Run0_4 => here.run_0_4(true),
             FullDisk0_4 => here.run_0_4(false),

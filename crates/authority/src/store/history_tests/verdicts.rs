@@ -55,6 +55,19 @@ fn a_damaged_document_is_no_copy() {
 }
 
 #[test]
+fn records_that_lack_a_promise_from_their_file_of_changes_are_a_loss() {
+    for damage in [RemoveChanges, CutChanges] {
+        let histories: &[&[Step]] = &[
+            &[Run, damage],
+            &[Run, damage, Reboot],
+            &[Run, Run, damage, Reboot],
+            &[Run, damage, CutBeforeProtocol, Reboot],
+        ];
+        assert_all(Lost, ALWAYS, histories);
+    }
+}
+
+#[test]
 #[ignore = "long"]
 fn every_backup_of_this_release_is_a_loss() {
     with_each_tool(|tool| {
