@@ -21,10 +21,17 @@ These are the seconds until one empty cache served clients, with real processes 
 
 | The stranger | Without feeds | With feeds | Now |
 |---|---|---|---|
-| Is absent | 0.2 | 0.2 | NONE |
-| Is silent, sends junk, refers to itself, or states a huge length | | 30.5 to 30.7 | OTHERS |
-| Sends 1.2 kB/s | 0.2 | Still closed after 170 | TRICKLE |
+| Is absent | 0.2 | 0.2 | 0.2 |
+| Is silent, sends junk, refers to itself, or states a huge length | | 30.5 to 30.7 | 10.1 |
+| Sends 1.2 kB/s | 0.2 | Still closed after 170 | 10.1 |
 
-CROWD
+It costs the authorities bytes where many caches are bad. These are single runs of the simulated 2,000 caches, `cargo run --example empty_caches -- 2000 13 SHARE 4`, beside the figures recorded earlier.
+
+| Caches | p50 | p99 | Last | Snapshots a cache from authorities |
+|---|---|---|---|---|
+| All honest | 10.9 s (10.9) | 13.5 s (13.2) | 14.4 s (13.9) | 0.034 (0.034) |
+| 30% bad, and three silent authorities | 15.7 s (16.9) | 44.0 s (40.5) | 48.0 s (67.6) | 0.214 (0.028) |
+
+Without feeds the authorities send a whole snapshot to each.
 
 A stranger can still cost each empty cache those 10 s. The test is `a_stranger_with_every_place_neither_keeps_a_cache_closed_nor_gives_it_an_old_list`.

@@ -42,10 +42,10 @@ A calm fan-out to 400 took 3.0 s at p99 before, and 3.1 and 2.5 s after. Mixed c
 ## What showed on the way
 
 - **A cache's agent would have undone it.** After 2 s without a list, it fetches the whole text from an authority to judge its receipt. It now starts once there is a list. This was read, and is not shown to explain the runs of 1,000.
-- **One cache alone was slower at first.** At 50,000 relays it took 3.1, 3.8 and 4.5 s, against 3.0, 2.0 and 2.8 s, since the authority built the deltas before it sent a byte. It now builds each as it publishes. That wasn't timed again.
+- **One cache alone was slower at first.** At 50,000 relays it took 3.1, 3.8 and 4.5 s, against 3.0, 2.0 and 2.8 s, since the authority built the deltas before it sent a byte. It now builds each as it publishes. Six alternating runs of dev builds on loopback then took 3.0 to 3.4 s with a feed and 2.7 to 4.7 s without, and both medians were 3.2 s.
   Ordering that build for later made a test of deleted files fail, because it could load an old list, so the insert does it.
 - **An authority's places must stay taken** after the reply ends, or it feeds all of a crowd that comes over several seconds.
 
 ## What it doesn't cover
 
-A liar spoils its whole subtree, which learns of that only at the end. A cache whose disk is too old for a delta asks as before. An authority behind a proxy can't check an asker's address, and so feeds everyone.
+A liar spoils its whole subtree, which learns of that only at the end. One that trickled [could keep every empty cache closed](../bugs/one-stranger-kept-every-empty-cache-closed.md), and the fix has changed the figures for bad caches. A cache whose disk is too old for a delta asks as before. An authority behind a proxy can't check an asker's address, and so feeds everyone.
