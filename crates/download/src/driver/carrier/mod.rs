@@ -446,7 +446,9 @@ impl<'a> Carrier<'a> {
             (self.flows.iter()).position(|it| is_past(self.flow_silent_from(it)))
         {
             let (flow, mailbox) = (self.flows.remove(index), self.route.outbox.mailbox);
-            if self.flow_bytes.is_some() && mailbox.line().handle_lost_short_flow() {
+            // One that was asked for more, as a racer is, has only met the cut.
+            let has_died_early = Some(flow.pulse.brought_bytes) < self.flow_bytes;
+            if has_died_early && mailbox.line().handle_lost_short_flow() {
                 self.flows.clear();
                 return self.go_back();
             }
