@@ -88,3 +88,17 @@ Three versions failed. One compared the stream with what the pulls brought meanw
 
 Servers are listed by IPv4 address, so a client behind NAT64 got nothing. It now looks up `ipv4only.arpa` when an address has no route, which costs one round trip. Trying the well-known prefix blindly would save that, but many networks have another.
 My first version also translated a proxy's address. A model that tested it showed that a name server could then collect the proxy's login and the client's guards.
+
+## Where it ends
+
+These are p99 seconds on `censored-phones`, shrunk three times, on the fresh seeds 11, 12 and 13.
+
+| Group | Warm | Cold | Target |
+|---|---|---|---|
+| Flows cut at 16 kB | 3.4, 3.2, 3.3; without datagrams 3.2, 3.3, 6.8 | 5.9, 7.5, 6.8; without 6.7, 5.0, 5.4 | 3; 10 |
+| Only IPv6 | 1.2, 1.2, 1.3; without datagrams 1.5, 1.8, 1.7 | 3.4, 3.5, 3.7; without 5.0, 4.3, 3.5 | 2; 5 |
+
+The warm clients with cut flows miss by a tenth. At a round trip of 300 ms the longest delta needs 0.4 s for its question, 0.6 s to find the flow dead, three round trips for the first short flow and the others' requests, and 0.4 s on the line, which is 2.3 s with no loss.
+Meanwhile the machine asks the other guards, whose answers share the line.
+
+One fault got past every simulation: the link dropped its wait for a datagram between polls, so a real socket woke nobody (783fb07f). The simulated sockets keep their wakers, and I had landed before a run on real ones.
