@@ -399,3 +399,12 @@ async fn a_server_without_the_snapshots_own_path_still_serves_its_ranges() {
     let requests = stage.requests.lock().unwrap();
     assert!(requests.last().unwrap().1.contains("/update/0?period=100 "));
 }
+
+#[test]
+fn slow_streams_that_never_pause_are_used_side_by_side() {
+    let mut net = net(Trickling(5000), &[Trickling(5000)]);
+    net.policy.datagrams = false;
+    let run = net.cold(0);
+    // One alone would take 100 s.
+    assert!(run.took < 40 * SECOND, "{:?}", run.took);
+}

@@ -75,3 +75,15 @@ fn tricklers_among_false_promises_hold_a_cold_client_for_under_half_a_minute() {
         Luring(30 * SECOND),
     );
 }
+
+#[test]
+fn fallbacks_that_take_turns_to_promise_hold_a_cold_client_for_well_under_a_minute() {
+    for seed in 0..8 {
+        let mut conducts = [Overdue(5 * SECOND); 28];
+        conducts[27] = Honest;
+        let mut net = Net::without_guards(&conducts);
+        net.fallbacks = net.listed.split_off(20);
+        let took = net.cold(seed).took;
+        assert!(took < 45 * SECOND, "seed {seed}: {took:?}");
+    }
+}

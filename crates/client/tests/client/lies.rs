@@ -326,3 +326,24 @@ fn a_guard_that_calls_a_delta_a_snapshot_does_not_decide_what_others_are_asked()
     let mut of_others = run.requests.iter().filter(|(_, cache, _)| *cache != 0);
     assert!(!of_others.any(|(.., request)| matches!(request, Request::Range(..))));
 }
+
+#[test]
+fn two_updates_on_a_slow_link_do_not_oust_each_other_for_ever() {
+    for seed in 0..8 {
+        let mut conducts = [Miscalling, Honest, Miscalling].repeat(4);
+        conducts.rotate_left(seed as usize);
+        let mut net = Net::of(&conducts);
+        net.fallbacks = net.listed.split_off(4);
+        (net.downlink, net.round_trip) = (12_500, SECOND / 10);
+        let run = net.download(Some(LARGE_BASE), seed);
+        assert!(run.took < 60 * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_steady_drip_does_not_pass_for_a_slow_start_on_a_far_path() {
+    let mut net = Net::of(&[&[DrippingAs(101); 4][..], &[Honest]].concat());
+    (net.downlink, net.round_trip) = (200_000, SECOND * 7 / 10);
+    let run = net.warm(0);
+    assert!(run.took < 20 * SECOND, "{:?}", run.took);
+}

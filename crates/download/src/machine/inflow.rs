@@ -26,6 +26,8 @@ pub(super) const THIN_BYTES_PER_S: f64 = 50_000.0;
 pub(super) struct Meter {
     pub bytes: f64,
     seconds: f64,
+    /// Those seconds, unfaded.
+    age_s: f64,
 }
 
 impl Meter {
@@ -34,12 +36,13 @@ impl Meter {
         let kept = (-gap.div_duration_f64(MEMORY)).exp();
         self.bytes = self.bytes * kept + length as f64;
         self.seconds = self.seconds * kept + gap.as_secs_f64();
+        self.age_s += gap.as_secs_f64();
     }
 
     /// The rate after this much more silence. It can't be told while it grows as a flow does at its start.
     pub fn bytes_per_s(mut self, silence: Duration, round_trip: Duration) -> Option<f64> {
         self.add(0, silence);
-        let flights = self.seconds / round_trip.max(4 * GRACE).as_secs_f64();
+        let flights = self.age_s / round_trip.max(4 * GRACE).as_secs_f64();
         let is_told =
             flights > 1.5 && self.bytes < FIRST_WINDOW_BYTES as f64 * (flights - 1.0).exp2();
         is_told.then(|| self.bytes.max(1.0) / self.seconds)
@@ -63,6 +66,8 @@ pub(super) struct Inflow {
     pub busy_since: Duration,
     /// The highest rate at which a full packet has followed another.
     pub peak_bytes_per_s: f64,
+    /// Whether the flow has ever stopped, and gone on.
+    pub has_paused: bool,
 }
 
 impl Inflow {
@@ -87,10 +92,12 @@ impl Inflow {
 
     /// A gap longer than `patience` says nothing of the link, and counts as no longer.
     pub fn add(&mut self, length: u64, now: Duration, patience: Duration) {
+        let pause = 2 * patience.max(self.time_for(PACKET_BYTES));
         let patience =
             (patience + self.queue_time()).max(2 * self.time_for(length.min(PACKET_BYTES)));
         // The time that the first bytes took on the link can't be seen, so they don't count.
         if let Some(heard) = self.heard.replace(now) {
+            self.has_paused |= now - heard > pause;
             let gap = (now - heard).min(patience);
             if length > 1000 {
                 let bytes_per_s = length as f64 / gap.max(GRACE / 25).as_secs_f64();

@@ -47,8 +47,14 @@ pub(super) fn ask(
         } else {
             SLOW
         };
-    let is_moving =
-        stage == Stage::Promised || is_excused || left < VERY_SLOW * 3 / 2 && !is_trickled;
+    // After that, a new promise makes up for no broken one.
+    let has_broken = (leader.lanes.iter()).any(|it| it.has_answered() && it.is_late(session));
+    let is_moving = is_excused
+        || match stage {
+            Stage::Promised => !has_broken || leader.lanes.iter().any(|it| it.has_turn(session)),
+            Stage::Stalled => false,
+            _ => left < VERY_SLOW * 3 / 2 && !is_trickled,
+        };
     // If another source lacks the list, this one may lack it too, and claim a line only to keep us waiting.
     let is_believed = is_moving && session.roster.denials() == 0;
     // Only those that keep their times can show that the client's own link is slow, or that every line is long.

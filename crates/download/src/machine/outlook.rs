@@ -104,6 +104,7 @@ impl Offer {
                 .is_thin_within(PAUSE, session.now, 2 * session.patience());
         (self.fills_link(session) || session.now < self.full_until || is_policed)
             && !self.has_quicker(session)
+            && !self.has_slow_sources
     }
 
     fn fills_link(&self, session: &Session) -> bool {
@@ -135,6 +136,20 @@ impl Offer {
     pub fn elsewhere(&self, session: &Session) -> Duration {
         let sending = Duration::from_secs_f64(self.left_bytes() as f64 / FAIR_BYTES_PER_S);
         2 * session.round_trip() + sending.min(3 * session.job.policy.patience) + MARGIN / 2
+    }
+
+    /// If several sources bring far more than one, and no policer has made them pause, it is they that are slow.
+    pub fn compare_senders(&mut self, session: &Session) {
+        if self.fills_link(session) && self.is_measured(session) {
+            let bytes_per_s = self.inflow.true_bytes_per_s();
+            match self.lanes.iter().filter(|it| it.blocks != 0).count() {
+                0 | 1 => self.alone_bytes_per_s = Some(bytes_per_s),
+                _ => self.together_bytes_per_s = Some(bytes_per_s),
+            }
+            let rates = self.alone_bytes_per_s.zip(self.together_bytes_per_s);
+            self.has_slow_sources |= !self.inflow.has_paused
+                && rates.is_some_and(|(alone, together)| together > 1.6 * alone);
+        }
     }
 
     /// On a slow link one source is as quick as several, and brings the blocks in order, so that a download which is
