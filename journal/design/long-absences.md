@@ -60,7 +60,8 @@ The folder had 339 MB. The history costs the caches that send it 82 s.
 | 193 to 384 | 1,445 | 207 |
 | 385 to 768 | 1,889 | 239 |
 
-The lab's scenarios make 1,250 kB of the middle one, of which 1% is padding. On 1.6 Mbit/s that has a floor of 6.9 s, and 1,445 kB would need about 8.
-With the scheduler of release 0.5, `two-weeks-away` in an earlier form went from 17.2 to 8.1 s at the median and from 21.0 to 11.9 s at p99, simulated on seed 1. It wasn't run on sockets.
+The lab's scenarios make about 1,200 kB of the middle one, of which 2% is padding. On 1.6 Mbit/s that has a floor of 6.9 s, and 1,445 kB would need about 8.
+`lanternway-lab simulate scenarios/herd/two-weeks-away.toml --seed 7101` gave 7.9 s at the median and 8.4 s at p99, against a target of 8. An eighth of the bytes were repeats, which is the miss.
+With snapshots, an earlier form of that scenario gave 17.2 and 21.0 s. Each is one seed, and none was run on sockets.
 
 Authorities and mirrors still keep 168 lists, so a new cache gets the older ones from other caches. If every cache lost its disk, the month would grow back in a month.

@@ -16,6 +16,8 @@ use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
 const BLOCK_BYTES: usize = 14_336;
+/// A snapshot has 35 blocks.
+const QUARTERS: [usize; 3] = [8 * BLOCK_BYTES, 17 * BLOCK_BYTES, 26 * BLOCK_BYTES];
 
 /// A client at 128 kbit/s that is stopped after this long. The last four caches are fallbacks.
 fn stopped_after(time_limit: Duration, conducts: &[Conduct]) -> Net {
@@ -65,7 +67,7 @@ fn a_cold_start_that_is_stopped_every_twenty_seconds_finishes_at_the_third_try()
 }
 
 #[test]
-fn wherever_a_download_stops_the_next_shows_only_one_of_a_few_round_lengths() {
+fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
     let mut lengths = Vec::new();
     for seconds in 1..32 {
         let mut net = stopped_after(seconds * SECOND, &[Honest]);
@@ -83,12 +85,7 @@ fn wherever_a_download_stops_the_next_shows_only_one_of_a_few_round_lengths() {
         lengths.push(kept);
     }
     lengths.dedup();
-    let is_round = |length: &usize| {
-        let blocks = length / BLOCK_BYTES;
-        length.is_multiple_of(BLOCK_BYTES) && blocks >> blocks.trailing_zeros().min(6) < 16
-    };
-    assert!(lengths.iter().all(is_round), "{lengths:?}");
-    assert!((12..=18).contains(&lengths.len()), "{lengths:?}");
+    assert_eq!(lengths[1..], QUARTERS);
 }
 
 #[test]
@@ -178,7 +175,7 @@ fn a_liars_bytes_make_way_for_those_of_the_next_honest_server() {
     net.downlink = u32::MAX;
     net.cold(0);
     assert!(net.prefix.is_some());
-    (net.conducts[0], net.downlink, net.policy.time_limit) = (Honest, 16_000, 15 * SECOND);
+    (net.conducts[0], net.downlink, net.policy.time_limit) = (Honest, 16_000, 20 * SECOND);
     assert!((0..3).any(|seed| net.cold(seed).report.outcome == Outcome::Current));
 }
 

@@ -4,10 +4,9 @@ use lanternway_format::{Digest, Period, Timestamp};
 
 use super::files::Snapshot;
 use super::{Error, Flaw, MAX_FILE_BYTES};
-use crate::parts_to_keep;
 
-/// A snapshot is [kept](parts_to_keep) in so many parts.
-const KEPT_PARTS: usize = 64;
+/// A snapshot is kept in so many parts. A mirror could recognise a client that resumed at any byte of its choice.
+const KEPT_PARTS: usize = 8;
 /// A reply that breaks off is asked for again if it brought this much. That bounds the requests for a file.
 const LEAST_PROGRESS_BYTES: usize = 4 << 10;
 /// How often a missing snapshot is asked for. Of several hosts under one name, only the recipe's may have it.
@@ -136,7 +135,7 @@ impl<'a, F: Folder> Visit<'a, F> {
     ) -> Result<Vec<u8>, Error<F::Error>> {
         let mut bytes = self.folder.kept(snapshot.digest);
         bytes.reserve_exact(snapshot.length.saturating_sub(bytes.len()));
-        let (had_bytes, mut is_first) = (bytes.len(), true);
+        let mut is_first = true;
         while bytes.len() < snapshot.length {
             let is_range = self.open(&snapshot.path(), route, bytes.len()).await?;
             if !is_range {
@@ -145,7 +144,7 @@ impl<'a, F: Folder> Visit<'a, F> {
             let enough = bytes.len() + LEAST_PROGRESS_BYTES;
             // A server that ignores ranges would start again for ever.
             let may_resume = std::mem::take(&mut is_first) || is_range;
-            match self.read_rest(snapshot, had_bytes, &mut bytes).await {
+            match self.read_rest(snapshot, &mut bytes).await {
                 Ok(()) => break,
                 Err(_) if may_resume && bytes.len() >= enough => {}
                 Err(error) => return Err(Error::Folder(error)),
@@ -155,19 +154,13 @@ impl<'a, F: Folder> Visit<'a, F> {
         Ok(bytes)
     }
 
-    async fn read_rest(
-        &mut self,
-        snapshot: Snapshot,
-        had_bytes: usize,
-        bytes: &mut Vec<u8>,
-    ) -> Result<(), F::Error> {
+    async fn read_rest(&mut self, snapshot: Snapshot, bytes: &mut Vec<u8>) -> Result<(), F::Error> {
         let part_bytes = snapshot.length.div_ceil(KEPT_PARTS);
-        let to_keep = |length| parts_to_keep(had_bytes / part_bytes, length / part_bytes);
-        let mut parts = to_keep(bytes.len());
+        let mut parts = bytes.len() / part_bytes;
         while bytes.len() <= snapshot.length && self.folder.read(bytes).await? {
             self.folder
                 .progress(bytes.len().min(snapshot.length), snapshot.length);
-            if std::mem::replace(&mut parts, to_keep(bytes.len())) < parts {
+            if std::mem::replace(&mut parts, bytes.len() / part_bytes) < parts {
                 self.folder
                     .keep(snapshot.digest, &bytes[..parts * part_bytes]);
             }

@@ -39,7 +39,7 @@ impl Offer {
         let is_quick = !is_thin && self.is_measured(session)
             || !is_resumed && (session.inflow.has_burst() || self.has_quicker(session));
         // A first download may well not be cut short, and needs only to leave a start to resume.
-        let end = if is_resumed { VERY_SLOW } else { 2 * SLOW };
+        let end = if is_resumed { VERY_SLOW } else { 3 * SLOW };
         let is_over = is_quick || self.has_lines(session) || session.is_past(end);
         let Some(main) = self.main_lane(session).filter(|_| !is_over) else {
             self.in_order = InOrder::Over;

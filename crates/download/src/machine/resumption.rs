@@ -1,11 +1,10 @@
 //! What a download keeps for the next one to build on, also in a later period.
 //!
 //! A server could mark a client by what that keeps, and see later who resumes it. So only the start of an update is kept,
-//! of a [round length](parts_to_keep). Its outline must be that of a second source too, unless no other has answered.
+//! in whole quarters. Its outline must be that of a second source too, unless no other has answered.
 //! And its period is asked for again only if the client's own clock chose that.
 
 use bytes::Bytes;
-use lanternway_codec::parts_to_keep;
 use lanternway_format::{Digest, Period};
 use lanternway_net::seal::{MAX_DIRECT_LAG, Outline};
 
@@ -133,12 +132,15 @@ impl Resumption {
         let (job, Some((_, blocks))) = (&session.job, &leader.blocks) else {
             return;
         };
-        let count_of = |it: Option<&Prefix>| it.map_or(0, |it| it.count_in(&blocks.outline));
-        let count = parts_to_keep(
-            count_of(job.prefix),
+        // Finer steps would let shorter wakings gain, and give a server more marks to choose from: see
+        // `journal/design/no-waking-is-wasted.md`.
+        let (total, whole) = (
+            blocks.outline.blocks.len(),
             blocks.missing.trailing_zeros() as usize,
         );
-        let old_count = count_of(self.prefix.as_ref());
+        let quarters = (0..4).map(|quarters| total * quarters / 4);
+        let count = quarters.filter(|it| *it <= whole).max().unwrap_or(0);
+        let old_count = (self.prefix.as_ref()).map_or(0, |it| it.count_in(&blocks.outline));
         // A liar that is asked first mustn't undo earlier wakings before others have had time to answer.
         let may_be_resumed = old_count == 0 && self.prefix.is_some() && job.goal().is_some();
         let is_lone = session
