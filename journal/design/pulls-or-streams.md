@@ -1,6 +1,6 @@
 # Pulls or streams
 
-**Long bodies stay on the pull, [mended](../speed/pulling-by-datagram.md), and streams bring whatever it doesn't.** The choice between the two moved from the scheduler into the link's carrier.
+**Long bodies stay on the pull, [mended](pacing-a-pull.md), and streams bring whatever it doesn't.** The choice between the two moved from the scheduler into the link's carrier.
 
 ## The problem
 
