@@ -40,6 +40,40 @@ fn a_poll_beside_a_crowd_finds_the_list_that_only_the_authorities_can_give() {
     }
 }
 
+/// Three fallbacks promise falsely, as all the guards do, or the guards lag. The fourth fallback is given.
+fn beside_false_promises(last_fallback: Conduct) -> impl Iterator<Item = Net> {
+    let liar = FalselyLined(ROUND_TRIP);
+    let clients = [Witnesses::ALL, Witnesses { skip: 0, count: 2 }];
+    let cases = [liar, Frozen(99)].map(|guard| clients.map(|it| (guard, it)));
+    cases.into_iter().flatten().map(move |(guard, witnesses)| {
+        let mut net = Net::of(&[[guard; 4], [liar, liar, liar, last_fallback]].concat());
+        (net.listed, net.fallbacks) = ((0..4).collect(), (4..8).collect());
+        (net.authorities, net.witnesses) = (Some(Honest), witnesses);
+        net
+    })
+}
+
+#[test]
+fn false_promises_send_no_client_to_the_authorities_while_a_fallback_has_a_line_of_seconds() {
+    for (case, mut net) in beside_false_promises(Lined(4 * SECOND)).enumerate() {
+        for run in (0..4).map(|seed| net.warm(seed)) {
+            assert_eq!(run.report.outcome, Outcome::Current, "{case}");
+            assert!(!run.seen_by.contains(&AUTHORITY), "{case}");
+        }
+    }
+}
+
+#[test]
+fn fallbacks_that_all_promise_falsely_share_one_term_before_the_authorities() {
+    for wait in [Duration::ZERO, SECOND, 30 * SECOND] {
+        for (case, mut net) in beside_false_promises(FalselyLined(wait)).enumerate() {
+            let run = net.warm(0);
+            assert_eq!(run.report.outcome, Outcome::Current, "{case}, {wait:?}");
+            assert!(run.took < 25 * SECOND, "{case}, {wait:?}: {:?}", run.took);
+        }
+    }
+}
+
 /// The guards lag, the fallbacks are down, and only the authorities have the next list.
 #[tokio::test(start_paused = true)]
 async fn clients_that_fetch_ahead_get_the_list_from_the_authorities_by_its_top() {

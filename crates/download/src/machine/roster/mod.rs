@@ -53,6 +53,8 @@ pub(super) struct Roster<'a> {
     denials_needed: usize,
     /// Whether the last poll heard that the list is late.
     pub was_denied: bool,
+    /// Whether a crowded fallback may yet serve the client, so that no authority is asked.
+    pub awaits_fallback: bool,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
@@ -90,6 +92,7 @@ impl<'a> Roster<'a> {
                 _ => 1,
             },
             was_denied: job.watches.is_some_and(Watches::was_denied),
+            awaits_fallback: false,
             last_was_hint_or_retry: false,
             retries: 0,
         }

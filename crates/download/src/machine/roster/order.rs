@@ -119,9 +119,23 @@ impl Roster<'_> {
 
     /// Whether the fallbacks would be too few, if those that are late were dead.
     pub fn may_need_authorities(&self) -> bool {
-        let late = self.asked(|it| it.is_fallback() && it.state == SourceState::Late);
-        let failed = self.asked(|it| it.is_fallback() && it.has_failed());
-        late > 0 && !self.has_fallbacks_enough(failed + late)
+        self.asked(|it| it.is_fallback() && it.state == SourceState::Late) > 0
+            && self.may_lack_fallbacks()
+    }
+
+    /// Whether the authorities may be left to ask, once the fallbacks have had their time.
+    pub fn defers_authorities(&self) -> bool {
+        self.spares_authorities() && self.may_lack_fallbacks()
+    }
+
+    fn may_lack_fallbacks(&self) -> bool {
+        let may_be_dead = |it: &Source| it.has_failed() || it.state == SourceState::Late;
+        !self.has_fallbacks_enough(self.asked(|it| it.is_fallback() && may_be_dead(it)))
+    }
+
+    /// A network with hardly any fallbacks is small, and means its authorities to serve clients.
+    fn spares_authorities(&self) -> bool {
+        self.awaits_fallback && self.has_fallbacks_enough(0)
     }
 
     fn next_other(&mut self) -> Option<SourceId> {
@@ -165,6 +179,7 @@ impl Roster<'_> {
         };
         let (fallbacks, authorities) = (&self.caches.fallbacks, &self.caches.authorities);
         let tables: &[_] = if has_authorities_enough
+            || self.spares_authorities()
             || has_fallbacks_enough && (is_denied || may_be_swamped || is_overloaded || is_served)
         {
             &[fallbacks]
