@@ -57,7 +57,7 @@ These are seeds 4, 5 and 6, with the new scheduler of blocks and the caches' new
 | Its authorities' share of bytes | 0.8 to 1.1% | 1.2, 0.3, 0.3% | | 0.5% |
 
 Of mixes 1 to 28, nine have two thirds of the caches bad. Their worst warm p99 fell from 13.1 to 8.1, and three still miss 5 s. The worst cold one fell from 16.4 to 10.2, though three rose by over a tenth.
-In the two where all liars make false promises, the authorities send 15 and 16% of the bytes, and sent under 1%. By reasoning, a fallback that has broken its promise now counts as dead much sooner.
+In the two where all liars make false promises, the authorities send 15 and 16% of the bytes, and sent under 1%. That is [now mended](../bugs/false-promises-steered-a-herd.md).
 
 On seed 4 of `grown` over 1% of cold clients hadn't finished after a minute. In the slow cold starts of `most-caches-hostile` that I read, the hinted caches lied and the two live fallbacks had lines.
 In `grown` the slowest warm clients wait for the blocks of long deltas. In `a-country-returns` they have no datagrams, and lose 330 ms before their stream opens. A connection beside a sleeper's question would save about a round trip of that, and wasn't tried.
