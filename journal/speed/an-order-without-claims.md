@@ -73,3 +73,16 @@ About twenty loads ran on seed 1, before and after the order, with the old sched
 | `far-and-slow`, warm | 11.1 | 12.5 | 11.4 |
 
 [The refund to sealed streams](../bugs/sealed-streams-get-less-than-their-eighth.md) has a cost in `ten-times-by-stream`. Its p99 stays at 13.5, but a client makes 2.5 requests in place of 2.1, and the slowest waits 18 s in place of 15.
+
+## First flights give way too
+
+With the new scheduler, `a_herd_is_served_through_floods` missed its warm limit of 0.3 s. With no cold clients the p99 was 0.254 s on both builds, so they were the cause: their first flights pass the usual deltas, and at the busiest cache those were then turned away.
+
+| A snapshot's first flight is withheld | Warm p99 | Cold p99 |
+|---|---|---|
+| Never, at 6a12bbb6 | 0.280 | 0.82 |
+| Never | 0.308 | 0.94 |
+| Once the deltas' line is full | 0.304 | 0.97 |
+| **Once it is half full** | 0.264 | 0.99 |
+
+That is the test's seed, simulated. On three others the warm p99 was 0.254 to 0.256 s either way, and the cold one went from 0.82 to 0.89 s to between 0.82 and 0.99 s.
