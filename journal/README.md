@@ -137,6 +137,15 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Who may found the network](design/who-may-found.md).
 - [Timed revisions, attacked](design/timed-revisions-attacked.md).
 - [Quick and long tests](design/quick-and-long-tests.md).
+- [A question is a place in a line](design/a-question-is-a-place-in-a-line.md).
+- [Dealing blocks](design/dealing-blocks.md).
+- [A month away takes two steps](design/long-absences.md).
+- [Wakings add up across periods](design/no-waking-is-wasted.md).
+- [One judge of the time](design/one-judge-of-the-time.md).
+- [One way to fetch a list from untrusted servers](design/one-way-to-fetch-a-list.md).
+- [Pacing a pull](design/pacing-a-pull.md).
+- [Pulls or streams](design/pulls-or-streams.md).
+- [Who shares a thread with a crowd](design/who-shares-a-thread-with-a-crowd.md).
 
 ## Speed
 
@@ -233,6 +242,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 ### Measured for release 0.6
 
 - [A true floor](speed/a-true-floor.md).
+- [Caches with a tenth of a core](speed/a-tenth-of-a-core.md).
+- [An archive and a single upload at 50,000 relays](speed/an-archive-and-an-upload-at-50000-relays.md).
+- [An authority at 50,000 relays](speed/an-authority-at-50000-relays.md).
+- [An order without claims](speed/an-order-without-claims.md).
+- [Empty caches feed each other](speed/empty-caches-feed-each-other.md).
 
 ## Bugs
 
@@ -1070,3 +1084,10 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Silent guards stayed behind a firewall that rejects datagrams](bugs/silent-guards-stayed-behind-a-firewall.md).
 - [The questions of genesis went on into the first round](bugs/questions-of-genesis-went-on-into-the-first-round.md).
 - [Each subset of a certificate was stored](bugs/each-subset-of-a-certificate-was-stored.md).
+- [A dropped wait woke nobody](bugs/a-dropped-wait-woke-nobody.md).
+- [A wrong clock was half of six](bugs/a-wrong-clock-was-half-of-six.md).
+- [False promises steered a herd to the authorities](bugs/false-promises-steered-a-herd.md).
+- [One stranger kept every empty cache closed](bugs/one-stranger-kept-every-empty-cache-closed.md).
+- [Slow readers held the votes](bugs/slow-readers-held-the-votes.md).
+- [The checker took serving for settled](bugs/the-checker-took-serving-for-settled.md).
+- [Upgraded acceptors could undo a second farewell](bugs/upgraded-acceptors-undid-a-second-farewell.md).
