@@ -329,14 +329,14 @@ fn a_guard_that_calls_a_delta_a_snapshot_does_not_decide_what_others_are_asked()
 
 #[test]
 fn two_updates_on_a_slow_link_do_not_oust_each_other_for_ever() {
-    for seed in 0..8 {
-        let mut conducts = [Miscalling, Honest, Miscalling].repeat(4);
-        conducts.rotate_left(seed as usize);
-        let mut net = Net::of(&conducts);
-        net.fallbacks = net.listed.split_off(4);
+    for seed in 0..60 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let draw = |_| *[Miscalling, Miscalling, Honest].choose(&mut rng).unwrap();
+        let mut net = Net::without_guards(&Vec::from_iter((0..27).map(draw).chain([Honest])));
+        (net.fallbacks, net.authorities) = (net.listed.split_off(20), Some(Honest));
         (net.downlink, net.round_trip) = (12_500, SECOND / 10);
         let run = net.download(Some(LARGE_BASE), seed);
-        assert!(run.took < 60 * SECOND, "seed {seed}: {:?}", run.took);
+        assert!(run.took < 90 * SECOND, "seed {seed}: {:?}", run.took);
     }
 }
 
@@ -346,4 +346,26 @@ fn a_steady_drip_does_not_pass_for_a_slow_start_on_a_far_path() {
     (net.downlink, net.round_trip) = (200_000, SECOND * 7 / 10);
     let run = net.warm(0);
     assert!(run.took < 20 * SECOND, "{:?}", run.took);
+}
+
+#[test]
+fn a_stale_update_from_many_liars_does_not_crowd_out_the_wanted_one() {
+    for seed in 0..8 {
+        let mut net = Net::of(&[&[DrippingAs(99); 11][..], &[Honest]].concat());
+        net.fallbacks = net.listed.split_off(4);
+        (net.downlink, net.round_trip) = (40_000, SECOND * 18 / 10);
+        let run = net.download(Some(LARGE_BASE), seed);
+        assert!(run.took < 90 * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_short_lie_that_is_dribbled_does_not_oust_a_long_true_update() {
+    for seed in 0..8 {
+        let mut net = Net::without_guards(&[Dribbling, Honest]);
+        (net.listed, net.fallbacks, net.downlink) = (Vec::new(), vec![0, 1], 25_000);
+        let run = net.cold(seed);
+        // The snapshot alone takes the link 20 s.
+        assert!(run.took < 26 * SECOND, "seed {seed}: {:?}", run.took);
+    }
 }
