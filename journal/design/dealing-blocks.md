@@ -59,3 +59,11 @@ The code is no shorter: 2,460 lines in place of 2,520. The rule itself has 270. 
 
 Warm waits in `grown` stayed at 8.7 to 9.6 s in every variant. All links are full while deltas wait, and repeats are 2% of the bytes, so no scheduler in the client can save much more than that.
 `default` can't reach 1.5 s that way either: its links are full too, and three round trips take 0.76 s of it.
+
+## The search, repeated after the last fixes
+
+[The search](dealing-blocks-search.patch) ran again on the same 4,500 seeds, beside 6a12bbb6. Five stay unfinished on each build. In time, 51 mixes are over twice as bad and 98 over twice as good. In bytes those counts are 40 and 20, and in witnesses 91 and 116.
+The two builds' simulated links differ, so small gaps mean little.
+
+An earlier build showed a warm client on a slow line to four witnesses with no fault at all (seeds 72 and 148). No mix without faults does so now, but the cause was never traced.
+The worst gaps are guards that trickle true bytes at 3 kB/s (seeds 2474, 1237 and 1631: 37 to 44 s, against 3 to 6), and guards that defer (1048: 10.6 s against 0.1).

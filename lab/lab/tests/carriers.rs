@@ -4,8 +4,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-/// The seconds that cold and warm clients take on this line, and the connections that caches accept for each client.
-fn run(line: &str, settings: &[&str]) -> ([f64; 2], f64) {
+fn simulate(line: &str, settings: &[&str]) -> Value {
     let scenario = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../scenarios/herd/bad-links.toml"
@@ -21,7 +20,12 @@ fn run(line: &str, settings: &[&str]) -> ([f64; 2], f64) {
         .args(own.iter().chain(settings).flat_map(|it| ["--set", it]))
         .output()
         .unwrap();
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// The seconds that cold and warm clients take on this line, and the connections that caches accept for each client.
+fn run(line: &str, settings: &[&str]) -> ([f64; 2], f64) {
+    let report = simulate(line, settings);
     let waits = &report["periods"][0]["waits"];
     let slowest = |class: &str| {
         assert_eq!(waits[class]["unfinished"], 0, "{waits}");
@@ -41,9 +45,26 @@ const FAR_BEHIND: &str = "clients.behind = [{ periods = [24, 24], share = 1 }]";
 fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
     for rate in [12, 60] {
         let line = format!("downlink = 12500, delay_ms = 180, datagram_downlink = {rate}");
-        let ([cold, _], _) = run(&line, &[]);
-        assert!(cold < 4.0, "{rate}: {cold}");
+        let report = simulate(&line, &["clients.count = 60"]);
+        let cold = &report["periods"][0]["waits"]["cold"];
+        let figure = |name: &str| cold[name].as_f64().unwrap();
+        assert!(
+            figure("count") >= 20.0 && figure("unfinished") == 0.0,
+            "{cold}"
+        );
+        assert!(
+            figure("max") < 4.0 && figure("bytes_a_client") < 600_000.0,
+            "{cold}"
+        );
     }
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "dead flows were waited for")]
+fn a_cold_start_takes_under_four_seconds_where_each_flow_dies() {
+    let ([cold, _], _) = run("downlink = 1000, delay_ms = 180, flow_cut = 16", &[]);
+    assert!(cold < 4.0, "dead flows were waited for");
 }
 
 #[test]
