@@ -697,3 +697,30 @@ fn a_sender_makes_up_a_short_pause_but_not_a_wait_for_its_first_turn_or_for_a_pu
     sender.handle(Duration::from_millis(1400), &pull(2, 1000));
     assert_eq!(sent_at_once_ms(&mut sender, 1400), 10);
 }
+
+#[test]
+fn a_status_with_an_empty_token_leaves_nothing_due_for_ever() {
+    use lanternway_net::pull::{Puller, Status, Verdict};
+    let (mut puller, mut now) = (Puller::default(), Duration::ZERO);
+    puller.open(0, [0; 4], 7);
+    puller.want(0, 0..1_000_000);
+    for token in [[1; 8], [0; 8]] {
+        puller.poll_transmit(now);
+        now += Duration::from_millis(10);
+        let status = Status {
+            id: [0; 4],
+            token,
+            sent_below: 100,
+            verdict: Verdict::Wait(0),
+        };
+        puller.handle_datagram(now, 0, &status.to_bytes());
+        // The first flight is given up, and the next pieces are asked for at a pace.
+        now += Duration::from_millis(100);
+    }
+    for _ in 0..50 {
+        puller.poll_transmit(now);
+        let due = puller.poll_timeout().unwrap();
+        assert!(due > now, "{due:?} is due at {now:?}");
+        now = due;
+    }
+}

@@ -213,7 +213,10 @@ impl Link {
             self.new_tokens += 1;
             self.is_changed |= self.new_tokens <= 2 && !self.pieces.is_idle();
         }
-        self.pull.token = status.token;
+        // No server can take its proof back. What was planned on it would stay due, and the client would spin.
+        if status.token != Token::default() {
+            self.pull.token = status.token;
+        }
         // The longest wait means never, which is a refusal too.
         let verdict = match status.verdict {
             Verdict::Wait(u16::MAX) => Verdict::Busy,
