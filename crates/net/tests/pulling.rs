@@ -704,18 +704,18 @@ fn a_status_with_an_empty_token_leaves_nothing_due_for_ever() {
     let (mut puller, mut now) = (Puller::default(), Duration::ZERO);
     puller.open(0, [0; 4], 7);
     puller.want(0, 0..1_000_000);
+    puller.poll_transmit(now);
+    now += Duration::from_millis(100);
     for token in [[1; 8], [0; 8]] {
-        puller.poll_transmit(now);
-        now += Duration::from_millis(10);
         let status = Status {
             id: [0; 4],
             token,
-            sent_below: 100,
+            sent_below: 0,
             verdict: Verdict::Wait(0),
         };
-        puller.handle_datagram(now, 0, &status.to_bytes());
-        // The first flight is given up, and the next pieces are asked for at a pace.
-        now += Duration::from_millis(100);
+        // Each is taken: the first has the next pieces planned, and the second comes before those are due.
+        assert!(puller.handle_datagram(now, 0, &status.to_bytes()).is_some());
+        puller.poll_transmit(now);
     }
     for _ in 0..50 {
         puller.poll_transmit(now);
