@@ -1091,3 +1091,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Slow readers held the votes](bugs/slow-readers-held-the-votes.md).
 - [The checker took serving for settled](bugs/the-checker-took-serving-for-settled.md).
 - [Upgraded acceptors could undo a second farewell](bugs/upgraded-acceptors-undid-a-second-farewell.md).
+- [An empty token made a client spin](bugs/an-empty-token-made-a-client-spin.md).
