@@ -4,8 +4,10 @@ use lanternway_format::{
     Document, Entry, Flags, Hit, Member, Nickname, Period, Profile, PublicKey, Seat,
     SignedDescriptor, Standing, Trust, Word,
 };
-use lanternway_merge::{Opinion, Revisions, Version, Vote, carried_flags};
+use lanternway_merge::{Opinion, Revisions, Version, Vote, budget::Footprint, carried_flags};
 use serde::Serialize;
+
+use super::limits;
 
 /// A document, with the votes that make it.
 pub struct Merged {
@@ -51,7 +53,17 @@ impl Merged {
 
     /// Why the relay with this key is listed as it is, or isn't.
     pub fn explain(&self, identity: PublicKey) -> Explanation {
-        Trace::new(self, identity).explain()
+        self.explainer(&[identity])(identity)
+    }
+
+    /// The same for any of these keys. They share the one step that reads the whole list.
+    pub(crate) fn explainer(
+        &self,
+        keys: &[PublicKey],
+    ) -> impl Fn(PublicKey) -> Explanation + use<'_> {
+        let body = self.document.body();
+        let footprint = limits::footprint(body, keys.iter().filter_map(|key| body.entry(key)));
+        move |identity| Trace::new(self, identity).explain(&footprint)
     }
 }
 
@@ -147,7 +159,7 @@ impl<'a> Trace<'a> {
         }
     }
 
-    fn explain(&self) -> Explanation {
+    fn explain(&self, footprint: &Footprint) -> Explanation {
         let profile = self.after.or(self.before).map(|entry| &entry.profile);
         let opinions = self.opinions(profile);
         let votes = self.ballots(&opinions);
@@ -164,10 +176,11 @@ impl<'a> Trace<'a> {
             flags: flags.filter_map(tally).collect(),
             weight: self.after.map(|entry| self.weight(entry, &opinions)),
             limits: self.after.map_or_else(Vec::new, |entry| {
-                super::limits::of(
+                limits::of(
                     self.merged.trust.network(),
                     self.merged.document.body(),
                     entry,
+                    footprint,
                 )
             }),
             votes,

@@ -1,15 +1,26 @@
 //! The limits that bear on a listed entry, in words, from the signed document alone.
 
+use std::collections::BTreeSet;
+
 use lanternway_format::{
     Body, Entry, Flags, Network, Role,
-    admission::Prefix,
     admission::params::{
         ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNLIMITED,
     },
+    admission::{Prefix, Width},
 };
 use lanternway_merge::budget::{self, Footprint, Limits};
 
-pub fn of(network: &Network, body: &Body, entry: &Entry) -> Vec<String> {
+/// What the ranges of these entries take in `body`. It is one pass over the list, however many they are.
+pub fn footprint<'a>(body: &Body, entries: impl Iterator<Item = &'a Entry>) -> Footprint {
+    let wide = |ip| Prefix::of(ip, Width::Wide);
+    let addresses = entries.filter_map(|entry| entry.profile.address());
+    let ranges = BTreeSet::from_iter(addresses.map(|it| wide(it.ip())));
+    Footprint::at(&body.entries, |ip| ranges.contains(&wide(ip)))
+}
+
+/// The [`footprint`] must cover the entry.
+pub fn of(network: &Network, body: &Body, entry: &Entry, footprint: &Footprint) -> Vec<String> {
     let rules = Rules::after(network, Some(body));
     let (age, mut limits) = (rules.age(Some(entry)), Vec::new());
     let guard = (entry.profile.role == Role::Relay).then_some((GUARD_AGE, "Guard"));
@@ -34,8 +45,6 @@ pub fn of(network: &Network, body: &Body, entry: &Entry) -> Vec<String> {
             "Its second address, {second}, isn't listed: too few authorities have had an answer there, or its range has no room yet"
         ));
     }
-    let is_near = |ip| (entry.profile.prefixes()).any(|own| own == Prefix::of(ip, own.width()));
-    let footprint = Footprint::at(&body.entries, is_near);
     for prefix in entry.profile.prefixes() {
         let Limits { snapshot, rate, .. } = Limits::of(prefix);
         if rules.get(snapshot) != UNLIMITED {

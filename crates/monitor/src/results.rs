@@ -25,12 +25,14 @@ pub fn render(
         .iter()
         .skip((page - 1) * PAGE_RESULTS)
         .take(PAGE_RESULTS);
+    let keys = Vec::from_iter(shown.clone().map(|(_, entry)| entry.profile.identity));
+    let explain = merged.map(|merged| merged.explainer(&keys));
     let typed = String::from_iter(form_urlencoded::byte_serialize(query.as_bytes()));
     let why = |identity: PublicKey, is_open| {
         html! {
-            @if let Some(merged) = merged {
+            @if let Some(explain) = &explain {
                 @let entry = list.and_then(|list| list.entry(&identity));
-                (reasons(&merged.explain(identity), is_open, |flag| cause_of(entry?, flag)))
+                (reasons(&explain(identity), is_open, |flag| cause_of(entry?, flag)))
             }
             @if let Some(refusal) = refusal_of(&identity) {
                 p.warning { "This authority refused revision " (refusal.revision) " at " (refusal.at) ": " (refusal.cause) }
@@ -107,7 +109,7 @@ fn reasons(
 mod tests {
     use std::time::Duration;
 
-    use lanternway_format::{Period, Role, Seat, testing};
+    use lanternway_format::{Period, Role, Seat, admission::params::PRODUCTION_RULES, testing};
     use lanternway_merge::Vote;
 
     use super::*;
@@ -119,7 +121,9 @@ mod tests {
             Duration::from_secs(60),
         );
         let parent = net.sign(net.body(Period(1), None, before));
-        let document = net.sign(net.body(Period(2), Some(&parent), after));
+        let mut body = net.body(Period(2), Some(&parent), after);
+        body.params = [(PRODUCTION_RULES.name.parse().unwrap(), 1)].into();
+        let document = net.sign(body);
         let merged = Merged {
             votes: vec![(Seat(0), Vote::new(net.signers[0].certificate))],
             uploads: Vec::new(),
@@ -162,6 +166,26 @@ mod tests {
         assert!(page(1).contains(r#"rel="next" href="/?q=relay+127.&amp;page=2""#));
         assert!(!page(1).contains("Previous") && !page(3).contains("Next"));
         assert_eq!([0, usize::MAX].map(page), [1, 3].map(page));
+    }
+
+    #[test]
+    fn each_result_states_its_own_ranges_bytes() {
+        let mut entries = Vec::from_iter((0..3).map(testing::entry));
+        for (entry, address) in entries
+            .iter_mut()
+            .zip(["10.1.1.1:1", "10.1.2.1:1", "10.2.1.1:1"])
+        {
+            entry.profile.ipv4 = Some(address.parse().unwrap());
+        }
+        let taken = |query: &str, range: &str| {
+            let page = page(Vec::new(), entries.clone(), query);
+            let rest = page.split_once(&format!("{range} takes ")).unwrap().1;
+            rest.split_once(' ').unwrap().0.parse::<u32>().unwrap()
+        };
+        for (alone, range) in [("10.1.1.1", "10.1.0.0/16"), ("10.2.1.1", "10.2.0.0/16")] {
+            assert_eq!(taken("10.", range), taken(alone, range));
+        }
+        assert!(taken("10.1.1.1", "10.1.0.0/16") > taken("10.1.1.1", "10.1.1.0/24"));
     }
 
     #[test]
