@@ -64,6 +64,17 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
     }
 }
 
+/// What the votes behind `list` are checked against.
+pub fn trust_behind(
+    network: &Arc<Network>,
+    list: &Document,
+    parent: Option<&Document>,
+) -> anyhow::Result<Trust> {
+    let mut trust = Trust::new(network.clone());
+    parent.into_iter().for_each(|parent| trust.learn(parent));
+    Ok(trust.extended_as_recorded(&list.body().handovers)?)
+}
+
 /// Checks that `bytes` are worth keeping as the votes behind `list`: they are signed, the list names them, and no
 /// upload is missing. Votes that merge to another list are kept too, since they are the proof of that.
 ///
@@ -75,16 +86,12 @@ pub fn check_votes(
     parent: Option<&Document>,
 ) -> anyhow::Result<Vec<u8>> {
     let mut evidence = Evidence::decode(bytes).context("the evidence can't be read")?;
-    let (body, mut trust) = (list.body(), Trust::new(network.clone()));
+    let body = list.body();
     ensure!(
         evidence.votes_digest() == body.votes,
         "they are other votes"
     );
-    parent.into_iter().for_each(|parent| trust.learn(parent));
-    let (trust, parent) = (
-        trust.extended_as_recorded(&body.handovers)?,
-        parent.map(|it| &**it),
-    );
+    let (trust, parent) = (trust_behind(network, list, parent)?, parent.map(|it| &**it));
     // Only what an authority has signed is worth the memory that opening it takes.
     evidence.check_votes(&trust, parent)?;
     let (is_known, mut named) = (

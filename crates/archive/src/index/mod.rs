@@ -7,27 +7,33 @@ mod leavers;
 mod query;
 mod search;
 mod tables;
+mod totals;
 
 use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, anyhow};
-use lanternway_format::{Document, DocumentId, binary};
+use anyhow::{Context, anyhow, ensure};
+use lanternway_format::{Document, DocumentId, Period, binary};
 use redb::{Database, ReadTransaction, ReadableDatabase as _, ReadableTable as _, TableDefinition};
 
 use crate::store::Shelf;
 use crate::{Store, locked};
 use guarded::GuardedFile;
 use leavers::LEAVERS;
+pub(crate) use query::parameters;
 pub use query::{MAX_CHANGES, MAX_RELAYS, Query};
 pub use search::{Found, Point, Relay};
+pub(crate) use tables::Row;
 use tables::{Batch, CHANGES, SHELVES};
+use totals::TOTALS;
+pub use totals::{Sum, Totals};
 
 const FILE: &str = "index.redb";
 /// Raised with any change to the tables.
-const LAYOUT: u32 = 2;
+const LAYOUT: u32 = 3;
 /// The layout and the void periods that the index was made by.
 const BASIS: TableDefinition<(), &[u8]> = TableDefinition::new("basis");
 const CACHE_BYTES: usize = 128 << 20;
@@ -93,10 +99,26 @@ impl Index {
 
     /// One page of the relays that match.
     pub fn find(&self, query: &Query) -> anyhow::Result<Found> {
+        self.read(|view| search::find(view, self.store.network().schedule(), query))
+    }
+
+    /// The totals of the first `most` lists of these periods. A table has no way to say that it is incomplete, so
+    /// this fails until all lists held have been indexed.
+    pub fn totals(
+        &self,
+        periods: RangeInclusive<Period>,
+        most: usize,
+    ) -> anyhow::Result<Vec<(Period, Totals)>> {
+        let read = |view: &View| Ok((view.is_complete, totals::read(view, periods, most)?));
+        let (is_complete, found) = self.read(read)?;
+        ensure!(is_complete, "the index is still being made");
+        Ok(found)
+    }
+
+    fn read<T>(&self, work: impl FnOnce(&View) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let view = locked(&self.view).clone();
         let view = view.context("the index isn't ready")?;
-        without_panic(|| search::find(&view, self.store.network().schedule(), query))
-            .inspect_err(|_| *locked(&self.view) = None)
+        without_panic(|| work(&view)).inspect_err(|_| *locked(&self.view) = None)
     }
 
     fn advance_in(&self, database: &Database) -> anyhow::Result<bool> {
@@ -178,6 +200,7 @@ impl Index {
         transaction.open_table(SHELVES)?;
         transaction.open_table(CHANGES)?;
         transaction.open_table(LEAVERS)?;
+        transaction.open_table(TOTALS)?;
         transaction.commit()?;
         Ok(database)
     }

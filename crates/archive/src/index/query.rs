@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use ipnet::IpNet;
-use lanternway_format::{Fingerprint, Flags, Period, PublicKey};
+use lanternway_format::{Document, Fingerprint, Flags, Period, PublicKey};
 
 use super::tables::Row;
 
@@ -20,7 +20,7 @@ pub struct Query {
     pub(crate) id: Option<Fingerprint>,
     pub(super) is_listed: bool,
     flags: Flags,
-    pub(super) family: Option<Fingerprint>,
+    family: Option<Fingerprint>,
     range: Option<IpNet>,
     port: Option<u16>,
     nickname: Option<String>,
@@ -31,15 +31,9 @@ pub struct Query {
     pub(crate) until: Period,
 }
 
-impl FromStr for Query {
-    /// What is wrong, for the asker.
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        if text.len() > MAX_QUERY_BYTES {
-            return Err(format!("a query has at most {MAX_QUERY_BYTES} bytes"));
-        }
-        let mut query = Self {
+impl Default for Query {
+    fn default() -> Self {
+        Self {
             id: None,
             is_listed: true,
             flags: Flags::empty(),
@@ -52,18 +46,17 @@ impl FromStr for Query {
             limit: 100,
             history: 24,
             until: Period(u64::MAX),
-        };
-        let mut given = Vec::new();
-        // A form sends its empty fields too.
-        let pairs = form_urlencoded::parse(text.as_bytes());
-        for (name, value) in pairs.filter(|(_, value)| !value.trim().is_empty()) {
-            if given.contains(&name) && name != "flag" {
-                return Err(format!("`{name}` is given twice"));
-            }
-            let set = query.set(&name, &value);
-            set.map_err(|expected| format!("`{name}={value}`: expected {expected}"))?;
-            given.push(name);
         }
+    }
+}
+
+impl FromStr for Query {
+    /// What is wrong, for the asker.
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut query = Self::default();
+        parameters(text, |name, value| query.set(name, value))?;
         if query.id.is_none() && query.limit * query.history > MAX_CHANGES {
             return Err(format!("`limit` times `history` is at most {MAX_CHANGES}"));
         }
@@ -71,9 +64,40 @@ impl FromStr for Query {
     }
 }
 
+/// Gives `set` each name and value of a URL's query. Its error is what was expected.
+pub fn parameters(
+    text: &str,
+    mut set: impl FnMut(&str, &str) -> Result<(), String>,
+) -> Result<(), String> {
+    if text.len() > MAX_QUERY_BYTES {
+        return Err(format!("a query has at most {MAX_QUERY_BYTES} bytes"));
+    }
+    let mut given = Vec::new();
+    // A form sends its empty fields too.
+    let pairs = form_urlencoded::parse(text.as_bytes());
+    for (name, value) in pairs.filter(|(_, value)| !value.trim().is_empty()) {
+        if given.contains(&name) && name != "flag" {
+            return Err(format!("`{name}` is given twice"));
+        }
+        set(&name, &value).map_err(|expected| format!("`{name}={value}`: expected {expected}"))?;
+        given.push(name);
+    }
+    Ok(())
+}
+
 impl Query {
+    /// A list without its annex names a family by one of its members, so a query may too.
+    pub(crate) fn for_list(&self, list: &Document) -> Self {
+        let key_of = |member| list.body().find(member)?.profile.family;
+        let family = (self.family).map(|id| key_of(id).map_or(id, |key| key.id()));
+        Self {
+            family,
+            ..self.clone()
+        }
+    }
+
     /// The error is what was expected.
-    fn set(&mut self, name: &str, untrimmed: &str) -> Result<(), String> {
+    pub(crate) fn set(&mut self, name: &str, untrimmed: &str) -> Result<(), String> {
         let value = untrimmed.trim();
         let number = |least: usize, most: usize| {
             let number = value.parse().ok().filter(|it| (least..=most).contains(it));
@@ -113,7 +137,7 @@ impl Query {
         (self.nickname.iter().chain(&self.contact)).all(|part| has(encoded, part))
     }
 
-    pub(super) fn matches(&self, row: &Row) -> bool {
+    pub(crate) fn matches(&self, row: &Row) -> bool {
         let is_at = |range: IpNet| {
             let mut within = row.addresses().filter(|it| range.contains(&it.ip()));
             within.any(|it| self.port.is_none_or(|port| port == it.port()))

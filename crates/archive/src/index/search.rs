@@ -78,14 +78,10 @@ struct Search<'a> {
 }
 
 pub(super) fn find(view: &View, schedule: &Schedule, query: &Query) -> anyhow::Result<Found> {
-    // A list without its annex names a family by one of its members.
-    let key_of = |member| view.newest.body().find(member)?.profile.family;
-    let mut query = query.clone();
-    query.family = (query.family).map(|id| key_of(id).map_or(id, |key| key.id()));
     let mut search = Search {
         view,
         schedule,
-        query,
+        query: query.for_list(&view.newest),
         changes: view.tables.open_table(CHANGES)?,
         found: Found {
             period: view.newest.period(),

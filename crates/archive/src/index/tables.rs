@@ -10,6 +10,7 @@ use redb::{ReadableTable as _, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 use super::leavers;
+use super::totals::{self, Totals};
 use crate::store::Shelf;
 
 pub type Id = [u8; size_of::<Fingerprint>()];
@@ -83,12 +84,14 @@ impl Listing {
 pub struct Batch {
     changes: BTreeMap<Fingerprint, Vec<u8>>,
     leavers: BTreeMap<Fingerprint, Vec<u8>>,
+    totals: Vec<(Period, Totals)>,
 }
 
 impl Batch {
     /// Notes how `list` differs from the one before it in the chain.
     pub fn add(&mut self, previous: Option<&Document>, list: &Document) {
         let period = list.period();
+        self.totals.push((period, Totals::of(list)));
         let starts_shelf = previous.is_none_or(|it| Shelf::of(it.period()) != Shelf::of(period));
         let mut note = |id, listing| {
             let change = binary::encode(&Change { period, listing });
@@ -126,6 +129,7 @@ impl Batch {
             changes.insert((shelf.0, &id.0), &all[..])?;
         }
         leavers::add(transaction, shelf, &self.leavers)?;
+        totals::add(transaction, &self.totals)?;
         let mut shelves = transaction.open_table(SHELVES)?;
         shelves.insert(shelf.0, &binary::encode(&lists)[..])?;
         Ok(())
@@ -136,6 +140,7 @@ impl Batch {
 pub fn clear(transaction: &WriteTransaction, shelf: Shelf) -> anyhow::Result<()> {
     let (first, mut changes) = (&Id::default(), transaction.open_table(CHANGES)?);
     changes.retain_in((shelf.0, first)..(shelf.0 + 1, first), |_, _| false)?;
+    totals::clear(transaction, shelf)?;
     leavers::clear(transaction, shelf)
 }
 

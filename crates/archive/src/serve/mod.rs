@@ -4,6 +4,8 @@ mod page;
 mod plot;
 mod routes;
 mod summary;
+mod tables;
+mod votes;
 
 use std::convert::Infallible;
 use std::hash::{BuildHasher as _, RandomState};
@@ -117,7 +119,7 @@ impl Service {
         let Some(route) = Route::of(request.uri()) else {
             return text_reply(StatusCode::NOT_FOUND, "an archive has no such path");
         };
-        let (shared, is_download) = (self.shared.clone(), matches!(route, Route::Download(..)));
+        let (shared, is_download) = (self.shared.clone(), route.is_download());
         let work = move || route.answer(&shared);
         let reply = if is_download {
             self.downloads.take(asker, work).await

@@ -6,7 +6,7 @@ use lanternway_net::wire::{STYLE_PATH, document_path};
 use maud::{DOCTYPE, Markup, html};
 
 use super::plot::plot;
-use super::routes::{RELAYS_PATH, find};
+use super::routes::{RELAYS_PATH, RELAYS_TABLE_PATH, TOTALS_TABLE_PATH, find};
 use super::summary::Summary;
 use crate::daemon::Shared;
 use crate::{Found, MAX_CHANGES, Query, Relay, SUMMARY_PATH};
@@ -43,6 +43,7 @@ pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
             body {
                 h1 { a href="/" { "Archive of " (network.file().name) } }
                 p.note { (summary) " " a href=(SUMMARY_PATH) { "Details" } }
+                p.note { "As CSV: " a href=(TOTALS_TABLE_PATH) { "totals over time" } " · " a href=(RELAYS_TABLE_PATH) { "all relays" } }
                 @for problem in &summary.problems { p.problem { "Problem: " (problem) "." } }
                 // With the id left in it, no further search would find anything.
                 (form(if is_about_one { "" } else { query }))

@@ -8,15 +8,22 @@ use lanternway_server::text_reply;
 use serde::Serialize;
 use serde_json::json;
 
-use super::page;
 use super::summary::Summary;
+use super::{page, tables, votes};
 use crate::daemon::Shared;
 use crate::follow::Want;
 use crate::{Found, PERIOD_PREFIX, Query, SUMMARY_PATH, Store};
 
 pub const RELAYS_PATH: &str = "/v1/relays";
+pub const TOTALS_TABLE_PATH: &str = "/v1/totals.csv";
+pub const RELAYS_TABLE_PATH: &str = "/v1/relays.csv";
+const VOTES_PREFIX: &str = "/v1/votes/";
+
+/// A status, and its cause for the asker.
+pub type Refusal = (StatusCode, String);
 
 const TEXT: &str = "text/plain; charset=utf-8";
+const LACKED: &str = "this archive doesn't have that";
 const BINARY: &str = "application/octet-stream";
 /// No script runs, whatever a relay has put in its contact.
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'";
@@ -29,6 +36,9 @@ pub enum Route {
     Summary,
     Period(Period),
     Relays(String),
+    TotalsTable(String),
+    RelaysTable(String),
+    Votes(Period, Option<Digest>, String),
     /// Without a digest, it is about the list that the chain has.
     Download(Part, Period, Option<Digest>),
 }
@@ -52,6 +62,8 @@ impl Route {
             wire::HEALTH_PATH => return Some(Self::Health),
             SUMMARY_PATH => return Some(Self::Summary),
             RELAYS_PATH => return Some(Self::Relays(query())),
+            TOTALS_TABLE_PATH => return Some(Self::TotalsTable(query())),
+            RELAYS_TABLE_PATH => return Some(Self::RelaysTable(query())),
             path => path,
         };
         let (prefix, rest) = path.split_at(path.match_indices('/').nth(2)?.0 + 1);
@@ -62,6 +74,7 @@ impl Route {
         let period = Period(period.parse().ok()?);
         let part = match prefix {
             PERIOD_PREFIX if digest.is_none() => return Some(Self::Period(period)),
+            VOTES_PREFIX => return Some(Self::Votes(period, digest, query())),
             wire::ANNEX_PREFIX => Part::Annex,
             wire::EVIDENCE_PREFIX => Part::Votes,
             wire::BEFORE_PREFIX => Part::Parent,
@@ -70,6 +83,14 @@ impl Route {
             _ => return None,
         };
         Some(Self::Download(part, period, digest))
+    }
+
+    /// Whether it may rebuild an old list, or be megabytes long.
+    pub fn is_download(&self) -> bool {
+        matches!(
+            self,
+            Self::Download(..) | Self::Votes(..) | Self::TotalsTable(_) | Self::RelaysTable(_)
+        )
     }
 
     /// Blocks.
@@ -96,19 +117,25 @@ impl Route {
                     &json!({ "lists": lists, "earlier": earlier }),
                 )
             }
-            Self::Relays(query) => match find(shared, query.parse()) {
-                Ok(found) => json(StatusCode::OK, &found),
-                Err((status, cause)) => json(status, &json!({ "error": cause })),
-            },
+            Self::Relays(query) => json_or_error(find(shared, query.parse())),
+            Self::TotalsTable(query) => csv(tables::totals(
+                &shared.index,
+                shared.store.network().schedule(),
+                &query,
+            )),
+            Self::RelaysTable(query) => csv(tables::relays(&shared.store, &query)),
+            Self::Votes(period, digest, query) => {
+                let list = named(&shared.store, period, digest)
+                    .ok_or((StatusCode::NOT_FOUND, LACKED.into()));
+                json_or_error(list.and_then(|list| votes::of(&shared.store, list, &query)))
+            }
             Self::Download(part, period, digest) => download(&shared.store, part, period, digest)
-                .unwrap_or_else(|| {
-                    text_reply(StatusCode::NOT_FOUND, "this archive doesn't have that")
-                }),
+                .unwrap_or_else(|| text_reply(StatusCode::NOT_FOUND, LACKED)),
         }
     }
 }
 
-pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, (StatusCode, String)> {
+pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, Refusal> {
     let query = query.map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
     let mut found = (shared.index.find(&query))
         .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
@@ -118,15 +145,18 @@ pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, (Sta
     Ok(found)
 }
 
+fn named(store: &Store, period: Period, digest: Option<Digest>) -> Option<DocumentId> {
+    let is_named = |list: &DocumentId| digest.is_none_or(|digest| digest == list.digest);
+    store.catalog().of_period(period).into_iter().find(is_named)
+}
+
 fn download(
     store: &Store,
     part: Part,
     period: Period,
     digest: Option<Digest>,
 ) -> Option<Response<Bytes>> {
-    let catalog = store.catalog();
-    let is_named = |list: &DocumentId| digest.is_none_or(|digest| digest == list.digest);
-    let id = catalog.of_period(period).into_iter().find(is_named);
+    let (catalog, id) = (store.catalog(), named(store, period, digest));
     let list = || store.list(id?);
     let delta = |base: Option<Document>, target| {
         Some(lanternway_codec::encode_from(
@@ -157,6 +187,20 @@ fn download(
         .headers_mut()
         .insert(wire::PERIOD, about.period.0.into());
     Some(reply)
+}
+
+fn csv(table: Result<Vec<u8>, Refusal>) -> Response<Bytes> {
+    match table {
+        Ok(table) => reply(StatusCode::OK, "text/csv; charset=utf-8", table),
+        Err((status, cause)) => text_reply(status, cause),
+    }
+}
+
+fn json_or_error(value: Result<impl Serialize, Refusal>) -> Response<Bytes> {
+    match value {
+        Ok(value) => json(StatusCode::OK, &value),
+        Err((status, cause)) => json(status, &json!({ "error": cause })),
+    }
 }
 
 fn json(status: StatusCode, value: &impl Serialize) -> Response<Bytes> {

@@ -135,6 +135,29 @@ fn an_archive_fills_in_what_a_kill_damage_and_refused_writes_cost_and_outlasts_i
             "{page}"
         );
     }
+    let (_, table) = second.get(&format!("/v1/relays.csv?at={period}&nickname=heron"));
+    assert!(
+        table.contains(&format!("\n{period},{},heron,", relay.id())),
+        "{table}"
+    );
+    let votes = second.await_json(&format!("/v1/votes/{period}"), |_| true);
+    let votes = votes["votes"].as_array().unwrap();
+    assert_eq!(votes.len(), listing.body().voters.len());
+    let names_it = |vote: &serde_json::Value| {
+        let path = format!(
+            "/v1/votes/{period}?authority={}",
+            vote["authority"].as_str().unwrap()
+        );
+        let vote = second.await_json(&path, |_| true);
+        (vote["relays"].as_array().unwrap().iter()).any(|it| it["id"] == relay.id().to_string())
+    };
+    assert!(votes.iter().any(names_it));
+    assert_eq!(
+        second
+            .get(&format!("/v1/votes/{period}?authority=nobody"))
+            .0,
+        404
+    );
     assert_eq!(second.get("/v1/relays?limit=501").0, 400);
     assert_eq!(second.get("/v1/document/99999").0, 404);
 }

@@ -1,0 +1,123 @@
+//! The votes behind a list, as JSON.
+
+use std::collections::BTreeMap;
+
+use http::StatusCode;
+use lanternway_format::{Digest, DocumentId, Fingerprint, Flags, Nickname, Profile, Seat};
+use lanternway_merge::Opinion;
+use lanternway_protocol::Evidence;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::routes::Refusal;
+use crate::Store;
+use crate::follow::trust_behind;
+use crate::index::parameters;
+
+/// What the voters say of the network. Nine votes on every relay would be too long for one reply.
+#[derive(Serialize)]
+pub struct Votes {
+    #[serde(flatten)]
+    list: DocumentId,
+    votes: Vec<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relays: Option<Vec<Ballot>>,
+}
+
+/// One voter's opinion of a relay or a cache.
+#[derive(Serialize)]
+struct Ballot {
+    id: Fingerprint,
+    nickname: Nickname,
+    upload: Option<Digest>,
+    yes: Vec<&'static str>,
+    no: Vec<&'static str>,
+    weight: Option<u32>,
+    measured: Option<bool>,
+}
+
+/// The store has checked these votes' signatures.
+pub fn of(store: &Store, id: DocumentId, query: &str) -> Result<Votes, Refusal> {
+    let mut wanted = None;
+    let set = |name: &str, value: &str| {
+        wanted = Some(value.trim().to_owned());
+        (name == "authority")
+            .then_some(())
+            .ok_or("authority".into())
+    };
+    parameters(query, set).map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
+    let missing = |cause: String| (StatusCode::NOT_FOUND, cause);
+    let stored = || {
+        let parent = match store.catalog().parent(id) {
+            Some(parent) => Some(store.list(parent)?),
+            None => None,
+        };
+        let evidence = Evidence::decode(&store.votes(id)?).ok()?;
+        let trust = trust_behind(
+            store.network(),
+            &store.list_near(id, parent.as_ref())?,
+            parent.as_ref(),
+        );
+        Some((evidence, parent, trust.ok()?))
+    };
+    let (evidence, parent, trust) =
+        stored().ok_or(missing("this archive doesn't have those votes".into()))?;
+    let name_of = |seat: Seat| trust.committee().members()[seat.index()].name.as_str();
+    let mut votes = Votes {
+        list: id,
+        votes: Vec::new(),
+        relays: None,
+    };
+    for signed in &evidence.votes {
+        let name = name_of(signed.signed.seat());
+        if wanted.as_ref().is_some_and(|it| it != name) {
+            continue;
+        }
+        let vote = (signed.open(&trust, parent.as_deref()))
+            .map_err(|error| missing(format!("this release can't read those votes: {error}")))?;
+        let settings = &vote.settings;
+        votes.votes.push(json!({
+            "authority": name,
+            "uploads": vote.uploads,
+            "params": settings.params,
+            "int_params": settings.int_params,
+            "recommended_versions": settings.recommended_versions,
+            "recommended_relay_versions": settings.recommended_relay_versions,
+            "required_version": settings.required_version,
+            "merge_versions": settings.merge.versions,
+        }));
+        if wanted.is_some() {
+            let uploads = evidence.unchecked_uploads(&trust);
+            let uploads = BTreeMap::from_iter(uploads.map(|it| (it.digest(), it)));
+            let entries = parent.iter().flat_map(|it| &it.body().entries);
+            let listed =
+                (entries.zip(&vote.listed)).map(|(entry, it)| ballot(&entry.profile, None, it));
+            let newcomers = vote.newcomers.iter().filter_map(|it| {
+                Some(ballot(
+                    uploads.get(&it.upload)?.profile(),
+                    Some(it.upload),
+                    &it.opinion,
+                ))
+            });
+            votes.relays = Some(listed.chain(newcomers).collect());
+        }
+    }
+    if votes.votes.is_empty() {
+        let voters = Vec::from_iter(evidence.votes.iter().map(|it| name_of(it.signed.seat())));
+        return Err(missing(format!("the voters were {}", voters.join(", "))));
+    }
+    Ok(votes)
+}
+
+fn ballot(profile: &Profile, upload: Option<Digest>, opinion: &Opinion) -> Ballot {
+    let names = |flags: Flags| flags.names().collect();
+    Ballot {
+        id: profile.identity.id(),
+        nickname: profile.nickname,
+        upload,
+        yes: names(opinion.known & opinion.set),
+        no: names(opinion.known - opinion.set),
+        weight: opinion.weight,
+        measured: opinion.measured,
+    }
+}
