@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Capabilities, Digest, Entry, Extras, Height, MAX_DESCRIPTOR_BYTES, Network, Period, Profile,
-    PublicKey, Purpose, SecretKey, Signature, Statement, Timestamp,
+    PublicKey, Purpose, RelayCertificate, RelayCertificateError, SecretKey, Signature, Statement,
+    Timestamp,
     binary::{self, BinaryError},
     descriptor_v1::DescriptorV1,
     keys::verify_all_by_zip_215,
@@ -17,6 +18,8 @@ use crate::{
 const VERSION: u8 = 2;
 /// That of one which ends with [`Extras`]. One without any keeps the version that release 0.4 reads.
 const EXTRAS_VERSION: u8 = 3;
+/// That of one which a signing key signs, and which ends with any extras and that key's certificate.
+const CERTIFIED_VERSION: u8 = 4;
 
 /// A relay's or cache's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +38,8 @@ impl Descriptor {
     /// Puts the relay in the family of this key.
     pub fn join_family(&mut self, network: &Network, family: &SecretKey) {
         self.profile.family = Some(family.public());
-        self.family_proof = Some(family.sign(&self.family_statement(network)));
+        self.family_proof =
+            Some(family.sign(&Self::family_statement(network, self.profile.identity)));
     }
 
     /// Signs it with the key of `profile.identity`.
@@ -49,15 +53,24 @@ impl Descriptor {
         network: &Network,
         sign: impl FnOnce(&Statement) -> Signature,
     ) -> SignedDescriptor {
+        self.sign_under(network, None, sign)
+    }
+
+    /// [`sign_with`](Self::sign_with) the key of `certificate`, if there is one.
+    pub fn sign_under(
+        self,
+        network: &Network,
+        certificate: Option<RelayCertificate>,
+        sign: impl FnOnce(&Statement) -> Signature,
+    ) -> SignedDescriptor {
         let extras = &self.profile.extras;
-        let content = match extras.is_empty() {
-            true => binary::encode(&(VERSION, &self)),
-            false => binary::encode(&(
-                EXTRAS_VERSION,
-                &self,
-                extras.capabilities(),
-                extras.second_key(),
-            )),
+        let spelled = || (extras.capabilities(), extras.second_key());
+        let content = match certificate {
+            Some(certificate) => {
+                binary::encode(&(CERTIFIED_VERSION, &self, spelled(), certificate))
+            }
+            None if extras.is_empty() => binary::encode(&(VERSION, &self)),
+            None => binary::encode(&(EXTRAS_VERSION, &self, spelled())),
         };
         let digest = Digest::of(&content);
         let signature = sign(&network.statement(Purpose::Descriptor, Period(0), digest));
@@ -66,11 +79,13 @@ impl Descriptor {
             bytes: [&content[..], &signature.0].concat().into(),
             digest,
             signature: Some(signature),
+            certificate: certificate.map(Box::new),
         }
     }
 
-    fn family_statement(&self, network: &Network) -> Statement {
-        network.statement(Purpose::Family, Period(0), Digest(self.profile.identity.0))
+    /// What a family key signs to admit the relay of this identity.
+    pub fn family_statement(network: &Network, identity: PublicKey) -> Statement {
+        network.statement(Purpose::Family, Period(0), Digest(identity.0))
     }
 }
 
@@ -81,6 +96,7 @@ pub struct SignedDescriptor {
     bytes: Bytes,
     digest: Digest,
     signature: Option<Signature>,
+    certificate: Option<Box<RelayCertificate>>,
 }
 
 impl SignedDescriptor {
@@ -92,8 +108,9 @@ impl SignedDescriptor {
         let (content, signature) = bytes
             .split_last_chunk()
             .ok_or(DescriptorError::TooShort(bytes.len()))?;
-        let descriptor = decode(content, Spelling::Unknown, bytes.len())?;
+        let (descriptor, certificate) = decode(content, Spelling::Unknown, bytes.len())?;
         Ok(Self {
+            certificate,
             descriptor,
             digest: Digest::of(content),
             signature: Some(Signature(*signature)),
@@ -104,8 +121,10 @@ impl SignedDescriptor {
     /// Reads all but the signature of a descriptor with this digest, as a certificate carries it.
     /// Those who accepted it have checked its signature and its spelling. Its signature is left blank.
     pub fn from_certificate(content: &[u8], digest: Digest) -> Result<Self, DescriptorError> {
+        let (descriptor, certificate) = decode(content, Spelling::Checked, content.len())?;
         Ok(Self {
-            descriptor: decode(content, Spelling::Checked, content.len())?,
+            descriptor,
+            certificate,
             bytes: [content, &[0; size_of::<Signature>()]].concat().into(),
             digest,
             signature: None,
@@ -117,7 +136,7 @@ impl SignedDescriptor {
         self.signature.is_some()
     }
 
-    /// Checks its signature and its family's consent.
+    /// Checks its signature, its family's consent, and who signed any [certificate](Self::certificate).
     pub fn verify(&self, network: &Network) -> Result<(), DescriptorError> {
         match self.claims(network) {
             Some(claims) if verify_all_by_zip_215(&claims) => Ok(()),
@@ -153,20 +172,26 @@ impl SignedDescriptor {
             family_proof,
             ..
         } = &self.descriptor;
-        let mut keys = [profile.identity].into_iter().chain(profile.family);
-        if keys.any(|key| key.has_small_order()) {
-            return None;
-        }
+        let signer = self.certificate().map_or(profile.identity, |it| it.key);
         let statement = network.statement(Purpose::Descriptor, Period(0), self.digest);
-        let own = (profile.identity, statement, self.signature?);
+        let mut claims = vec![(signer, statement, self.signature?)];
+        claims.extend(
+            (self.certificate()).map(|it| (profile.identity, it.statement(network), it.signature)),
+        );
         match (profile.family, family_proof) {
-            (None, None) => Some(vec![own]),
-            (Some(family), Some(proof)) => Some(vec![
-                own,
-                (family, self.descriptor.family_statement(network), *proof),
-            ]),
-            _ => None,
+            (None, None) => {}
+            (Some(family), Some(proof)) => {
+                let statement = Descriptor::family_statement(network, profile.identity);
+                claims.push((family, statement, *proof));
+            }
+            _ => return None,
         }
+        (!claims.iter().any(|(key, ..)| key.has_small_order())).then_some(claims)
+    }
+
+    /// That of the key which signed it, if that isn't the identity key.
+    pub fn certificate(&self) -> Option<&RelayCertificate> {
+        self.certificate.as_deref()
     }
 
     /// What it says.
@@ -214,20 +239,33 @@ enum Spelling {
     Checked,
 }
 
-fn decode(content: &[u8], spelling: Spelling, bytes: usize) -> Result<Descriptor, DescriptorError> {
+fn decode(
+    content: &[u8],
+    spelling: Spelling,
+    bytes: usize,
+) -> Result<(Descriptor, Option<Box<RelayCertificate>>), DescriptorError> {
+    let joined = |(mut descriptor, capabilities, key): (Descriptor, Capabilities, _)| {
+        descriptor.profile.extras = Extras::new(&capabilities, key);
+        descriptor
+    };
     match content {
         [] => Err(DescriptorError::TooShort(bytes)),
-        [VERSION, rest @ ..] => decode_exactly(rest, spelling),
+        [VERSION, rest @ ..] => Ok((decode_exactly(rest, spelling)?, None)),
         [EXTRAS_VERSION, rest @ ..] => {
-            let (mut descriptor, capabilities, key): (Descriptor, Capabilities, _) =
-                decode_exactly(rest, spelling)?;
-            descriptor.profile.extras = Extras::new(&capabilities, key);
+            let descriptor = joined(decode_exactly(rest, spelling)?);
             match descriptor.profile.extras.is_empty() {
                 true => Err(DescriptorError::Spelling),
-                false => Ok(descriptor),
+                false => Ok((descriptor, None)),
             }
         }
-        [1, rest @ ..] => decode_exactly::<DescriptorV1>(rest, spelling).map(Into::into),
+        [CERTIFIED_VERSION, rest @ ..] => {
+            let (parts, certificate): (_, Box<RelayCertificate>) = decode_exactly(rest, spelling)?;
+            let descriptor = joined(parts);
+            // It is refused here, since many paths take a good signature as the relay's own word.
+            certificate.check_descriptor(&descriptor)?;
+            Ok((descriptor, Some(certificate)))
+        }
+        [1, rest @ ..] => Ok((decode_exactly::<DescriptorV1>(rest, spelling)?.into(), None)),
         [version, ..] => Err(DescriptorError::Version(*version)),
     }
 }
@@ -251,7 +289,9 @@ pub enum DescriptorError {
     TooLarge(usize),
     #[error("the descriptor has {0} bytes, too few to hold a signature")]
     TooShort(usize),
-    #[error("the descriptor has format version {0}, and this release reads 1 to {EXTRAS_VERSION}")]
+    #[error(
+        "the descriptor has format version {0}, and this release reads 1 to {CERTIFIED_VERSION}"
+    )]
     Version(u8),
     #[error(
         "the descriptor has format version 1, which is no longer taken; upgrade the agent from release 0.1"
@@ -259,6 +299,8 @@ pub enum DescriptorError {
     Outdated,
     #[error("this network uses merge version {0}, which lists no capabilities or second key")]
     NoExtras(u32),
+    #[error(transparent)]
+    Certificate(#[from] RelayCertificateError),
     #[error("the descriptor can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error("the descriptor is not in its one allowed encoding")]

@@ -98,6 +98,8 @@ pub enum Purpose {
     Renewal,
     /// An authority tells the time.
     Time,
+    /// A relay's identity key certifies a signing key.
+    RelayCertificate,
 }
 
 impl Purpose {
@@ -128,6 +130,7 @@ impl Purpose {
             Self::Testimony => "testimony",
             Self::Renewal => "renewal",
             Self::Time => "time",
+            Self::RelayCertificate => "relay-certificate",
         }
     }
 }

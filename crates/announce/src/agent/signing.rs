@@ -100,7 +100,8 @@ impl Agent {
             self.scribe.write(move || note(revision)).await;
         }
         self.margin.begin(margin);
-        let signed = descriptor.sign_with(self.trust.network(), |it| self.key.sign(it));
+        let (network, key) = (self.trust.network(), &self.key);
+        let signed = descriptor.sign_under(network, key.certificate(), |it| key.sign(it));
         self.signed.insert(signed).clone()
     }
 }

@@ -3,6 +3,7 @@
 mod charges;
 mod dead_ends;
 mod farewells;
+mod signing_keys;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ use crate::{
 use charges::{UnderWay, over_budget};
 use dead_ends::Inquiry;
 use farewells::Farewell;
+use signing_keys::NewRevisions;
 use turns::Turns;
 
 /// New revisions of one relay that are accepted between two documents. Each document makes room again,
@@ -48,8 +50,7 @@ pub(crate) struct Ledger {
     waiting: WaitingList,
     revisions: Revisions,
     pub signatures: Signatures,
-    /// How many of each relay's we have accepted since the newest document.
-    new_revisions: BTreeMap<Fingerprint, usize>,
+    new_revisions: BTreeMap<Fingerprint, NewRevisions>,
     retirements: Retirements,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
@@ -179,6 +180,10 @@ impl Ledger {
             false => cx.now.wall,
         };
         admission::check(descriptor.descriptor(), cx.network(), posted)?;
+        // A late upload has a receipt, which neither an expiry nor an order back may break.
+        if !source.is_renewal() {
+            signing_keys::check(cx, descriptor)?;
+        }
         let is_listed_retired = (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id));
         match profile.standing {
             Standing::Retired if is_listed_retired => return self.restate(descriptor, part),
@@ -263,7 +268,7 @@ impl Ledger {
     ) -> Result<Admitted, UploadError> {
         let (profile, part) = (descriptor.profile(), source.part());
         let (id, listed) = (profile.identity.id(), listed(cx, profile));
-        if self.new_revisions.get(&id) >= Some(&MAX_WAITING_REVISIONS) {
+        if (self.new_revisions.get(&id)).is_some_and(|it| !it.has_room_for(descriptor)) {
             return Err(UploadError::TooOften);
         }
         let earlier = self.waiting.of(id);
@@ -304,7 +309,7 @@ impl Ledger {
         if moves_in {
             self.crowding.count(profile.address());
         }
-        *self.new_revisions.entry(id).or_default() += 1;
+        self.new_revisions.entry(id).or_default().add(descriptor);
         self.budgets.spend(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
