@@ -42,10 +42,10 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.authority }} signed conflicting messages; run lanternway audit proof" }
       - alert: LanternwayFewSignatures
-        expr: lanternway_document_signatures < 8
+        expr: lanternway_document_signatures < lanternway_quorum + 2 and lanternway_document_signatures < lanternway_authorities
         for: 90m
         labels: { severity: warning }
-        annotations: { summary: "Only {{ $value }} authorities sign, and six are needed" }
+        annotations: { summary: "Only {{ $value }} authorities sign, so at most one more can fail" }
       - alert: LanternwayThinMargin
         expr: lanternway_publication_margin_seconds < 450
         labels: { severity: warning }

@@ -34,7 +34,7 @@ pub async fn coming_document(trust: &Trust) -> Option<Document> {
 
 /// The document of this period with its annex, if an authority has it, whatever this machine's clock says.
 pub async fn published_document(trust: &Trust, period: Period) -> Option<Document> {
-    let (mut untried, mut pending) = (trust.committee().members().iter(), FuturesUnordered::new());
+    let (mut untried, mut pending) = (trust.committee().holders(), FuturesUnordered::new());
     loop {
         pending.extend(untried.next().map(|it| whole(trust, it, period)));
         match tokio::time::timeout(PATIENCE, pending.next()).await {
@@ -47,7 +47,7 @@ pub async fn published_document(trust: &Trust, period: Period) -> Option<Documen
 
 /// Whether a quorum says that it has no document at all. Fewer may only have lost their disks.
 pub(crate) async fn is_none(transport: &dyn Transport, trust: &Trust) -> bool {
-    let members = trust.committee().members().iter();
+    let members = trust.committee().holders();
     let said = join_all(members.map(|it| newest_period(transport, it))).await;
     said.iter().filter(|it| **it == Some(0)).count() >= trust.committee().quorum()
 }

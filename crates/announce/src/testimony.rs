@@ -44,9 +44,9 @@ impl<'a> Witness<'a> {
             member,
             was_reached: AtomicBool::new(false),
         };
-        let seats = trust.committee().seats();
+        let seats = trust.committee().held_seats();
         seats
-            .zip(trust.committee().members())
+            .zip(trust.committee().holders())
             .map(witness)
             .collect()
     }

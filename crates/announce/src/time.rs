@@ -43,7 +43,7 @@ pub(crate) async fn ask_noting(
     let (nonce, asked) = (ToldTime::nonce(rand::random()), Instant::now());
     // A key that is out of use may have been found since. This is all that our own clock is used for.
     let live_in = (schedule.period_at(system_time() - MAX_DATE_ERROR)).max(trust.newest_period());
-    let members = Vec::from_iter(committee.seats().zip(committee.members()));
+    let members = Vec::from_iter(committee.held_seats().zip(committee.holders()));
     let ask = |(seat, member), origin| async move {
         let answer = fetch(transport, member, origin, &nonce).await;
         (seat, member, origin.is_none(), answer)

@@ -39,7 +39,7 @@ pub struct Acknowledgement {
 pub fn upload_order<'a>(trust: &'a Trust, profile: &Profile) -> Vec<&'a Member> {
     let address = profile.address();
     let range = address.map(|address| Prefix::of(address.ip(), Width::Wide).to_string());
-    let mut authorities: Vec<_> = trust.committee().members().iter().collect();
+    let mut authorities: Vec<_> = trust.committee().holders().collect();
     authorities.sort_by_cached_key(|authority| Digest::of_value(&(&range, authority.identity)));
     authorities
 }
@@ -356,7 +356,7 @@ impl NoReceipt {
             .failures
             .iter()
             .filter(|(_, error)| matches!(error, UploadError::Refused(_) | UploadError::Retired));
-        refusals.count() > committee.members().len() - committee.quorum()
+        refusals.count() + committee.quorum() > committee.holders().count()
             && self.conflicts().len() <= committee.liars()
     }
 }

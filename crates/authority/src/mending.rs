@@ -36,7 +36,7 @@ pub async fn await_document(
     for action in iter::from_fn(move || trial.poll_action()) {
         if let Action::Peers { trust, epoch } = action {
             let committee = trust.committee();
-            needed = committee.quorum().min(committee.members().len() - 1);
+            needed = committee.quorum().min(committee.holders().count() - 1);
             links.set_members(trust, epoch);
         }
     }

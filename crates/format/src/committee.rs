@@ -81,6 +81,19 @@ impl Committee {
         Ok(next)
     }
 
+    /// Who would sit where after these hand-overs. It checks nothing, so it is for counting members, and never
+    /// for believing them.
+    pub fn after_unchecked<'a>(&self, handovers: impl IntoIterator<Item = &'a Handover>) -> Self {
+        let mut next = self.clone();
+        for handover in handovers {
+            (next.epoch, next.from) = (handover.epoch, handover.from);
+            if let Some(seat) = next.members.get_mut(handover.seat.index()) {
+                *seat = handover.member.clone();
+            }
+        }
+        next
+    }
+
     /// Checks that a quorum of the members' identity keys signed a statement.
     pub(crate) fn check_approvals(
         &self,
@@ -132,13 +145,8 @@ impl Committee {
                 previous: self.from,
             });
         }
-        let mut next = Self {
-            epoch: handover.epoch,
-            from: handover.from,
-            ..self.clone()
-        };
-        let seat = next.members.get_mut(handover.seat.index());
-        *seat.ok_or(HandoverError::NoSuchSeat(handover.seat))? = handover.member.clone();
+        (self.member(handover.seat)).ok_or(HandoverError::NoSuchSeat(handover.seat))?;
+        let next = self.after_unchecked([handover]);
         next.check_members()?;
         Ok(next)
     }
@@ -180,7 +188,7 @@ impl Committee {
         self.liars
     }
 
-    /// The members, by seat.
+    /// The members, by seat, with a [stand-in](Member::vacancy) for each seat that is vacant.
     pub fn members(&self) -> &[Member] {
         &self.members
     }

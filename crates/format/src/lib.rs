@@ -51,6 +51,7 @@ mod text;
 mod time;
 mod told_time;
 mod trust;
+mod vacancy;
 mod voiding;
 pub mod work;
 
@@ -97,4 +98,5 @@ pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};
 pub use told_time::{AuthoritiesTime, Times, ToldTime};
 pub use trust::{EndorsementError, Trust, VerifyError};
+pub use vacancy::TooManyVacancies;
 pub use voiding::Voidings;

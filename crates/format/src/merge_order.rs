@@ -26,9 +26,22 @@ pub struct MergePlan {
 }
 
 impl MergePlan {
+    /// The first version whose releases know that a seat can be vacant.
+    const VACANCY_VERSION: u32 = 7;
+
+    /// How many offers of a version show that every honest member can run it, so that a move to it stops none.
+    ///
+    /// A vacant seat has nobody to stop. But earlier releases wait for it, and all who can run a version must merge alike.
+    pub fn offers_needed(version: u32, committee: &Committee) -> usize {
+        match version >= Self::VACANCY_VERSION {
+            true => committee.holders().count(),
+            false => committee.members().len(),
+        }
+    }
+
     /// How many approvals an order for this version needs.
     ///
-    /// Liars may approve a version that they can't run. So a move up needs a quorum beyond them. A
+    /// Liars may approve a version that they can't run. So a move up needs a quorum beyond them, or else everybody. A
     /// quorum is enough to go back, since every later release keeps the version used before.
     pub fn approvals_needed(
         &self,
@@ -36,7 +49,8 @@ impl MergePlan {
         committee: &Committee,
     ) -> Result<usize, OrderError> {
         if version > self.next {
-            Ok(committee.quorum() + committee.liars())
+            Ok((committee.quorum() + committee.liars())
+                .min(Self::offers_needed(version, committee)))
         } else if version == self.next || Some(version) == self.before {
             Ok(committee.quorum())
         } else {

@@ -130,7 +130,7 @@ impl Network {
 
     /// [`check_reachable`](Self::check_reachable) for every address in the file.
     pub fn check_all_reachable(&self) -> Result<(), NetworkError> {
-        let members = self.file.authorities.iter();
+        let members = self.founders.holders();
         let addresses = members.flat_map(|member| [&member.url, &member.peer]);
         (addresses.chain(&self.file.fallbacks))
             .try_for_each(|address| self.check_reachable(address))

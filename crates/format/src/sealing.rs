@@ -9,7 +9,7 @@ pub enum Sealing {
     To(PublicKey),
     /// In plain text, since neither the network file nor the list has a key for its seat.
     Plain,
-    /// Not at all. It was handed a seat that had a key, and its own isn't known yet.
+    /// Not at all. Its seat is vacant, or it was handed a seat that had a key, and its own isn't known yet.
     Unknown,
 }
 
@@ -22,6 +22,7 @@ impl Network {
             .or_else(|| self.sealing_key(&member.url))
             .or(founders_key.filter(|_| member.identity == founder.identity));
         match (key, founders_key) {
+            _ if member.is_vacant() => Sealing::Unknown,
             (Some(key), _) => Sealing::To(key),
             (None, None) => Sealing::Plain,
             (None, Some(_)) => Sealing::Unknown,

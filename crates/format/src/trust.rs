@@ -449,7 +449,7 @@ impl Trust {
     pub fn members_to_link(&self, epoch: Epoch) -> impl Iterator<Item = &Member> {
         let near = self.committees.iter().skip(epoch.index()).take(3);
         let committees = [self.committee()].into_iter().chain(near);
-        committees.flat_map(|committee| committee.members())
+        committees.flat_map(|committee| committee.holders())
     }
 
     /// Every hand-over known, oldest first.

@@ -242,3 +242,25 @@ fn mirrors_are_fallbacks_with_tls_or_a_path_and_change_only_the_fingerprint() {
         );
     }
 }
+
+/// Network files hold these keys for good, and so must every release's test of them.
+#[test]
+fn each_seat_has_its_own_vacant_identity_which_is_no_curve_point() {
+    use lanternway_format::{Committee, Member, PublicKey, Seat};
+    let seats = (0..=Committee::MAX_MEMBERS as u8).map(Seat);
+    let keys = Vec::from_iter(seats.map(|seat| Member::vacancy(seat).identity));
+    assert!(keys.is_sorted_by(|a, b| a < b));
+    for key in &keys {
+        assert!(key.0.starts_with(b"lanternway: this seat is vacant") && key.is_vacant());
+        assert!(ed25519_zebra::VerificationKey::try_from(key.0).is_err());
+    }
+    let with = |last| {
+        PublicKey(std::array::from_fn(|at| {
+            *keys[0].0[..31].get(at).unwrap_or(&last)
+        }))
+    };
+    for key in (0..=u8::MAX).map(with) {
+        let is_point = ed25519_zebra::VerificationKey::try_from(key.0).is_ok();
+        assert_eq!(key.is_vacant(), !is_point);
+    }
+}

@@ -5,7 +5,7 @@
 use std::{cmp::Ordering, collections::BTreeMap};
 
 use lanternway_format::{
-    Body, MergeOrder, MergePlan, Network, Period, SignedDescriptor, UnverifiedDocument,
+    Body, Committee, MergeOrder, MergePlan, Network, Period, SignedDescriptor, UnverifiedDocument,
 };
 use serde::{Deserialize, Serialize};
 
@@ -102,11 +102,12 @@ impl Merges {
         let old = parent.map(|parent| &**parent.unverified_body());
         let used = old.map_or_else(|| first_version(network, ballots), version_of);
         let mut plan = old.map_or(unchanged(used), |_| plan_after(old));
+        let committee = fullest_committee(network, old);
         let orders = ballots
             .iter()
             .filter_map(|ballot| ballot.vote.settings.merge.order.as_ref());
         let order = orders
-            .filter(|order| plan.allows(order, network.founders()).is_ok())
+            .filter(|order| plan.allows(order, &committee).is_ok())
             .max_by_key(|order| order.rank());
         if let Some(order) = order {
             plan.before = match order.version.cmp(&plan.next) {
@@ -121,7 +122,8 @@ impl Merges {
         plan.highest = plan.highest.max(version);
         // Only a version above all earlier ones is taken up unasked. Otherwise the authorities would
         // return at once to a faulty one that they had been ordered to leave.
-        if let Some(higher) = offered_by_all(network, ballots).filter(|all| *all > plan.highest) {
+        if let Some(higher) = offered_by_all(&committee, ballots).filter(|all| *all > plan.highest)
+        {
             (plan.next, plan.highest, plan.before) = (higher, higher, Some(version));
         }
         // A network that skipped versions still needs a way back, and all who can run version 7 can run 6.
@@ -206,12 +208,21 @@ fn unchanged(version: u32) -> MergePlan {
     }
 }
 
-/// The highest version that every seat offers. Eight of nine would not do: two false offers and
+/// Who may hold a seat in the round after this document. The hand-over that it names may or may not have started,
+/// so that seat counts as held.
+fn fullest_committee(network: &Network, parent: Option<&Body>) -> Committee {
+    let named = (parent.iter().flat_map(|it| &it.next_handover)).map(|it| &it.handover);
+    let recorded = parent.iter().flat_map(|it| &it.handovers);
+    (network.founders()).after_unchecked(recorded.chain(named.filter(|it| !it.member.is_vacant())))
+}
+
+/// The highest version that every member offers. Eight of nine would not do: two false offers and
 /// one failure would leave five who can merge.
-fn offered_by_all(network: &Network, ballots: &[Ballot<'_>]) -> Option<u32> {
-    let seats = network.founders().members().len();
+fn offered_by_all(committee: &Committee, ballots: &[Ballot<'_>]) -> Option<u32> {
     let first = ballots.first()?.vote.settings.merge.versions.iter();
     (first.copied())
-        .filter(|version| offers(ballots, *version) == seats)
+        .filter(|version| {
+            offers(ballots, *version) >= MergePlan::offers_needed(*version, committee)
+        })
         .max()
 }

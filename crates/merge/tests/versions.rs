@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Digest, Extras, Flags, Hit, MergeOrder, MergePlan, Period, Seat, Selectors, Signature,
-    Timestamp, UnverifiedDocument,
+    Body, Digest, Epoch, Extras, Flags, Handover, Hit, Member, MergeOrder, MergePlan, NextHandover,
+    Period, Seat, Selectors, Signature, Timestamp, UnverifiedDocument,
     testing::{self, TestNetwork},
 };
 use lanternway_merge::{Ballot, MERGE_VERSION, MergeOffer, Merges, UnknownVersion, Vote, merge};
@@ -303,5 +303,89 @@ fn no_order_back_that_is_offered_loses_anything_of_a_relay() {
             relay.extension = body.entries[0].extension.clone();
             assert_eq!((&body.entries[0], &body.retired), (&relay, &retired));
         }
+    }
+}
+
+/// A network of version 6 whose last seats are vacant.
+fn with_vacancies(vacant: u8) -> Chain {
+    let mut chain = Chain::unfounded(7);
+    let schedule = *chain.test.network.schedule();
+    chain.test = TestNetwork::with(schedule.genesis, schedule.length, |file| {
+        for seat in (9 - vacant..9).map(Seat) {
+            file.authorities[seat.index()] = Member::vacancy(seat);
+        }
+    });
+    assert_eq!(chain.next(&[6; 6], &[]), Ok(6));
+    chain
+}
+
+/// Has the newest document record, or only name, a hand-over of seat 8.
+fn hand_over(chain: &mut Chain, member: Member, is_recorded: bool) {
+    let mut body = Body::clone(chain.newest.as_ref().unwrap().unverified_body());
+    let handover = Handover {
+        epoch: Epoch(1),
+        from: Period(100),
+        seat: Seat(8),
+        member,
+        approvals: Vec::new(),
+    };
+    let named_in = body.period;
+    match is_recorded {
+        true => body.handovers.push(handover),
+        false => body.next_handover = Some(NextHandover { named_in, handover }),
+    }
+    chain.newest = Some(UnverifiedDocument::new(body, Vec::new()));
+}
+
+fn plans_to_move(mut chain: Chain, offers: &[u32]) -> bool {
+    chain.next(offers, &[]).unwrap();
+    let body = chain.newest.as_ref().unwrap().unverified_body();
+    body.merge_plan
+        .is_some_and(|it| it.next > body.merge_version)
+}
+
+#[test]
+fn a_move_waits_for_every_member_and_for_no_vacant_seat() {
+    assert!(plans_to_move(with_vacancies(1), &[7; 8]));
+    assert!(!plans_to_move(with_vacancies(1), &[7; 7]));
+    assert!(!plans_to_move(with_vacancies(1), &[7, 7, 7, 7, 7, 7, 7, 6]));
+    assert!(plans_to_move(with_vacancies(2), &[7; 7]));
+}
+
+#[test]
+fn a_seat_counts_as_held_from_when_its_newcomer_is_named_until_its_leaver_is_gone() {
+    let newcomer = testing::member(9, &testing::key("authority", 9));
+    for (vacant, member, is_recorded, moves) in [
+        (1, newcomer.clone(), false, false),
+        (1, newcomer, true, false),
+        (0, Member::vacancy(Seat(8)), false, false),
+        (0, Member::vacancy(Seat(8)), true, true),
+    ] {
+        let mut chain = with_vacancies(vacant);
+        hand_over(&mut chain, member, is_recorded);
+        assert_eq!(
+            plans_to_move(chain, &[7; 8]),
+            moves,
+            "{vacant} {is_recorded}"
+        );
+    }
+}
+
+/// Release 0.5.1 merges the same votes, and waits for nine.
+#[test]
+fn a_move_to_a_version_of_an_earlier_release_waits_for_vacant_seats_too() {
+    let mut chain = with_vacancies(2);
+    chain.newest = None;
+    assert_eq!(chain.next(&[5; 7], &[]), Ok(5));
+    assert_eq!(chain.next(&[5; 7], &[&order(6, 1, 7)]), Ok(5));
+    assert!(!plans_to_move(chain, &[6; 7]));
+}
+
+#[test]
+fn an_order_up_needs_no_more_approvals_than_there_are_members() {
+    for (vacant, needed) in [(1, 8), (2, 7)] {
+        let mut chain = with_vacancies(vacant);
+        assert_eq!(chain.next(&[7; 6], &[&order(7, 1, needed - 1)]), Ok(6));
+        assert_eq!(chain.next(&[7; 6], &[&order(7, 1, needed)]), Ok(7));
     }
 }

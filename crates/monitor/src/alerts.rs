@@ -56,7 +56,7 @@ pub fn raise(state: &Observed, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_founding(state);
     alerts.on_usable_relays(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
-    for peer in &status.authorities {
+    for peer in status.holders() {
         alerts.on_peer(status, peer, skew_ms);
     }
     alerts.0.extend(status.links.alerts());
@@ -80,11 +80,14 @@ pub fn raise(state: &Observed, status: &Status, record: &Record) -> Vec<Alert> {
         } else {
             Level::Warning
         };
-        let (name, url) = (&member.name, &member.url);
+        let newcomer = match member.is_vacant() {
+            true => "nobody".into(),
+            false => format!("{} at {}", member.name, member.url),
+        };
         let outgoing = status.authorities.get(seat.index());
         let outgoing = outgoing.map_or("", |peer| peer.name.as_str());
         let text = format!(
-            "a hand-over is pending: seat {seat}, of {outgoing}, to {name} at {url} from period {from}"
+            "a hand-over is pending: seat {seat}, of {outgoing}, to {newcomer} from period {from}"
         );
         alerts.add(level, text);
     }
@@ -236,10 +239,11 @@ impl Alerts {
             return;
         };
         let waits = list.founding_waits_since.is_some();
+        let majority = state.network.founders().members().len() / 2 + 1;
         let end = match rules.founding_documents_left() {
             None => "no relay has been listed yet".into(),
             Some(left) if waits => format!(
-                "it begins to close once relays run in {FOUNDING_RANGES} wide ranges, or five operators set `founding-documents`, and lasts for at most {left} more documents"
+                "it begins to close once relays run in {FOUNDING_RANGES} wide ranges, or {majority} authorities set `founding-documents`, and lasts for at most {left} more documents"
             ),
             Some(1) => "it ends with the next document".into(),
             Some(left) => format!("it lasts for {left} more documents"),
@@ -364,18 +368,20 @@ impl Alerts {
         }
         let highest = peers.iter().flat_map(|peer| &peer.merge_versions).max();
         if let Some(&version) = highest.filter(|highest| **highest > in_use) {
-            // The move takes a list with all nine offers, so a vote that always comes too late holds it up too.
+            // The move takes a list with every member's offer, so a vote that always comes too late holds it up too.
             let list = state.list.borrow().clone();
             let unmoved = list.filter(|it| plan_after(Some(it)).highest < version);
             let holds_up = |(seat, peer): &(u8, &Peer)| {
                 !peer.merge_versions.contains(&version)
                     || (unmoved.as_ref()).is_some_and(|it| !it.voters.contains(&Seat(*seat)))
             };
-            let holders = (0..).zip(peers).filter(holds_up);
+            let held = (0..).zip(peers).filter(|(_, peer)| !peer.is_vacant());
+            let holders = held.filter(holds_up);
             let names: Vec<_> = holders.map(|(_, peer)| peer.name.as_str()).collect();
             if !names.is_empty() {
                 // One member can hold the move up for good, and the old version's faults stay meanwhile.
-                let can_be_ordered = peers.len() - names.len() >= status.outlook.quorum;
+                let can_be_ordered =
+                    status.holders().count() - names.len() >= status.outlook.quorum;
                 let (level, advice) = match can_be_ordered {
                     true => (
                         Level::Warning,
@@ -411,7 +417,8 @@ impl Alerts {
                     .is_some_and(|it| it <= since)
             };
             let peers = (0..).zip(&status.authorities);
-            let absent = peers.filter(|(seat, it)| !it.connected && was_missing(*seat));
+            let absent =
+                peers.filter(|(seat, it)| !it.connected && !it.is_vacant() && was_missing(*seat));
             let names = Vec::from_iter(absent.map(|(_, peer)| peer.name.as_str()));
             if let Some(owner) = status.authorities.get(revocation.seat.index())
                 && !names.is_empty()

@@ -97,7 +97,7 @@ pub fn status(state: &Observed, own: &Report, now: Timestamp) -> Status {
         peer.connected && !peer.is_working() && was_away
     };
     let returned = authorities.iter().enumerate().filter(has_returned).count();
-    let ends = authorities.iter().map(|peer| End {
+    let ends = (authorities.iter().filter(|it| !it.is_vacant())).map(|peer| End {
         peer,
         report: report_of(&peer.identity),
     });

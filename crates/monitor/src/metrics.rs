@@ -72,6 +72,16 @@ impl Families {
             flag(status.may_reboot().is_ok()),
         );
         gauge(
+            "authorities",
+            "Seats that are not vacant.",
+            count(status.holders().count()),
+        );
+        gauge(
+            "quorum",
+            "Signatures that a document needs.",
+            count(status.outlook.quorum),
+        );
+        gauge(
             "spare_authorities",
             "How many more authorities are known to be able to fail; below zero, how many must return.",
             Some(status.outlook.spare() as f64),
@@ -148,7 +158,7 @@ impl Families {
     pub(super) fn of_peers(&self, status: &Status) {
         let gauge = |name, help, value: &dyn Fn(&Peer) -> Option<f64>| {
             let family = self.gauges(name, help, &["authority"]);
-            for peer in &status.authorities {
+            for peer in status.holders() {
                 value(peer)
                     .inspect(|value| family.with_label_values(&[peer.name.as_str()]).set(*value));
             }
@@ -180,7 +190,7 @@ impl Families {
         );
         let labels = ["authority", "version"];
         let offered = self.gauges("peer_merge_version", "1 for each that it offers.", &labels);
-        for peer in &status.authorities {
+        for peer in status.holders() {
             for version in &peer.merge_versions {
                 offered
                     .with_label_values(&[peer.name.to_string(), version.to_string()])
@@ -195,7 +205,7 @@ impl Families {
     pub(super) fn of_mesh(&self, status: &Status) {
         let help = "Whether one running authority says that it can't reach another.";
         let family = self.gauges("link_broken", help, &["from", "to"]);
-        let names = || status.authorities.iter().map(|peer| &peer.name);
+        let names = || status.holders().map(|peer| &peer.name);
         for from in names() {
             for to in names().filter(|to| *to != from) {
                 let mut broken = status.links.broken.iter();

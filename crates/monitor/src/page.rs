@@ -215,6 +215,7 @@ fn authorities(status: &Status) -> Markup {
                     tr {
                         th { (peer.name) }
                         @if peer.identity == status.identity { td { "itself" } }
+                        @else if peer.is_vacant() { td { "vacant" } }
                         @else if peer.connected { td { "up" } } @else { td.critical { "down" } }
                         td { (or_dash(peer.clock_offset_ms.map(Span))) }
                         td { (or_dash(peer.round_trip_ms.map(|ms| Span(ms as i64)))) }

@@ -86,6 +86,11 @@ impl Status {
     /// Few enough for the status to be a small reply, which a flood of downloads doesn't hold up.
     pub const ROUNDS: usize = 12;
 
+    /// The committee without its vacant seats.
+    pub fn holders(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.authorities.iter().filter(|it| !it.is_vacant())
+    }
+
     /// Whether to reboot the authority now, given what the network has to spare.
     pub fn reboot_advice(&self) -> String {
         match (self.may_reboot(), self.outlook.blind_spot(self.outlook.now)) {
@@ -212,6 +217,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// Whether nobody holds its seat.
+    pub fn is_vacant(&self) -> bool {
+        self.identity.is_vacant()
+    }
+
     /// Whether the next round can count on it.
     pub fn is_working(&self) -> bool {
         self.connected && !self.cannot_vote && !self.cannot_merge && self.missed_rounds == 0

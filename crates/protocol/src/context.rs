@@ -87,11 +87,10 @@ impl Context {
         Some((earlier.find_map(other_holder)).unwrap_or((Epoch::FOUNDING, None)))
     }
 
-    /// The other members of the committee in force.
+    /// The other members of the committee in force. A vacant seat is none, so nothing waits for it.
     pub fn peers(&self) -> Vec<PublicKey> {
         self.committee
-            .members()
-            .iter()
+            .holders()
             .map(|member| member.identity)
             .filter(|peer| *peer != self.identity)
             .collect()
@@ -101,7 +100,7 @@ impl Context {
     /// newest committee that we have confirmed. Too few of the old committee may be left to open the new
     /// one's first round, or to tell an authority without a document of any.
     pub fn clock_peers(&self) -> Vec<PublicKey> {
-        let members = self.trust.committee().members().iter();
+        let members = self.trust.committee().holders();
         let is_new = |it: &PublicKey| *it != self.identity && self.committee.seat_of(it).is_none();
         let newcomers = members.map(|member| member.identity).filter(is_new);
         self.peers().into_iter().chain(newcomers).collect()

@@ -139,7 +139,7 @@ impl Effects {
     }
 
     pub fn broadcast_after(&mut self, mark: Mark, committee: &Committee, message: Message) {
-        let members = committee.members().iter();
+        let members = committee.holders();
         let identities: Vec<_> = members.map(|member| member.identity).collect();
         self.send_after(mark, &identities, message);
     }

@@ -10,7 +10,7 @@ use rand::Rng as _;
 use crate::{
     Counter, Disk, Fault, Hosts, Replaces, Restart, Trigger,
     costs::Bill,
-    plan::{HOSTS, QUORUM},
+    plan::{HOSTS, QUORUM, SEATS},
     process::{Process, Role, Source},
     relays::NoisyJudge,
     search::PREBUILT,
@@ -20,6 +20,9 @@ use crate::{
 
 impl World<'_> {
     pub fn start(&mut self, host: usize, restart: Restart) -> Verdict {
+        if self.facts.plan.vacant.contains(host) {
+            return Ok(());
+        }
         self.log(host, || format!("starts: {restart:?}"));
         let (now, plan) = (self.facts.now, self.facts.plan);
         let machine = &mut self.facts.hosts[host];
@@ -267,7 +270,9 @@ impl World<'_> {
             version > lanternway_merge::MERGE_VERSION,
         );
         let needed = QUORUM + if is_up { founders.liars() } else { 0 };
-        for (seat, host) in (0..).zip(&self.facts.hosts).take(needed) {
+        let members = (0..SEATS as u8).zip(&self.facts.hosts);
+        let holders = members.filter(|(_, host)| !host.signer.identity.is_vacant());
+        for (seat, host) in holders.take(needed) {
             order.approve(self.network.id(), Seat(seat), &host.identity);
         }
         for host in installers.iter() {
@@ -294,6 +299,7 @@ impl World<'_> {
                 seat: Seat(seat as u8),
                 member: Member {
                     peer: "127.0.0.1:2".into(),
+                    identity: facts.hosts[successor].signer.identity,
                     ..member
                 },
                 approvals: Vec::new(),
@@ -306,7 +312,9 @@ impl World<'_> {
         // Each operator's copy has the approvals that it happened to collect.
         let mut copy = || {
             let (mut copy, first) = (draft.clone(), self.rng.random_range(0..committee.len()));
-            for (seat, host) in (0..).zip(committee).cycle().skip(first).take(QUORUM) {
+            let members = (0..).zip(committee).cycle().skip(first);
+            let holders = members.filter(|(_, host)| !facts.plan.vacant.contains(*host));
+            for (seat, host) in holders.take(QUORUM) {
                 copy.approve(self.network.id(), Seat(seat), &facts.hosts[host].identity);
             }
             copy

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Network, Period, PublicKey, SignedDescriptor, Trust, testing::TestNetwork,
+    Member, Network, Period, PublicKey, Seat, SignedDescriptor, Trust, testing::TestNetwork,
 };
 use lanternway_protocol::{Action, Input};
 use rand::{Rng as _, SeedableRng as _};
@@ -152,13 +152,21 @@ pub(crate) enum Happening {
 
 impl<'a> World<'a> {
     pub fn new(plan: &'a Plan, trace: bool, calibration: Option<&'a mut Calibration>) -> Self {
-        let founders = TestNetwork::new(plan.schedule().genesis, plan.schedule().length);
+        let vacancy = |host| Member::vacancy(Seat(host as u8));
+        let founders = TestNetwork::with(plan.schedule().genesis, plan.schedule().length, |file| {
+            for seat in plan.vacant.iter().filter(|host| *host < SEATS) {
+                file.authorities[seat] = vacancy(seat);
+            }
+        });
         let (prebuilt, network) = (population::prebuilt(plan, &founders), founders.network);
         let mut hosts: Vec<Host> = (0..HOSTS)
             .map(|host| Host::new(host, plan.skews[host]))
             .collect();
         for host in &mut hosts {
             host.storage.synced.document = prebuilt.as_deref().cloned();
+        }
+        for host in plan.vacant.iter() {
+            hosts[host].signer.identity = vacancy(host).identity;
         }
         Self {
             identities: hosts

@@ -231,7 +231,7 @@ impl Progress {
     }
 
     fn authorities(&self) -> impl Iterator<Item = Endpoint> {
-        let members = self.trust.committee().members().iter();
+        let members = self.trust.committee().holders();
         members.filter_map(|member| member.url.parse().ok())
     }
 }

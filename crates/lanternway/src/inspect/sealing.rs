@@ -13,7 +13,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// Of the fallbacks and authorities for which the file has a key, the URLs of those that answer, but not under that
 /// key, and of those that couldn't be tested.
 pub async fn locked_out(network: &Network, committee: &Committee) -> [Vec<String>; 2] {
-    let authorities = committee.members().iter().map(|member| &member.url);
+    let authorities = committee.holders().map(|member| &member.url);
     let urls = network.fallbacks().iter().chain(authorities);
     let urls = Vec::from_iter(urls.filter(|url| network.sealing_key(url).is_some()));
     let opens = join_all(urls.iter().map(|url| opens(network, url))).await;

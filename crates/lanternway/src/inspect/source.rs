@@ -112,7 +112,7 @@ impl Servers {
     pub fn of(&self, committee: &Committee) -> Vec<Endpoint> {
         match &self.from {
             Some(server) => vec![server.clone()],
-            None => (committee.members().iter())
+            None => (committee.holders())
                 .filter_map(|member| member.url.parse().ok())
                 .collect(),
         }
@@ -133,7 +133,7 @@ impl Servers {
 
 /// The newest document that any member of the present committee gives.
 pub async fn newest_of_committee(trust: &Trust) -> anyhow::Result<Document> {
-    let members = trust.committee().members().iter();
+    let members = trust.committee().holders();
     let servers = Vec::from_iter(members.filter_map(|member| member.url.parse().ok()));
     let mut source = Source::new(trust.network().clone(), None, None);
     // The caller has little time, and the furthest may be liars that send slowly.

@@ -291,6 +291,7 @@ impl Report<'_> {
             .find(|answer| answer.seated == Some(peer.identity));
         let link = match peer.connected {
             _ if peer.identity == self.status.identity => "itself",
+            _ if peer.is_vacant() => "vacant",
             true => "up",
             false => "down",
         };

@@ -13,8 +13,8 @@ use lanternway_files::keyring::{
 };
 use lanternway_files::{founding, pledges};
 use lanternway_format::{
-    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
-    PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
+    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, Member, NextHandover,
+    Period, PublicKey, Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
 use lanternway_monitor::{Check, NoPass};
 use lanternway_net::seal::SealingKey;
@@ -52,8 +52,11 @@ pub enum Command {
         #[arg(long, value_name = "NAME")]
         replace: Word,
         /// The newcomer's public file, or the same authority's with new addresses
-        #[arg(long, value_name = "FILE")]
-        with: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "vacant")]
+        with: Option<PathBuf>,
+        /// Give the seat to nobody. It counts as down until another hand-over fills it
+        #[arg(long, conflicts_with = "with")]
+        vacant: bool,
         /// The first period after the change, by number or by an RFC 3339 time within it
         #[arg(long, value_name = "PERIOD", value_parser = Start::parse)]
         from: Start,
@@ -156,6 +159,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             committee,
             replace,
             with,
+            vacant: _,
             from,
             replaces,
             out,
@@ -164,7 +168,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             check_not_too_late(&document, None)?;
             from.check_is_no_year(document.period(), replaces.is_some())?;
             let handover = RankedHandover {
-                handover: draft(&trust, &replace, &with, from)?,
+                handover: draft(&trust, &replace, with.as_deref(), from)?,
                 rank: next_rank(&trust, replaces.as_deref())?,
             };
             write(&trust, &handover, &out)?;
@@ -182,6 +186,8 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let ranked = read_handover(&draft, trust.network())?;
             check_not_too_late(&document, Some(&ranked.handover))?;
             (trust.committee().check_draft(&ranked.handover))
+                .map_err(|error| FileError::new(&draft, error))?;
+            (trust.committee().check_vacating(&ranked.handover))
                 .map_err(|error| FileError::new(&draft, error))?;
             check_preface(&trust, &ranked.handover, &draft)?;
             let handover = approve(&trust, &identity, ranked, &consent)?;
@@ -260,36 +266,49 @@ impl Current {
     }
 }
 
-fn draft(trust: &Trust, replace: &Word, with: &Path, from: Start) -> anyhow::Result<Handover> {
+/// Without a newcomer's file, it vacates the seat.
+fn draft(
+    trust: &Trust,
+    replace: &Word,
+    with: Option<&Path>,
+    from: Start,
+) -> anyhow::Result<Handover> {
     let committee = trust.committee();
     let outgoing = crate::values::authority(committee, replace)?;
+    let seat = (committee.seat_of(&outgoing.identity)).expect("it is a member");
     let handover = Handover {
         epoch: committee.epoch().next(),
         from: match from {
             Start::Period(period) => period,
             Start::Time(time) => trust.network().schedule().period_at(time),
         },
-        seat: committee
-            .seat_of(&outgoing.identity)
-            .expect("it is a member"),
-        member: founding::read_public(with)?,
+        seat,
+        member: match with {
+            Some(file) => newcomer(trust, outgoing, file)?,
+            None if outgoing.is_vacant() => bail!("the seat of {replace} is vacant already"),
+            None => Member::vacancy(seat),
+        },
         approvals: Vec::new(),
     };
-    for address in [&handover.member.url, &handover.member.peer] {
-        trust
-            .network()
-            .check_reachable(address)
-            .map_err(|error| FileError::new(with, error))?;
-    }
-    ensure!(
-        handover.member != *outgoing,
-        "{}: says of {replace} what the network says already",
-        with.display()
-    );
     committee
         .check_draft(&handover)
         .context("this hand-over is not possible")?;
+    committee.check_vacating(&handover)?;
     Ok(handover)
+}
+
+fn newcomer(trust: &Trust, outgoing: &Member, file: &Path) -> anyhow::Result<Member> {
+    let member = founding::read_public(file)?;
+    for address in [&member.url, &member.peer] {
+        (trust.network().check_reachable(address)).map_err(|error| FileError::new(file, error))?;
+    }
+    ensure!(
+        member != *outgoing,
+        "{}: says of {} what the network says already",
+        file.display(),
+        outgoing.name
+    );
+    Ok(member)
 }
 
 /// Ranks follow the clock, so that a draft outranks earlier ones without knowing of them.
@@ -565,6 +584,10 @@ fn terms(trust: &Trust, handover: &Handover) -> String {
             "  {label}  {}  {}  {}  {}\n",
             member.name, member.identity, member.url, member.peer
         );
+        // A name proves nothing, since anybody can take one that says "vacant".
+        if member.is_vacant() {
+            text += "       Nobody can hold that key: it marks a vacant seat\n";
+        }
     }
     text + &format!("Digest {}", handover.digest())
 }

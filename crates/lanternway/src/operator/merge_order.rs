@@ -62,7 +62,7 @@ pub enum Command {
         /// The draft
         draft: PathBuf,
     },
-    /// Give the approvals to an authority: eight for a move up, or six to go back. It needs no restart
+    /// Give the approvals to an authority: a quorum to go back, and more for a move up. It needs no restart
     #[command(after_help = "Example:
   lanternway merge-order install --network network.toml --document current.txt \\
       --keys keys *-approves.toml")]

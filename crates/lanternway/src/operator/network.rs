@@ -8,7 +8,8 @@ use std::time::Duration;
 use clap::{Args, Subcommand};
 use lanternway_files::{config, founding};
 use lanternway_format::{
-    MirrorUrl, Network, NetworkFile, Period, PublicKey, STALE_PERIODS, Timestamp, VoidPeriods, Word,
+    Committee, Member, MirrorUrl, Network, NetworkFile, Period, PublicKey, STALE_PERIODS, Seat,
+    Timestamp, VoidPeriods, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use serde_json::json;
@@ -23,6 +24,8 @@ pub const EXAMPLE: &str = "Example:
 
 const FOUNDED_ONCE: &str = "Assembling again with another name, genesis, period or founder makes another network. \
      To change a fallback or an address, edit the file; to replace an authority, use `handover`.";
+
+const USUAL_SEATS: usize = 9;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -82,6 +85,9 @@ pub struct Assemble {
     // It sets `NetworkFile::test_network`, which says what it gains and when to use it.
     #[arg(long)]
     test_network: bool,
+    /// How many seats to add for authorities that join later. Each counts as down until a hand-over fills it
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..Committee::MAX_MEMBERS as i64))]
+    vacant: u8,
     /// The file to write
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
     out: PathBuf,
@@ -165,11 +171,19 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         .map(|member| member.name.as_str().len())
         .max()
         .unwrap_or(0);
-    for member in authorities {
+    for member in network.founders().holders() {
         writeln!(
             text,
             "  {:width$}  {}  {}  {}",
             member.name, member.identity, member.url, member.peer
+        )?;
+    }
+    let vacant = authorities.iter().filter(|it| it.is_vacant());
+    for member in vacant {
+        writeln!(
+            text,
+            "  {:width$}  nobody, so it counts as down",
+            member.name
         )?;
     }
     writeln!(
@@ -288,6 +302,12 @@ impl Assemble {
         let mut authorities: Vec<_> = founders.into_iter().map(|(member, _)| member).collect();
         // Sorted, so that each founder can assemble the same file and needn't trust another's.
         authorities.sort_by(|a, b| a.name.cmp(&b.name));
+        for _ in 0..self.vacant {
+            let seat = authorities.len().min(Committee::MAX_MEMBERS);
+            let vacancy = Member::vacancy(Seat(seat as u8));
+            sealing_keys.insert(vacancy.url.clone(), Member::vacant_sealing_key());
+            authorities.push(vacancy);
+        }
         let mut fallbacks: Vec<_> = self
             .fallbacks
             .iter()
@@ -309,10 +329,17 @@ impl Assemble {
             sealing_keys,
             authorities,
         })?;
+        network.founders().check_vacancies()?;
         let reachable = network.check_all_reachable();
         reachable.map_err(|error| anyhow::anyhow!("{error}; to rehearse, add --test-network"))?;
         config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;
         crate::output::remark(format_args!("{FOUNDED_ONCE}\n"));
+        if let seats @ ..USUAL_SEATS = network.founders().members().len() {
+            crate::output::remark(format_args!(
+                "This network can never have more than {seats} authorities. If it may grow, found it with all its seats, \
+                 shared or --vacant; see \"Fewer founders than seats\" in the manual.\n"
+            ));
+        }
         Ok(network)
     }
 }

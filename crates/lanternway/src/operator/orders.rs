@@ -1,4 +1,4 @@
-//! `lanternway found` and `go-on`: the ways out of a lost authority's wait for six peers.
+//! `lanternway found` and `go-on`: the ways out of a lost authority's wait for a quorum of peers.
 
 use std::{
     fs,
@@ -54,7 +54,7 @@ pub fn found(options: &Found, output: &Output) -> anyhow::Result<()> {
         "an authority that has run before may have promised what its new folders lack, and must not found the network again. If it has only ever run with these folders, add --first-host"
     );
     give(Order::Found, &options.keys)?;
-    let text = "The authority has the order, until it next stops. It now founds the network with any five other founders, unless its folders or a list show that the network has begun. /health shows what it waits for.";
+    let text = "The authority has the order, until it next stops. It now founds the network with any other founders that make a quorum with it, unless its folders or a list show that the network has begun. /health shows what it waits for.";
     output.report(&json!({ "order": "found" }), text)
 }
 
@@ -66,7 +66,7 @@ pub fn go_on(options: &GoOn, output: &Output) -> anyhow::Result<()> {
     give(Order::GoOn, &options.keys)?;
     let may_be_lost = WHAT_MAY_BE_LOST;
     let text = format!(
-        "The authority has the order. If it has lost its data, five peers of any kind will now do, and /health shows when it has caught up. This may lose {may_be_lost}. One that has kept its data goes on waiting for five peers that aren't lost, so the order must go to those that are."
+        "The authority has the order. If it has lost its data, peers of any kind will now do, once they make a quorum with it, and /health shows when it has caught up. This may lose {may_be_lost}. One that has kept its data goes on waiting for as many peers that aren't lost, so the order must go to those that are."
     );
     output.report(&json!({ "may_be_lost": may_be_lost }), text)
 }

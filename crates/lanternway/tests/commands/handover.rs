@@ -74,7 +74,9 @@ fn write_document_ahead(dir: &Path, periods: i64, edit: impl FnOnce(&mut Body)) 
         Vec::new(),
     );
     edit(&mut body);
-    let document = network.sign(body);
+    let committee = network.network.founders().after_unchecked(&body.handovers);
+    let signed = network.sign_by(body, committee.held_seats().map(|seat| seat.0));
+    let document = network.trust().verify(signed).unwrap();
     fs::write(dir.join("document"), document.text()).unwrap();
     document
 }

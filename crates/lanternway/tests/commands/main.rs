@@ -19,3 +19,4 @@ mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
 mod usage;
+mod vacancies;

@@ -38,7 +38,7 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
             signed: published.is_some_and(|document| document.signers.contains_key(&seat)),
             lapse: None,
         };
-        if outcome.is_judged() {
+        if outcome.is_judged() && !committee.members()[seat.index()].is_vacant() {
             let missing = timeline.missing(seat, &part).filter(|_| is_settled);
             part.lapse = missing.or_else(|| timeline.late(seat, &part));
         }
@@ -146,7 +146,7 @@ impl<'a> Timeline<'a> {
             heard.is_some_and(|at| end.since(*at) < reports::lifetime(self.schedule))
                 && report.is_none_or(|(_, report)| report.newest < self.period)
         };
-        let members = self.committee.members().iter().map(|it| &it.identity);
+        let members = self.committee.holders().map(|it| &it.identity);
         let others = members.filter(|it| **it != record.identity && !is_witness(it));
         others.count() < self.committee.quorum()
     }
@@ -199,8 +199,8 @@ impl<'a> Timeline<'a> {
         let identity = &self.committee.members()[seat.index()].identity;
         let unheard = self
             .committee
-            .members()
-            .len()
+            .holders()
+            .count()
             .saturating_sub(self.seen.heard.len() + 1);
         self.seen.events.iter().any(lacks_clocks)
             && unheard < self.committee.quorum()

@@ -183,7 +183,7 @@ impl Round {
         let is_open = !self.has_merged && self.proposal.is_none();
         let votes = self.mergeable(cx).filter(|_| is_open)?;
         // Three authorities may be down, so we wait only a grace for more than six votes (promise 2).
-        if votes.len() == cx.committee.members().len()
+        if votes.len() == cx.committee.holders().count()
             || effects.wait_until(self.votes_held_since? + cx.timing.grace)
         {
             let digest = self.merge_own_choice(cx, effects, &votes)?;

@@ -72,7 +72,7 @@ impl Round {
         // has. So the leader chooses them and the others copy its choice. They choose for
         // themselves only if it is late.
         let is_time = if cx.seat() == Some(self.leader(cx, decided.claim.view())) {
-            signatures.len() == cx.committee.members().len()
+            signatures.len() == cx.committee.holders().count()
                 || effects.wait_until(since + cx.timing.grace)
         } else {
             effects.wait_until(since + cx.timing.grace * GRACES_FOR_THE_LEADER)

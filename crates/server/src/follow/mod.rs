@@ -442,7 +442,7 @@ impl Follower {
 
     fn authorities(&self) -> Vec<Endpoint> {
         let trust = self.trust();
-        let members = trust.committee().members().iter();
+        let members = trust.committee().holders();
         members
             .filter_map(|member| member.url.parse().ok())
             .collect()

@@ -142,7 +142,7 @@ impl Able {
         has_list && (group.iter()).all(|host| self.waits_of(host, since).all(is_made_up))
     }
 
-    /// Nobody stays lost beside six honest peers that aren't, or beside all eight.
+    /// Nobody stays lost beside six honest peers that aren't, or beside all its peers.
     pub fn recover(&self, facts: &Facts, documents: &Documents) -> Verdict {
         for wait in self.waits.iter().filter(|it| it.span.end == Duration::MAX) {
             let host = wait.host;
@@ -170,10 +170,13 @@ impl Able {
                 );
             }
             if let Some((since, members, _)) = peers_for(CATCHING_UP) {
+                let seats = facts.committees[documents.epoch_at(since)].iter();
+                let held = seats.filter(|it| !facts.plan.vacant.contains(**it));
                 ensure!(
-                    members.count() < SEATS - 1 || facts.hosts[host].fallbacks_answer > since,
+                    members.count() < held.count() - 1
+                        || facts.hosts[host].fallbacks_answer > since,
                     CatchesUp,
-                    "host {host} stays lost beside all eight"
+                    "host {host} stays lost beside all its peers"
                 );
             }
         }

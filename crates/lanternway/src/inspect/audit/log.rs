@@ -299,7 +299,13 @@ async fn notes(source: &Source<'_>, only: Option<&Endpoint>, newest: &Document) 
         })
     };
     let committee = trust.committee();
-    join_all(committee.seats().zip(committee.members()).filter_map(ask)).await
+    join_all(
+        committee
+            .held_seats()
+            .zip(committee.holders())
+            .filter_map(ask),
+    )
+    .await
 }
 
 impl Note {

@@ -60,12 +60,9 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let merged = merged::check(&source, newest, period).await?;
     let id = identify(&merged, &options.relay)?;
     source.save_start(SAVED_AS, merged.document.period())?;
-    let witnesses = committee
-        .members()
-        .iter()
-        .map(|member| ask(&source, member, id));
+    let witnesses = committee.holders().map(|member| ask(&source, member, id));
     let assessments = Vec::from_iter(join_all(witnesses).await.into_iter().flatten());
-    let names = committee.members().iter().map(|it| it.name.clone());
+    let names = committee.holders().map(|it| it.name.clone());
     let unanswered = names.filter(|name| assessments.iter().all(|it| it.authority != *name));
     let report = Report {
         unanswered: unanswered.collect(),
