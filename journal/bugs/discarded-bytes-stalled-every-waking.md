@@ -10,3 +10,13 @@ In each, the client kept 157,747 bytes, and every later waking cost the servers 
 3. So the source that has the blocks looks late on an idle line. The machine moves its blocks and asks another source, whose answer brings another window.
 
 A draw that does this once does it in every waking, since the guards are kept.
+
+## The fix
+
+Once a download holds the first block of a long update, or resumes one, its questions ask for the outline alone. On a stream that is the empty range, which every release serves. By datagram it is one part, as for a resumed download before.
+If the update that was held turns out to be a liar's, the true one costs a handshake and a round trip more.
+
+Telling the machine of the discarded bytes was the other way. The client can't count what the kernel drops after a close, and the line would still have carried them.
+
+After the fix all of 150 draws finished, with at most 1.16 times the bytes of one download.
+`the_answer_to_a_resumed_download_brings_none_of_the_delta` has one source, and so doesn't depend on the draw.

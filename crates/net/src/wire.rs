@@ -94,6 +94,8 @@ pub const MAX_UPDATE_BYTES: usize = lanternway_codec::MAX_DELTA_BYTES;
 /// The longest delta that counts as small, and goes ahead of longer replies. About this much
 /// arrives before TCP first waits.
 pub const SMALL_BYTES: usize = 16 * 1024;
+/// On a stream, a longer delta has blocks. It may have to be fetched in ranges, since a censor cuts flows at 16 kB.
+pub const WHOLE_BYTES: usize = 12 * 1024;
 /// More of a snapshot or a text queues as a large reply, so that cold clients can't crowd out deltas.
 pub const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 /// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.

@@ -39,6 +39,10 @@ struct Case {
     has_maps: bool,
     /// How many caches, the fallbacks first, build no updates to earlier lists.
     short_of_history: u16,
+    /// Whether the path cuts each flow at 16 kB.
+    cuts_flows: bool,
+    /// How many relays join in each period, beyond the usual 20.
+    more_relays: u32,
 }
 
 struct World {
@@ -76,8 +80,13 @@ impl World {
             TempDir::new().unwrap(),
         );
         let clients = format!(
-            "round_trip_ms = [300, 400]\ndatagrams_blocked = {}\nspeeds = [{{ downlink = 12, share = 1 }}]",
-            u8::from(case.blocks_datagrams)
+            "round_trip_ms = [300, 400]\ndatagrams_blocked = {}\nspeeds = [{{ downlink = 12, share = 1{} }}]",
+            u8::from(case.blocks_datagrams),
+            if case.cuts_flows {
+                ", flow_cut = 16"
+            } else {
+                ""
+            },
         );
         let addresses = Vec::from_iter((0..CACHES).map(|it| address(it).into()));
         (network.paths()).configure(
@@ -126,7 +135,7 @@ impl World {
         let first = match period {
             WEEKS_AGO | 24 => period as u32 * 50,
             DAYS_AGO => 1300,
-            _ => 8000 + (period - FIRST) as u32 * 20,
+            _ => 8000 + (period - FIRST) as u32 * (20 + self.case.more_relays),
         };
         let cache = |number: u16| {
             let mut cache = entry(1_000_000 + u32::from(number));
@@ -270,6 +279,48 @@ async fn a_snapshot_goes_on_without_keys_after_a_map_and_beside_a_cache_that_lac
         ..sealed
     };
     assert_kills_waste_little([plain, after_a_map, beside_another]).await;
+}
+
+/// Its start would fill the line unseen. See `journal/bugs/discarded-bytes-stalled-every-waking.md`.
+#[tokio::test(start_paused = true)]
+async fn the_answer_to_a_resumed_download_brings_none_of_the_delta() {
+    let world = World::new(Case {
+        held: Some(DAYS_AGO),
+        blocks_datagrams: true,
+        has_one_source: true,
+        has_keys: true,
+        ..Case::default()
+    });
+    let folder = TempDir::new().unwrap();
+    let waking = async |length| {
+        let (before, client) = (world.sent_bytes(), world.client(1, &folder));
+        assert!(timeout(length, client.refresh()).await.is_err());
+        drop(client);
+        sleep(Duration::from_secs(15)).await;
+        world.sent_bytes() - before
+    };
+    waking(Duration::from_secs(15)).await;
+    // By then the question has been answered, and no range can have been asked for.
+    let sent_bytes = waking(Duration::from_millis(1200)).await;
+    assert!((800..3000).contains(&sent_bytes), "{sent_bytes}");
+}
+
+/// It would fit one sealed record, which can't be read unless it comes whole.
+#[tokio::test(start_paused = true)]
+async fn a_delta_just_over_the_cut_comes_where_datagrams_are_blocked() {
+    let mut world = World::new(Case {
+        held: Some(FIRST),
+        blocks_datagrams: true,
+        has_keys: true,
+        cuts_flows: true,
+        more_relays: 295,
+        ..Case::default()
+    });
+    world.publish(FIRST + 1);
+    let bytes = world.delta_bytes;
+    assert!((15_900..16_384).contains(&bytes), "{bytes}");
+    let (time, _) = world.one_download().await;
+    assert!(time < Duration::from_secs(15), "{time:?}");
 }
 
 /// The process stays, and finds its links dead and the list that it was fetching expired.

@@ -1,16 +1,17 @@
 //! A question on a stream.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
-use lanternway_format::Introduction;
+use lanternway_format::{Introduction, PublicKey};
 use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::{self as client, HttpError, Pipeline};
-use lanternway_net::seal::{self, AnswerKind, Question, ReplyReader, SealError};
+use lanternway_net::seal::{self, AnswerKind, Extent, Question, ReplyReader, SealError};
 use lanternway_net::time::Instant;
 use lanternway_net::{Stream, race, wire};
 use tokio::io::AsyncReadExt;
@@ -19,9 +20,6 @@ use super::carrier::{Carrier, Flow, Route};
 use super::{Order, Orders, Outbox, plain, portal};
 use crate::Offence;
 use crate::machine::{Answer, Event, Request, Subject};
-
-/// A longer delta may have to be fetched in parts, since a censor cuts flows at 16 kB.
-const WHOLE_BYTES: usize = 12 * 1024;
 
 /// If the reply describes a long body, the link goes on to carry it.
 pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result<(), Offence> {
@@ -56,10 +54,9 @@ async fn ask<'a>(
     let (server, outbox) = (&route.server.endpoint, route.outbox);
     let held = match request {
         Request::Sealed(held, key) => {
-            let ask = outbox.mailbox.ask(held, 0, None);
-            let question = route.transport.agree(&key)?.seal(&ask);
-            return sealed(Pipeline::new(stream, server), route, held, question).await;
+            return sealed(stream, route, held, key, Extent::ALL).await;
         }
+        Request::SealedOutline(held, key) => return sealed(stream, route, held, key, 0..0).await,
         Request::Plain(held) => Some(held),
         Request::Outline => None,
     };
@@ -96,12 +93,15 @@ pub(super) fn post(question: &Question, waits: bool) -> http::Request<Bytes> {
 }
 
 async fn sealed<'a>(
-    mut sealed: Pipeline,
+    stream: Box<dyn Stream>,
     route: &Route<'a>,
     held: u64,
-    question: Question,
+    key: PublicKey,
+    range: Range<u32>,
 ) -> Result<Option<Carrier<'a>>, Offence> {
-    let (outbox, sent) = (route.outbox, Instant::now());
+    let (outbox, mut sealed) = (route.outbox, Pipeline::new(stream, &route.server.endpoint));
+    let ask = outbox.mailbox.ask(held, 0, range.clone());
+    let (question, sent) = (route.transport.agree(&key)?.seal(&ask), Instant::now());
     // One busy server may merely be popular. After that, a place in a line beats another handshake.
     let was_refused = &outbox.mailbox.stream_was_refused;
     let request = post(&question, was_refused.load(Relaxed));
@@ -150,8 +150,15 @@ async fn sealed<'a>(
             period: outline.period,
             form: outline.form,
         },
-        AnswerKind::Blocks(blocks) if !blocks.is_whole() => return Err(Offence::WrongRange),
-        AnswerKind::Blocks(blocks) if blocks.range.len() > WHOLE_BYTES => Subject::Delta {
+        AnswerKind::Blocks(blocks) if blocks.range != (0..range.end.min(blocks.outline.length)) => {
+            return Err(Offence::WrongRange);
+        }
+        AnswerKind::Blocks(_) if range.is_empty() => {
+            outbox.count_answer(&answer, wire_bytes);
+            outbox.tell_sealed(answer);
+            return Ok(None);
+        }
+        AnswerKind::Blocks(blocks) if blocks.range.len() > wire::WHOLE_BYTES => Subject::Delta {
             held,
             period: blocks.outline.period,
         },

@@ -87,7 +87,7 @@ impl Links {
             .map(|link| link.id);
         let id = spare.unwrap_or_else(|| self.prepare(source, server, now));
         if let Some(link) = self.open.iter_mut().find(|link| link.id == id) {
-            let is_sealed = matches!(request, Request::Sealed(..));
+            let is_sealed = matches!(request, Request::Sealed(..) | Request::SealedOutline(..));
             link.way = Some(if is_sealed { Way::Stream } else { Way::Plain });
             link.since = now;
         }

@@ -95,6 +95,8 @@ pub enum Subject {
 pub enum Request {
     /// The update from a period, or from 0, sealed to the server's key.
     Sealed(u64, PublicKey),
+    /// The same, but of a delta only the outline. No bytes follow its answer of blocks.
+    SealedOutline(u64, PublicKey),
     /// The update from a period, or from 0, as plain HTTP.
     Plain(u64),
     /// The snapshot's outline, as plain HTTP.

@@ -44,6 +44,9 @@ pub(super) struct Session<'a> {
     pub premature: Vec<Period>,
     /// The newest period whose list this download has read, whether or not it was held already.
     pub read: Option<Period>,
+    /// Whether the start of a long update is held. An answer would bring that again, unseen, and make the source
+    /// that has the rest look late. So questions then ask for the outline alone.
+    pub has_start: bool,
     /// The earliest time at which some part has something to do.
     pub wakeup: Duration,
 }
@@ -80,6 +83,7 @@ impl<'a> Session<'a> {
             budget: Budget::new(step),
             premature: Vec::new(),
             read: None,
+            has_start: false,
             roster,
             wakeup: Duration::ZERO,
             job,
@@ -177,7 +181,7 @@ impl<'a> Session<'a> {
         let lag = *lags(self.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
         // The few clients that have lost seconds to silent guards are the slowest, and risk no round trip.
         let periods = lag + usize::from(self.roster.silent() > 1);
-        SURPLUS_BYTES + PERIOD_BYTES * if held > 0 { periods } else { 0 }
+        SURPLUS_BYTES + PERIOD_BYTES * periods * usize::from(held > 0 && !self.has_start)
     }
 
     /// How to ask `source` for the update on a stream. A known key is never done without.

@@ -70,6 +70,7 @@ impl Wire<'_> {
         };
         let has_body = matches!(answer, Answer::Body(_));
         let has_blocks = !by_datagram && matches!(answer, Answer::Blocks(..));
+        let has_blocks = has_blocks && !self.outlines_only.contains(&id);
         self.tell(at, id, Event::Answer(answer));
         if has_blocks {
             self.follow_answer(at, id, body, conduct);

@@ -41,6 +41,8 @@ pub(super) struct Wire<'a> {
     pub datagrams: usize,
     /// The period that each question by datagram names.
     pub named: HashMap<LinkId, u64>,
+    /// The questions on streams that asked for no bytes.
+    pub outlines_only: HashSet<LinkId>,
     pub knocks: Vec<(Duration, usize)>,
     pub joins: Vec<(LinkId, usize)>,
 }
@@ -60,6 +62,7 @@ impl<'a> Wire<'a> {
             requests: Vec::new(),
             datagrams: 0,
             named: HashMap::new(),
+            outlines_only: HashSet::new(),
             knocks: Vec::new(),
             joins: Vec::new(),
         }
@@ -137,8 +140,12 @@ impl<'a> Wire<'a> {
             }
             Action::Withdraw { id, range } => self.withdraw(id, range),
             Action::Ask { id, request } => {
+                if let machine::Request::SealedOutline(..) = request {
+                    self.outlines_only.insert(id);
+                }
                 let request = match request {
-                    machine::Request::Sealed(held, _) => Request::Sealed(held),
+                    machine::Request::Sealed(held, _)
+                    | machine::Request::SealedOutline(held, _) => Request::Sealed(held),
                     machine::Request::Plain(held) => Request::Plain(held),
                     machine::Request::Outline => Request::Outline,
                 };

@@ -160,10 +160,7 @@ impl Flow {
             }
             Subject::Delta { held, period } => {
                 let key = route.server.key.ok_or(SealError::WeakKey)?;
-                let ask = route
-                    .outbox
-                    .mailbox
-                    .ask(held, 0, Some((period, range.clone())));
+                let ask = (route.outbox.mailbox).ask_for_range(held, period, 0, range.clone());
                 let question = route.transport.agree(&key)?.seal(&ask);
                 let post = stream::post(&question, true);
                 (post, Some(question.reader()))
