@@ -11,11 +11,24 @@ from .errors import (
     ProofError,
     StorageError,
 )
-from .records import Details, Hop, Keys, Path, Refresh, Relay, SharedRandom, Split, Status, WrongClock
+from .records import (
+    Details,
+    ErrandGuard,
+    Hop,
+    Keys,
+    Path,
+    Refresh,
+    Relay,
+    SharedRandom,
+    Split,
+    Status,
+    WrongClock,
+)
 
 __all__ = [
     "Client",
     "Details",
+    "ErrandGuard",
     "Error",
     "Hop",
     "InputError",

@@ -18,7 +18,8 @@ library = ctypes.CDLL(_spec.origin)
 # What each function takes after its first pointer.
 _ARGUMENTS: dict[str, list[Any]] = {
     "close free task_free document guards relays params int_params random refresh details flush": [],
-    "path_for choose relay set_reach set_mirrors": [c_char_p],
+    "path_for choose relay set_reach set_mirrors errand_guards": [c_char_p],
+    "accept_errand_guard": [c_char_p, c_char_p, c_char_p],
     "list_after split_document": [c_uint64],
     "import_list": [c_char_p, c_size_t],
     "responsible_for": [c_char_p, c_size_t, c_uint32],

@@ -10,7 +10,19 @@ from typing import Any, Literal, Self, cast
 
 from ._calls import Handle, answer, encode, library, sized, take, text, whole
 from .errors import Error, InputError, NoListError
-from .records import Details, Hop, Keys, Path, Refresh, Relay, SharedRandom, Split, Status, WrongClock
+from .records import (
+    Details,
+    ErrandGuard,
+    Hop,
+    Keys,
+    Path,
+    Refresh,
+    Relay,
+    SharedRandom,
+    Split,
+    Status,
+    WrongClock,
+)
 
 Family = Literal["ipv4", "ipv6"]
 
@@ -145,6 +157,17 @@ class Client:
     def keys(self, hop: Hop, proof: bytes = b"") -> Keys:
         """What a hop must authenticate with, given the proof that it sent, if it needs one."""
         return Keys(**answer(library.lanternway_keys(self._open, text(hop.target), *sized(proof))))
+
+    def errand_guards(self, server: str) -> list[ErrandGuard]:
+        """For the app's proxy, while no list is usable: the guards of which one may connect to `server`.
+
+        That must be a directory server which the client has asked the proxy for, and it must still await the answer.
+        """
+        return [ErrandGuard(**it) for it in answer(library.lanternway_errand_guards(self._open, text(server)))]
+
+    def accept_errand_guard(self, server: str, address: str, onion_key: str) -> None:
+        """Checks the onion key that such a guard has authenticated with. Name `server` to it only after that."""
+        answer(library.lanternway_accept_errand_guard(self._open, text(server), text(address), text(onion_key)))
 
     def guards(self) -> list[Relay]:
         """The three guards that the client prefers among those that it can use, the best first."""

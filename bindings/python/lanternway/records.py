@@ -80,6 +80,15 @@ class Hop:
 
 
 @dataclass(slots=True)
+class ErrandGuard:
+    """A guard that may connect to a directory server for the client. Where relays prove their keys, it has none."""
+
+    addresses: list[str]
+    period: int
+    onion_key: str | None
+
+
+@dataclass(slots=True)
 class Path:
     """Three relays of different families and subnets."""
 

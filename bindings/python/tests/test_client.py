@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import sys
 import time
+import tomllib
 from base64 import b64decode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -91,6 +92,27 @@ def test_guards_and_reach_decide_the_first_hop(client: Client, tmp_path: Path) -
         again.set_clock_offset(86_400_000)
         with pytest.raises(NoListError):
             again.path(443)
+
+
+def test_a_proxy_gets_guards_only_for_the_clients_own_request_once_the_list_has_expired(
+    client: Client, silent: socket.socket
+) -> None:
+    server = tomllib.loads(Path(NETWORK).read_text())["authority"][0]["url"]
+    with Client(NETWORK, proxy=proxy_at(silent), only_from=server, dormant=True) as own:
+        own.import_list(client.document().encode())
+        first = own.guards()[0]
+        own.set_clock_offset(86_400_000)
+        with pytest.raises(InputError, match="isn't opening"):
+            own.errand_guards(server)
+        own.set_dormant(False)
+        with silent.accept()[0]:
+            guard = own.errand_guards(server)[0]
+            assert (tuple(guard.addresses), guard.onion_key) == (first.addresses, None)
+            own.accept_errand_guard(server, guard.addresses[0], "A" * 43)
+            with pytest.raises(lanternway.ProofError):
+                own.accept_errand_guard(server, "127.0.0.1:1", "A" * 43)
+            with pytest.raises(NoListError):
+                own.path(443)
 
 
 def test_the_annex_needs_whole_lists(client: Client) -> None:

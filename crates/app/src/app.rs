@@ -211,9 +211,7 @@ impl App {
 #[cfg(not(target_family = "wasm"))]
 fn through(proxy: &str, builder: Builder) -> Result<Builder> {
     let proxy: client::Socks5 = proxy.parse().map_err(Failure::input)?;
-    Ok(builder
-        .transport(proxy)
-        .policy(client::download::Policy::TUNNELLED))
+    Ok(builder.proxy(proxy))
 }
 
 #[cfg(target_family = "wasm")]

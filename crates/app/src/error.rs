@@ -1,7 +1,7 @@
 //! Why a call failed, by what an app would do about it.
 
 use lanternway_client::format::AgeError;
-use lanternway_client::{ChoiceError, ProofError, Unusable};
+use lanternway_client::{ChoiceError, ErrandError, ProofError, Unusable};
 
 /// The outcome of a call.
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -94,6 +94,16 @@ impl From<ProofError> for Failure {
         match cause {
             ProofError::Age(age) => age.into(),
             _ => Self::Proof(cause.to_string()),
+        }
+    }
+}
+
+impl From<ErrandError> for Failure {
+    fn from(cause: ErrandError) -> Self {
+        match cause {
+            ErrandError::NoGuard => Self::NoGuard(cause.to_string()),
+            ErrandError::OtherGuard(_) => Self::Proof(cause.to_string()),
+            _ => Self::input(cause),
         }
     }
 }

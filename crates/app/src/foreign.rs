@@ -8,8 +8,8 @@ use std::task::{Context, Wake, Waker};
 
 use crate::session::signals::Mask;
 use crate::{
-    App, Choice, Details, Failure, Hop, Keys, Options, Path, Reach, Refresh, Relay, Route, Session,
-    SharedRandom, Status,
+    App, Choice, Details, ErrandGuard, Failure, Hop, Keys, Options, Path, Reach, Refresh, Relay,
+    Route, Session, SharedRandom, Status,
 };
 
 /// Fetches and verifies the list, and keeps it current on a thread of its own. Any thread may use it.
@@ -53,6 +53,23 @@ impl Client {
     /// What a hop must authenticate with, given the proof that it sent, if it needs one.
     fn keys(&self, hop: &Hop, proof: Vec<u8>) -> Result<Keys, Failure> {
         self.0.app()?.keys(&hop.target, &proof)
+    }
+
+    /// For the app's proxy, while no list is usable: the guards of which one may connect to `server` for the client.
+    fn errand_guards(&self, server: &str) -> Result<Vec<ErrandGuard>, Failure> {
+        self.0.app()?.errand_guards(server)
+    }
+
+    /// Checks the onion key that such a guard has authenticated with. Name `server` to it only after that.
+    fn accept_errand_guard(
+        &self,
+        server: &str,
+        address: &str,
+        onion_key: &str,
+    ) -> Result<(), Failure> {
+        self.0
+            .app()?
+            .accept_errand_guard(server, address, onion_key)
     }
 
     /// The three guards that the client prefers among those that it can use, the best first.

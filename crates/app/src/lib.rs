@@ -7,6 +7,7 @@
 #![warn(missing_docs)]
 
 mod app;
+mod errands;
 mod error;
 #[cfg(feature = "uniffi")]
 mod foreign;

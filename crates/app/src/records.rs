@@ -137,6 +137,18 @@ pub struct Hop {
     pub target: String,
 }
 
+/// A guard that may connect to a directory server for the client. It must carry nothing else.
+#[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct ErrandGuard {
+    /// Where it listened, IPv4 first.
+    pub addresses: Vec<String>,
+    /// The period to name in the handshake, which is the present one.
+    pub period: u64,
+    /// Where relays prove their keys there is none, and whoever answers is taken for the guard.
+    pub onion_key: Option<String>,
+}
+
 /// What a hop must authenticate with.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]

@@ -7,12 +7,13 @@ use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
 use crate::derived::Derivations;
+use crate::errand::{Carrier, Errands, Routed};
 use crate::holding::Holding;
 use crate::opening::Found;
 use crate::pins::Pins;
 use crate::store::Store;
 use crate::time::Clock;
-use crate::{Client, Mirror, Progress, Reach, Roots, Source};
+use crate::{Client, Mirror, Progress, Reach, Roots, Router, Source};
 use lanternway_download::Policy;
 use lanternway_net::{Direct, Endpoint, Transport, system_time};
 
@@ -28,6 +29,7 @@ pub struct Builder {
 pub(crate) struct Settings {
     pub network: Arc<Network>,
     pub transport: Arc<dyn Transport>,
+    pub errands: Arc<Errands>,
     pub policy: Policy,
     pub clock: Clock,
     pub checks_clock: bool,
@@ -55,6 +57,7 @@ impl Builder {
         let settings = Settings {
             network,
             transport: Arc::new(Direct),
+            errands: Arc::default(),
             policy: Policy::default(),
             clock: Clock::new(Arc::new(system_time)),
             checks_clock: false,
@@ -91,6 +94,23 @@ impl Builder {
     pub fn transport(mut self, transport: impl Transport + 'static) -> Self {
         self.settings.transport = Arc::new(transport);
         self
+    }
+
+    /// Opens every connection through the network, with `router`, and sets [`Policy::TUNNELLED`].
+    ///
+    /// No server then sees the client, however long it sleeps. The state folder must have had a usable list once.
+    pub fn router(self, router: impl Router + 'static) -> Self {
+        self.routed(Carrier::Router(Box::new(router)))
+    }
+
+    /// The same for a router behind a proxy, which can ask [`Client::errand_to`] while no list is usable.
+    pub fn proxy(self, proxy: impl Transport + 'static) -> Self {
+        self.routed(Carrier::Proxy(Box::new(proxy)))
+    }
+
+    fn routed(self, carrier: Carrier) -> Self {
+        let errands = self.settings.errands.clone();
+        (self.transport(Routed { errands, carrier })).policy(Policy::TUNNELLED)
     }
 
     /// Sets the patience and the limits of each download.
@@ -216,12 +236,8 @@ impl Builder {
         let Settings { clock, spawn, .. } = &self.settings;
         let read = |folder| Found::in_time(folder, trust.clone(), clock.now(), *spawn);
         let found = self.state_dir.map(read).transpose()?.unwrap_or_default();
-        Ok(Client::new(
-            self.settings,
-            trust,
-            found,
-            self.holding,
-            self.reach,
-        ))
+        let client = Client::new(self.settings, trust, found, self.holding, self.reach);
+        client.errands().serve(&client);
+        Ok(client)
     }
 }

@@ -5,7 +5,7 @@
 #![doc = include_str!("../examples/embed.rs")]
 //! ```
 //!
-//! [`Client`] holds the list and [`Directory`] serves it. A [`Transport`] of your own lets the
+//! [`Client`] holds the list and [`Directory`] serves it. A [`Router`] of your own lets the
 //! client refresh over the anonymity network.
 
 #![warn(missing_docs)]
@@ -16,6 +16,7 @@ mod builder;
 mod client;
 mod derived;
 mod directory;
+mod errand;
 mod error;
 mod follow;
 mod holding;
@@ -48,6 +49,7 @@ pub use assembler::Via;
 pub use builder::Builder;
 pub use client::Client;
 pub use directory::Directory;
+pub use errand::{Errand, ErrandError, ErrandGuard, Router};
 pub use error::{NoList, RefreshError, Unusable};
 pub use import::{ImportError, Imported};
 pub use lanternway_files::config::FileError;

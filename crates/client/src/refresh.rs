@@ -301,6 +301,7 @@ impl Client {
         self.retry_unheard_guards(&report).await;
         let (directory, unsaved) = self.directory_soon().await;
         self.tell_of_splits();
+        (self.errands()).handle_end(directory.is_ok(), self.is_denied_by_enough(&report));
         match directory {
             Ok(directory) => Ok(Refresh {
                 directory,

@@ -114,6 +114,16 @@ char *lanternway_int_params(const lanternway_client *client);
  * authenticate with, and its second_key or null. Ask for the proof in every handshake. */
 char *lanternway_keys(const lanternway_client *client, const char *target, const uint8_t *proof, size_t proof_length);
 
+/* For the program's proxy, while no list is usable. server is the HOST:PORT that the client has asked it for.
+ * An ANSWER with the stored guards, of which the first that is reached may connect there. Each has addresses,
+ * the period to name in the handshake, and onion_key, which is null where relays prove their keys. It is an
+ * error for any server but a directory server, and once the proxy has answered the client. */
+char *lanternway_errand_guards(const lanternway_client *client, const char *server);
+
+/* Checks the onion key that the guard at address has authenticated with. Gives an ANSWER. Name server to
+ * that guard only if it is no error. */
+char *lanternway_accept_errand_guard(const lanternway_client *client, const char *server, const char *address, const char *onion_key);
+
 /* Says what this program can connect to, so that paths start at such a guard: address families and
  * ports, such as "ipv6 80 443". With no family both are allowed, with no port all are, and NULL allows
  * everything again. Gives NULL, or why the text was refused. */

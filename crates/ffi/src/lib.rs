@@ -120,6 +120,24 @@ pub unsafe extern "C" fn lanternway_keys(
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn lanternway_errand_guards(client: &Session, server: Text) -> *mut c_char {
+    answer(|| client.app()?.errand_guards(server.needed("the server")?))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_accept_errand_guard(
+    client: &Session,
+    server: Text,
+    address: Text,
+    onion_key: Text,
+) -> *mut c_char {
+    answer(|| {
+        let (server, address) = (server.needed("the server")?, address.needed("the address")?);
+        (client.app()?).accept_errand_guard(server, address, onion_key.needed("the key")?)
+    })
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn lanternway_guards(client: &Session) -> *mut c_char {
     answer(|| client.app()?.guards())
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, bail, ensure};
-use lanternway_client::{Client, Target};
+use lanternway_client::{Client, Period, Target};
 use tokio::time::timeout;
 
 use crate::tunnel::{Handshake, PATIENCE, Tunnel, noise, read_frame, write_frame};
@@ -77,10 +77,15 @@ async fn step(
 
 /// A stream to `address`, through the circuit so far.
 async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Result<Tunnel> {
-    let Some(mut tunnel) = tunnel else {
-        return Ok(Box::new(crate::dial(address).await?));
-    };
-    write_frame(&mut tunnel, address.to_string().as_bytes()).await?;
+    match tunnel {
+        Some(tunnel) => request(tunnel, &address.to_string()).await,
+        None => Ok(Box::new(crate::dial(address).await?)),
+    }
+}
+
+/// Tells the last hop where to connect to.
+pub(crate) async fn request(mut tunnel: Tunnel, next: &str) -> anyhow::Result<Tunnel> {
+    write_frame(&mut tunnel, next.as_bytes()).await?;
     let cause = read_frame(&mut tunnel).await?;
     ensure!(
         cause.is_empty(),
@@ -91,10 +96,8 @@ async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Result<Tu
 }
 
 async fn greet(client: &Client, hop: &Target, stream: Tunnel) -> anyhow::Result<Tunnel> {
-    let noise = noise().build_initiator()?;
-    let mut handshake = Handshake { stream, noise };
-    handshake.send(&hop.period().0.to_be_bytes()).await?;
-    let keys = client.keys_of(hop, &handshake.receive().await?)?;
+    let (handshake, proof) = hail(stream, hop.period()).await?;
+    let keys = client.keys_of(hop, &proof)?;
     // Anyone can copy a proof. Only the relay can finish a handshake under the key in it.
     ensure!(
         handshake.noise.get_remote_static() == Some(&keys.onion_key.0),
@@ -102,4 +105,13 @@ async fn greet(client: &Client, hop: &Target, stream: Tunnel) -> anyhow::Result<
         keys.id
     );
     handshake.finish()
+}
+
+/// Names the period to a relay, and takes its key and its proof.
+pub(crate) async fn hail(stream: Tunnel, period: Period) -> anyhow::Result<(Handshake, Vec<u8>)> {
+    let noise = noise().build_initiator()?;
+    let mut handshake = Handshake { stream, noise };
+    handshake.send(&period.0.to_be_bytes()).await?;
+    let proof = handshake.receive().await?;
+    Ok((handshake, proof))
 }

@@ -3,6 +3,7 @@
 #![warn(missing_docs)]
 
 mod circuit;
+mod errand;
 mod relay;
 mod tunnel;
 
@@ -11,6 +12,7 @@ use std::net::SocketAddr;
 use tokio::net::TcpStream;
 
 pub use circuit::{BrokenHop, build, connect};
+pub use errand::Unseen;
 pub use relay::{Relay, serve};
 pub use tunnel::Tunnel;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Parser;
 use lanternway_client::{Client, Network};
-use lanternway_router::{BrokenHop, Relay};
+use lanternway_router::{BrokenHop, Relay, Unseen};
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -21,6 +21,9 @@ enum Command {
         /// The address that the agent announces
         #[arg(long, value_name = "ADDR")]
         listen: SocketAddr,
+        /// The network file. With it the relay follows the list, and runs errands to the directory servers
+        #[arg(long, value_name = "FILE")]
+        network: Option<PathBuf>,
         #[command(flatten)]
         relay: Relay,
     },
@@ -35,6 +38,9 @@ enum Command {
         /// The folder that keeps the map and the guards
         #[arg(long, value_name = "DIR")]
         state: PathBuf,
+        /// Fetch the list only through relays. The state folder must have had a list before, however long ago
+        #[arg(long)]
+        unseen: bool,
         /// An address and a port
         destination: SocketAddr,
     },
@@ -46,12 +52,17 @@ fn main() -> anyhow::Result<()> {
         .build()?;
     let outcome = runtime.block_on(async {
         match Command::parse() {
-            Command::Relay { listen, relay } => serve(listen, relay).await,
+            Command::Relay {
+                listen,
+                network,
+                relay,
+            } => serve(listen, network, relay).await,
             Command::Connect {
                 network,
                 state,
+                unseen,
                 destination,
-            } => connect(&network, &state, destination).await,
+            } => connect(&network, &state, unseen, destination).await,
         }
     });
     // A read of standard input can't be cancelled.
@@ -59,20 +70,32 @@ fn main() -> anyhow::Result<()> {
     outcome
 }
 
-async fn serve(listen: SocketAddr, relay: Relay) -> anyhow::Result<()> {
+async fn serve(listen: SocketAddr, network: Option<PathBuf>, relay: Relay) -> anyhow::Result<()> {
     // It would let the outside reach every service on this machine's loopback.
     anyhow::ensure!(
         listen.ip().is_loopback(),
         "--listen {listen} is not a loopback address"
     );
     lanternway_files::config::read_key(&relay.onion_key)?;
-    match lanternway_router::serve(TcpListener::bind(listen).await?, relay).await? {}
+    let mut lists = None;
+    if let Some(network) = network {
+        let client = lists.insert(Client::builder(Network::load(&network)?).build()?);
+        tokio::spawn(client.clone().follow());
+    }
+    match lanternway_router::serve(TcpListener::bind(listen).await?, relay, lists).await? {}
 }
 
-async fn connect(network: &Path, state: &Path, destination: SocketAddr) -> anyhow::Result<()> {
-    let client = Client::builder(Network::load(network)?)
-        .state_dir(state)
-        .build()?;
+async fn connect(
+    network: &Path,
+    state: &Path,
+    unseen: bool,
+    destination: SocketAddr,
+) -> anyhow::Result<()> {
+    let mut builder = Client::builder(Network::load(network)?).state_dir(state);
+    if unseen {
+        builder = builder.router(Unseen);
+    }
+    let client = builder.build()?;
     let carried = carry(&client, destination).await;
     if client.unsaved().is_some()
         && let Err(cause) = client.flush().await

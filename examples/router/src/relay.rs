@@ -2,15 +2,18 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use curve25519_dalek::MontgomeryPoint;
+use lanternway_client::Client;
 use lanternway_files::config;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
+use crate::errand::ERRAND;
 use crate::tunnel::{Handshake, PATIENCE, Tunnel, noise, read_frame, write_frame};
 
 /// A relay that has run out of files fails again at once, until some circuit has ended.
@@ -28,11 +31,15 @@ pub struct Relay {
     pub proofs: PathBuf,
 }
 
-/// Carries the circuits that come to `listener`.
-pub async fn serve(listener: TcpListener, relay: Relay) -> io::Result<Infallible> {
+/// Carries the circuits that come to `listener`. With a client that follows the `lists`, it also runs errands.
+pub async fn serve(
+    listener: TcpListener,
+    relay: Relay,
+    lists: Option<Client>,
+) -> io::Result<Infallible> {
     loop {
-        let (stream, relay) = match listener.accept().await {
-            Ok((stream, _)) => (stream, relay.clone()),
+        let (stream, relay, lists) = match listener.accept().await {
+            Ok((stream, _)) => (stream, relay.clone(), lists.clone()),
             Err(error) => {
                 eprintln!("a connection has to wait: {error}");
                 tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -40,7 +47,7 @@ pub async fn serve(listener: TcpListener, relay: Relay) -> io::Result<Infallible
             }
         };
         tokio::spawn(async move {
-            if let Err(error) = relay.carry(stream).await {
+            if let Err(error) = relay.carry(stream, lists).await {
                 eprintln!("a circuit has ended: {error:#}");
             }
         });
@@ -48,11 +55,11 @@ pub async fn serve(listener: TcpListener, relay: Relay) -> io::Result<Infallible
 }
 
 impl Relay {
-    async fn carry(&self, stream: TcpStream) -> anyhow::Result<()> {
+    async fn carry(&self, stream: TcpStream, lists: Option<Client>) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         let mut tunnel = timeout(PATIENCE, self.prove(Box::new(stream))).await??;
         let next = String::from_utf8(timeout(PATIENCE, read_frame(&mut tunnel)).await??)?;
-        let next = crate::dial(next.parse()?).await;
+        let next = async { crate::dial(destination(&next, lists)?).await }.await;
         let cause = next.as_ref().err().map(ToString::to_string);
         write_frame(&mut tunnel, cause.unwrap_or_default().as_bytes()).await?;
         tokio::io::copy_bidirectional(&mut tunnel, &mut next?).await?;
@@ -82,5 +89,48 @@ impl Relay {
             Ok(old) if is_proved(old) => Ok(old),
             _ => Ok(read(&self.onion_key)?),
         }
+    }
+}
+
+/// A guard is no exit, so an errand may lead only to a directory server.
+fn destination(request: &str, lists: Option<Client>) -> anyhow::Result<SocketAddr> {
+    let Some(server) = request.strip_prefix(ERRAND) else {
+        return Ok(request.parse()?);
+    };
+    let address: SocketAddr = server.parse()?;
+    let list = lists.context("this relay runs no errands")?.directory()?;
+    anyhow::ensure!(
+        list.is_server(&address.into()),
+        "{address} is not a directory server"
+    );
+    Ok(address)
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::testing::TestNetwork;
+    use lanternway_format::{Period, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn an_errand_leads_only_to_a_directory_server() {
+        let now = Timestamp::from_secs(60);
+        let test = TestNetwork::with(now, Duration::from_secs(60), |file| {
+            file.fallbacks = vec!["http://127.0.0.1:1".into()];
+        });
+        let list = test.sign(test.body(Period(1), None, Vec::new()));
+        let client = Client::builder(test.network)
+            .clock(move || now)
+            .holding(list);
+        let lists = client.build().ok();
+        assert_eq!(
+            destination("errand 127.0.0.1:1", lists.clone())
+                .unwrap()
+                .port(),
+            1
+        );
+        let refusal = destination("errand 127.0.0.1:2", lists).unwrap_err();
+        assert_eq!(refusal.to_string(), "127.0.0.1:2 is not a directory server");
     }
 }

@@ -10,7 +10,7 @@ use curve25519_dalek::MontgomeryPoint;
 use lanternway_client::{ChoiceError, Client, Directory, Network, ProofError, Target};
 use lanternway_files::config;
 use lanternway_format::{Flags, Form};
-use lanternway_router::{BrokenHop, Relay};
+use lanternway_router::{BrokenHop, Relay, Unseen};
 use lanternway_testnet::Process;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -45,14 +45,14 @@ impl Routed {
         await_some("nodes.json", || {
             fs::metadata(dir.join("net/nodes.json")).ok()
         });
-        let agents = Vec::from_iter((0..RELAYS).map(|_| runtime.block_on(start_relay(dir))));
-
         let network = Network::load(&dir.join("net/network.toml")).unwrap();
         let client = Client::builder(network)
             .state_dir(dir.join("state"))
             .build()
             .unwrap();
         runtime.spawn(client.clone().follow());
+        let agents =
+            Vec::from_iter((0..RELAYS).map(|_| runtime.block_on(start_relay(dir, &client))));
         await_some("a map in which every relay is a guard", || {
             let directory = client.directory().ok().filter(|it| it.proves_keys())?;
             let guards = directory
@@ -160,12 +160,16 @@ impl Files {
     }
 }
 
-async fn start_relay(dir: &Path) -> (SocketAddr, Process) {
+async fn start_relay(dir: &Path, lists: &Client) -> (SocketAddr, Process) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let files = Files(dir.join(address.port().to_string()));
     files.be_honest();
-    tokio::spawn(lanternway_router::serve(listener, files.of_router()));
+    tokio::spawn(lanternway_router::serve(
+        listener,
+        files.of_router(),
+        Some(lists.clone()),
+    ));
     (address, start_agent(dir, address))
 }
 
@@ -364,4 +368,36 @@ fn guards_that_were_never_contacted_are_used_again_after_the_list_has_dropped_ev
     }
     await_some("the same guards", || guards().filter(|it| *it == drawn));
     assert_eq!(net.carry(), drawn[0]);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_client_whose_map_has_expired_gets_the_next_through_its_guard() {
+    let net = Routed::start();
+    let open = || {
+        Client::builder(net.client.network().clone()).state_dir(net.folder.path().join("sleeper"))
+    };
+    let list = await_some("a map", || {
+        net.client.directory().ok()?.document().ok().cloned()
+    });
+    let directory = open().holding(list).build().unwrap().directory().unwrap();
+    let guard = directory.guards().unwrap().next().unwrap().address();
+    let sleeper = open().router(Unseen).build().unwrap();
+    await_some("the map to expire", || sleeper.directory().err());
+
+    // The router is the client's only way out.
+    await_some("a map by an errand", || {
+        net.runtime.block_on(sleeper.refresh()).ok()
+    });
+    let connect = || lanternway_router::connect(&sleeper, net.echo, |_| {});
+    let directory = sleeper.directory().unwrap();
+    assert_eq!(directory.guards().unwrap().next().unwrap().address(), guard);
+    assert!(!directory.is_server(&net.echo.into()));
+    net.runtime.spawn(sleeper.clone().follow());
+    await_some("a map by a path", || {
+        sleeper
+            .newest_period()
+            .filter(|it| *it > directory.period().next())
+    });
+    await_some("a circuit", || net.runtime.block_on(connect()).ok());
 }

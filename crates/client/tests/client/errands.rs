@@ -1,0 +1,250 @@
+//! Refreshing through a router, after the list has expired.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use lanternway_client::{
+    Client, Connecting, Endpoint, Errand, ErrandError, ErrandGuard, Router, Transport,
+};
+use lanternway_format::testing::{self, entry};
+use lanternway_format::{Document, Entry, Flags, Period, PublicKey};
+
+use crate::mock::{Cache, Conduct::Honest, Content, Links, address};
+use crate::world::World;
+
+const SERVERS: u16 = 4;
+
+/// It records each guard that it connects to. Guards that are `dead` don't answer, and the `withholding` carry nothing.
+#[derive(Clone, Default)]
+struct Relays {
+    links: Links,
+    log: Arc<Mutex<Log>>,
+}
+
+#[derive(Default)]
+struct Log {
+    dead: Vec<SocketAddr>,
+    withholding: Vec<SocketAddr>,
+    reached: Vec<ErrandGuard>,
+    errands: Vec<Errand>,
+    refusals: Vec<ErrandError>,
+    paths: usize,
+}
+
+impl Relays {
+    fn enter(&self, errand: &Errand) -> Result<Option<Endpoint>, ErrandError> {
+        let log = &mut *self.log.lock().unwrap();
+        log.errands.push(errand.clone());
+        let guards = (errand.guards()).inspect_err(|it| log.refusals.push(it.clone()))?;
+        let is_up = |it: &ErrandGuard| !log.dead.contains(&it.addresses()[0]);
+        let guard = guards.into_iter().find(is_up).ok_or(ErrandError::NoGuard)?;
+        let (at, wrong) = (guard.addresses()[0], PublicKey([9; 32]));
+        if guard.onion_key().is_some() {
+            assert_eq!(errand.accept(at, &wrong), Err(ErrandError::OtherGuard(at)));
+        }
+        let server = errand.accept(at, &guard.onion_key().unwrap_or(wrong))?;
+        log.reached.push(guard);
+        Ok(Some(server).filter(|_| !log.withholding.contains(&at)))
+    }
+
+    /// Since the last call, each once.
+    fn reached(&self) -> Vec<SocketAddr> {
+        let reached = std::mem::take(&mut self.log.lock().unwrap().reached);
+        let mut addresses = Vec::from_iter(reached.iter().map(|it| it.addresses()[0]));
+        addresses.dedup();
+        addresses
+    }
+
+    fn serve(&self, content: &Content) {
+        (0..SERVERS).for_each(|it| _ = self.links.put(it, Cache::new(content, Honest)));
+    }
+}
+
+impl Router for Relays {
+    fn by_path<'a>(&'a self, client: &'a Client, server: &'a Endpoint) -> Connecting<'a> {
+        let errand = client.errand_to(server).unwrap();
+        assert_eq!(errand.guards(), Err(ErrandError::HasList));
+        self.log.lock().unwrap().paths += 1;
+        self.links.connect(server)
+    }
+
+    fn by_guard(&self, errand: Errand) -> Connecting<'_> {
+        Box::pin(async move {
+            let server = self.enter(&errand).map_err(io::Error::other)?;
+            (self
+                .links
+                .connect(&server.ok_or(io::ErrorKind::ConnectionReset)?))
+            .await
+        })
+    }
+}
+
+struct Sleeper {
+    world: World,
+    relays: Relays,
+    client: Client,
+    /// The first three.
+    guards: Vec<SocketAddr>,
+    folder: tempfile::TempDir,
+}
+
+fn list(world: &World, period: u64, proves_keys: bool, down: &[SocketAddr]) -> Document {
+    let relay = |number| {
+        let mut relay: Entry = entry(number);
+        relay.flags |= Flags::GUARD | Flags::FAST;
+        relay.profile.policy = "accept:443".parse().unwrap();
+        if down.contains(&relay.profile.address().unwrap()) {
+            relay.flags -= Flags::RUNNING;
+        }
+        relay
+    };
+    let mut body = (world.test).body(Period(period), None, (0..30).map(relay).collect());
+    if proves_keys {
+        testing::prove_keys(&mut body);
+    }
+    world.test.sign(body)
+}
+
+impl Sleeper {
+    /// It has held the list of period 100, and is started again in period 300.
+    async fn new(proves_keys: bool) -> Self {
+        let (world, relays) = (World::new((0..SERVERS).map(address)), Relays::default());
+        let folder = tempfile::tempdir().unwrap();
+        let open = || {
+            world
+                .client()
+                .state_dir(folder.path())
+                .router(relays.clone())
+        };
+        let awake = open()
+            .holding(list(&world, 100, proves_keys, &[]))
+            .build()
+            .unwrap();
+        let directory = awake.directory().unwrap();
+        let guards = Vec::from_iter(directory.guards().unwrap().flat_map(|it| it.address()));
+        world.sleep_until(world.top_of(300)).await;
+        let client = open().build().unwrap();
+        Self {
+            world,
+            relays,
+            client,
+            guards,
+            folder,
+        }
+    }
+
+    fn publish(&self, period: u64, proves_keys: bool, down: &[SocketAddr]) {
+        let list = list(&self.world, period, proves_keys, down);
+        self.relays.serve(&self.world.only(&list));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_200_periods_the_first_guard_brings_the_list_and_then_paths_do() {
+    for proves_keys in [false, true] {
+        let it = Sleeper::new(proves_keys).await;
+        let stored = || std::fs::read(it.folder.path().join("guard-addresses")).unwrap();
+        let before = stored();
+        assert!(it.client.directory().is_err());
+        it.publish(300, proves_keys, &[]);
+        assert_eq!(
+            it.client.refresh().await.unwrap().directory.period(),
+            Period(300)
+        );
+        {
+            let log = it.relays.log.lock().unwrap();
+            let guard = &log.reached[0];
+            assert_eq!(
+                (guard.period(), guard.onion_key().is_none()),
+                (Period(300), proves_keys)
+            );
+            assert_eq!(log.paths, 0);
+        }
+        assert_eq!(
+            (it.relays.reached(), stored()),
+            (it.guards[..1].into(), before)
+        );
+
+        it.world.sleep_until(it.world.top_of(301)).await;
+        it.publish(301, proves_keys, &[]);
+        assert_eq!(
+            it.client.refresh().await.unwrap().directory.period(),
+            Period(301)
+        );
+        assert!(it.relays.log.lock().unwrap().paths > 0 && it.relays.reached().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_errand_is_only_for_a_directory_server_and_only_while_the_client_connects_there() {
+    let it = Sleeper::new(false).await;
+    let server = address(0).into();
+    assert_eq!(
+        it.client.errand_to(&server).err(),
+        Some(ErrandError::NotAsked)
+    );
+    it.client.refresh().await.unwrap_err();
+    let kept = it.relays.log.lock().unwrap().errands[0].clone();
+    assert_eq!(kept.guards(), Err(ErrandError::NotAsked));
+    assert_eq!(
+        it.client.errand_to(&server).err(),
+        Some(ErrandError::NotAsked)
+    );
+    it.relays.reached();
+
+    let stranger: Endpoint = address(99).into();
+    let client = (it.world.client().state_dir(it.folder.path())).only(stranger.clone());
+    let client = client.router(it.relays.clone()).build().unwrap();
+    client.refresh().await.unwrap_err();
+    assert!(
+        (it.relays.log.lock().unwrap().refusals).contains(&ErrandError::UnknownServer(stranger))
+    );
+    assert_eq!(it.relays.reached(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_guard_is_drawn_from_a_shipped_list_that_has_expired() {
+    let it = Sleeper::new(false).await;
+    it.publish(300, false, &[]);
+    let client = it.world.client().holding(list(&it.world, 100, false, &[]));
+    let client = client.router(it.relays.clone()).build().unwrap();
+    let error = client.refresh().await.unwrap_err().to_string();
+    assert!(error.contains("no stored guard"), "{error}");
+    assert_eq!(*it.relays.links.dialled.lock().unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_send_expired_lists_without_the_guard_do_not_drive_the_client_from_it() {
+    let it = Sleeper::new(false).await;
+    for period in 200..204 {
+        it.publish(period, false, &it.guards[..2]);
+        it.client.refresh().await.unwrap_err();
+        assert_eq!(it.client.newest_period(), Some(Period(period)));
+        assert_eq!(it.relays.reached(), it.guards[..1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_withholds_is_passed_over_and_one_that_was_not_reached_is_not() {
+    let it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().dead = it.guards[..1].into();
+    it.relays.log.lock().unwrap().withholding = it.guards[..2].into();
+    it.publish(300, true, &[]);
+    it.client.refresh().await.unwrap_err();
+    assert_eq!(it.relays.reached(), [it.guards[1]]);
+    it.relays.log.lock().unwrap().dead.clear();
+    it.client.refresh().await.unwrap_err();
+    assert_eq!(it.relays.reached(), [it.guards[0]]);
+    it.client.refresh().await.unwrap();
+    assert_eq!(it.relays.reached(), [it.guards[2]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_all_servers_shows_the_client_to_three_guards() {
+    let it = Sleeper::new(false).await;
+    for _ in 0..6 {
+        it.client.refresh().await.unwrap_err();
+    }
+    assert_eq!(it.relays.reached(), [it.guards.clone(), it.guards].concat());
+}
