@@ -65,3 +65,8 @@ By the rule above an impostor gains little: it has the client's address from the
 | Three guards that all withhold | | Keep the client without a list. The app can still import one, or open a client with another transport | |
 
 A guard that has been sanctioned during the sleep gets the errand too. The client can't know, and that guard has seen it before.
+
+## Measured
+
+The example router slept for 202 periods of 2 s with a whole list, and for 203 with a map, on a test network of five relays. `connect --unseen` then fetched the list, built a circuit and got its page in 1.4 s and 1.8 s under `strace`.
+That showed 2 and 3 connections, all to the guard from before the sleep, and no datagram socket. The stored guards were unchanged. The manual's commands for obfs4 were run on loopback, and brought a list.
