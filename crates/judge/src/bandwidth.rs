@@ -1,4 +1,4 @@
-//! Tor's bandwidth file format. `docs/authorities.md` says how it names relays.
+//! Tor's bandwidth file format. `docs/bandwidth.md` says how it names relays.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},

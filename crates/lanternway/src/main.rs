@@ -11,6 +11,7 @@ mod node;
 mod operator;
 mod output;
 mod relay;
+mod scan;
 mod signals;
 mod spool;
 mod up;
@@ -52,6 +53,9 @@ enum Command {
     /// Get a relay listed: make its keys, answer probes, upload, and check the receipt
     #[command(after_help = relay::EXAMPLE)]
     Relay(relay::Options),
+    /// Measure the relays through the network's router, and keep an authority's bandwidth file
+    #[command(after_help = scan::EXAMPLE)]
+    Scan(scan::Options),
     #[command(flatten)]
     Operator(operator::Command),
     #[command(flatten)]
@@ -67,7 +71,7 @@ impl Command {
     /// run for its result, and waits for the reader.
     fn serves_others(&self) -> bool {
         match self {
-            Self::Node(_) | Self::Up(_) | Self::Archive(_) => true,
+            Self::Node(_) | Self::Up(_) | Self::Archive(_) | Self::Scan(_) => true,
             Self::Mirror(options) => !options.once,
             Self::Relay(options) => options.runs_until_stopped(),
             _ => false,
@@ -127,6 +131,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             Command::Archive(options) => archive::run(options, output).await,
             Command::Mirror(options) => mirror::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
+            Command::Scan(options) => scan::run(options, output).await,
             Command::Operator(command) => operator::run(command, output).await,
             Command::Client(command) => client::run(command, output).await,
             Command::Inspect(command) => inspect::run(command, output).await,

@@ -5,17 +5,22 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use lanternway_format::{Committee, Member, Word};
 
-/// The length of a period, such as `60s` or `1h`. A bare number counts seconds.
+/// The length of a period.
 pub fn period(text: &str) -> anyhow::Result<Duration> {
-    let period = text
+    whole_seconds(text, "a period", 2)
+}
+
+/// A time of at most a day, such as `60s` or `1h`. A bare number counts seconds.
+pub fn whole_seconds(text: &str, what: &str, least: u64) -> anyhow::Result<Duration> {
+    let time = text
         .parse()
         .map(Duration::from_secs)
         .or_else(|_| humantime::parse_duration(text))?;
     ensure!(
-        period.subsec_nanos() == 0 && (2..=86_400).contains(&period.as_secs()),
-        "a period is a whole number of seconds, from 2s to 24h"
+        time.subsec_nanos() == 0 && (least..=86_400).contains(&time.as_secs()),
+        "{what} is a whole number of seconds, from {least}s to 24h"
     );
-    Ok(period)
+    Ok(time)
 }
 
 /// The authority of this name.

@@ -76,7 +76,7 @@ async fn step(
 }
 
 /// A stream to `address`, through the circuit so far.
-async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Result<Tunnel> {
+pub(crate) async fn reach(tunnel: Option<Tunnel>, address: SocketAddr) -> anyhow::Result<Tunnel> {
     match tunnel {
         Some(tunnel) => request(tunnel, &address.to_string()).await,
         None => Ok(Box::new(crate::dial(address).await?)),

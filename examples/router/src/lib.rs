@@ -4,6 +4,7 @@
 
 mod circuit;
 mod errand;
+mod measure;
 mod relay;
 mod tunnel;
 
@@ -13,6 +14,7 @@ use tokio::net::TcpStream;
 
 pub use circuit::{BrokenHop, build, connect};
 pub use errand::Unseen;
+pub use measure::Measurement;
 pub use relay::{Relay, serve};
 pub use tunnel::Tunnel;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Parser;
 use lanternway_client::{Client, Network};
-use lanternway_router::{BrokenHop, Relay, Unseen};
+use lanternway_router::{BrokenHop, Measurement, Relay, Unseen};
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -44,6 +44,11 @@ enum Command {
         /// An address and a port
         destination: SocketAddr,
     },
+    /// Download through one relay, as the hook of `lanternway scan`
+    #[command(
+        after_help = "Example:\n  lanternway scan --network demo/network.toml --out bandwidth.txt -- lanternway-router measure"
+    )]
+    Measure(Measurement),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -63,6 +68,7 @@ fn main() -> anyhow::Result<()> {
                 unseen,
                 destination,
             } => connect(&network, &state, unseen, destination).await,
+            Command::Measure(it) => it.run().await.map(|bytes| println!("bytes={bytes}")),
         }
     });
     // A read of standard input can't be cancelled.

@@ -303,7 +303,7 @@ async fn open_if_pipe(path: &Path) -> anyhow::Result<Option<pipe::Sender>> {
 }
 
 /// The file to replace, so that readers never see half of it, through a link either.
-fn plain_file(path: &Path) -> anyhow::Result<Option<PathBuf>> {
+pub fn plain_file(path: &Path) -> anyhow::Result<Option<PathBuf>> {
     plain_file_behind(path).with_context(|| name(path))
 }
 

@@ -22,6 +22,7 @@ mod real_relay;
 mod relays;
 mod rival_chain;
 mod router;
+mod scan;
 mod sealing_keys;
 mod signals;
 #[path = "../commands/stand_in.rs"]

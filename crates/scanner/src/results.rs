@@ -1,0 +1,89 @@
+//! What has been measured, and the bandwidth that follows from it.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::time::Duration;
+
+use lanternway_format::{PublicKey, Timestamp};
+use serde::Serialize;
+
+/// How many of a relay's results count.
+pub const KEPT_RESULTS: usize = 5;
+/// How long a relay that is out of use keeps its results.
+const MEMORY: Duration = Duration::from_secs(28 * 24 * 3600);
+
+#[derive(Default)]
+pub struct Results {
+    pub relays: HashMap<PublicKey, Record>,
+    /// Whether the first pass is over. A file from before would cut each relay that it lacks to the least weight.
+    /// It is never unset, or a crowd of newcomers could put every relay back on its own word.
+    pub is_complete: bool,
+}
+
+impl Results {
+    pub fn add(&mut self, relay: PublicKey, rate: u32, time: Timestamp) {
+        let mut rates = self.relays.remove(&relay).map_or(Vec::new(), |it| it.rates);
+        rates.insert(0, rate);
+        rates.truncate(KEPT_RESULTS);
+        self.relays.insert(relay, Record { time, rates });
+    }
+
+    pub fn tidy(&mut self, is_listed: impl Fn(&PublicKey) -> bool, now: Timestamp) {
+        self.relays.retain(|relay, record| {
+            // One result from a clock that was ahead would date the file so that no authority uses it.
+            record.time = record.time.min(now);
+            is_listed(relay) || now.since(record.time) <= MEMORY
+        });
+    }
+
+    /// Whether the relay's last measurement succeeded, if it has had one.
+    pub fn passed(&self, relay: &PublicKey) -> Option<bool> {
+        self.relays.get(relay).map(|it| it.rates[0] > 0)
+    }
+}
+
+pub struct Record {
+    /// Of the newest result.
+    pub time: Timestamp,
+    /// In kB/s, the newest first, and never none. A failure is a 0, so failing is never better than being slow.
+    pub rates: Vec<u32>,
+}
+
+impl Record {
+    /// The second best of five results, or the best of fewer.
+    ///
+    /// Whatever else is slow on the way can only lower a result, so the high ones are nearest the truth.
+    pub fn bandwidth(&self) -> u32 {
+        let mut rates = self.rates.clone();
+        rates.sort_unstable_by(|one, other| other.cmp(one));
+        // The file's format has no use for 0.
+        rates[rates.len() / KEPT_RESULTS].max(1)
+    }
+}
+
+/// How far the measurements cover the list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Coverage {
+    /// The usable relays.
+    pub relays: usize,
+    /// Those of them that have a result.
+    pub measured: usize,
+    /// Those whose last result is a failure.
+    pub failed: usize,
+    /// Whether authorities use the file.
+    pub complete: bool,
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "Measured {} of {} relays, of which {} failed the last time",
+            self.measured, self.relays, self.failed
+        )?;
+        if !self.complete {
+            write!(f, ". Authorities use the file after the first pass")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,239 @@
+//! The scanner in virtual time, as the authorities' reader sees its file.
+
+use std::cell::RefCell;
+use std::collections::HashSet;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lanternway_files::config::FileError;
+use lanternway_format::{Period, PublicKey, Timestamp};
+use lanternway_judge::BandwidthFile;
+use lanternway_net::Clock;
+use lanternway_scanner::{HookError, Pace, Relay, Scanner};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(3600);
+/// Enough for five more results of each relay.
+const FIVE_TURNS: Duration = Duration::from_secs(61 * 3600);
+const PACE: Pace = Pace {
+    length: Duration::from_secs(10),
+    every: Duration::from_secs(8 * 3600),
+    parallel: 4,
+};
+
+struct Scene {
+    folder: tempfile::TempDir,
+    clock: Clock,
+    lists: watch::Sender<Vec<Relay>>,
+    /// The relay of each run of the hook.
+    runs: RefCell<Vec<u32>>,
+}
+
+impl Scene {
+    fn new(relays: u32) -> Self {
+        let scene = Self {
+            folder: tempfile::tempdir().unwrap(),
+            clock: Clock::system(),
+            lists: watch::Sender::default(),
+            runs: RefCell::default(),
+        };
+        scene.clock.run_from(Timestamp::from_secs(1_800_000_000));
+        scene.list(1..=relays);
+        scene
+    }
+
+    fn list(&self, numbers: impl IntoIterator<Item = u32>) {
+        let relay = |number| Relay {
+            identity: key(number),
+            onion_key: key(number),
+            addresses: Vec::new(),
+            period: Period(1),
+        };
+        self.lists
+            .send_replace(numbers.into_iter().map(relay).collect());
+    }
+
+    /// Starts a scanner, and kills it after `time`.
+    async fn scan(&self, time: Duration, rate: impl Fn(u32) -> Option<u32>) {
+        let running = RefCell::new(HashSet::new());
+        let measure = async |relay: &Relay, length| {
+            let number = u32::from_be_bytes(*relay.identity.0.first_chunk().unwrap());
+            self.runs.borrow_mut().push(number);
+            assert!(running.borrow_mut().insert(number), "two share its line");
+            assert!(running.borrow().len() <= PACE.parallel);
+            let rate = rate(number);
+            sleep(rate.map_or(Duration::from_millis(10), |_| length)).await;
+            running.borrow_mut().remove(&number);
+            rate.ok_or(HookError::Hung {
+                remarks: String::new(),
+            })
+        };
+        let mut scanner = self.open().unwrap();
+        let Err(_) = timeout(time, scanner.run(self.lists.subscribe(), measure, drop)).await;
+    }
+
+    fn open(&self) -> Result<Scanner, FileError> {
+        Scanner::open(&self.path(), PACE, self.clock.clone())
+    }
+
+    fn path(&self) -> PathBuf {
+        self.folder.path().join("bandwidth.txt")
+    }
+
+    fn file(&self) -> BandwidthFile {
+        let file = BandwidthFile::load(&self.path()).unwrap();
+        assert_eq!(file.skipped(), None);
+        file
+    }
+
+    fn weight(&self, number: u32) -> Option<u32> {
+        self.file().get(&key(number))
+    }
+
+    fn runs_of(&self, number: u32) -> usize {
+        self.runs
+            .borrow()
+            .iter()
+            .filter(|it| **it == number)
+            .count()
+    }
+}
+
+fn key(number: u32) -> PublicKey {
+    PublicKey(std::array::from_fn(|index| number.to_be_bytes()[index % 4]))
+}
+
+fn honest(number: u32) -> Option<u32> {
+    Some(100 * number)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_authority_uses_half_a_first_pass_and_a_restart_goes_on_with_it() {
+    let scene = Scene::new(2000);
+    scene.scan(45 * MINUTE, honest).await;
+    assert!(scene.file().is_empty());
+    scene.scan(45 * MINUTE, honest).await;
+    let file = scene.file();
+    assert!((1..=2000).all(|number| file.get(&key(number)) == honest(number)));
+    assert!(scene.runs.borrow().len() <= 2020);
+}
+
+#[tokio::test(start_paused = true)]
+async fn newcomers_neither_take_the_file_out_of_use_nor_push_ahead() {
+    let scene = Scene::new(3);
+    scene.scan(MINUTE, honest).await;
+    sleep(13 * HOUR).await;
+    scene.list(1..=1000);
+    scene.scan(MINUTE, |_| Some(900)).await;
+    assert_eq!([1, 2, 3].map(|it| scene.weight(it)), [Some(900); 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_fails_gets_the_least_weight_and_no_second_try() {
+    let scene = Scene::new(3);
+    scene.scan(MINUTE, honest).await;
+    scene.list(1..=4);
+    let rate = |number| honest(number).filter(|_| number < 3);
+    scene.scan(3 * HOUR, rate).await;
+    assert_eq!((scene.weight(4), scene.runs_of(4)), (Some(1), 1));
+    scene.scan(FIVE_TURNS, rate).await;
+    assert_eq!(
+        [1, 2, 3].map(|it| scene.weight(it)),
+        [100, 200, 1].map(Some)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_bad_results_in_five_cost_nothing_and_one_good_one_earns_nothing() {
+    let scene = Scene::new(2);
+    let rates = [[500, 20, 500, 30, 10], [20, 20, 500, 20, 20]];
+    let rate = |number| Some(rates[number as usize - 1][scene.runs_of(number) % 5]);
+    scene.scan(FIVE_TURNS, rate).await;
+    assert_eq!([1, 2].map(|it| scene.weight(it)), [500, 20].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_hook_costs_no_relay_its_weight_and_lets_the_file_grow_old() {
+    let scene = Scene::new(5);
+    scene.scan(MINUTE, |_| None).await;
+    assert!(!scene.path().exists());
+    assert!(scene.runs.borrow().len() <= 6 * PACE.parallel);
+
+    scene.scan(MINUTE, honest).await;
+    let before = scene.file();
+    sleep(72 * HOUR).await;
+    scene.scan(HOUR, |_| None).await;
+    assert!(scene.file() == before && !before.is_fresh(scene.clock.now()));
+    scene.scan(MINUTE, honest).await;
+    assert!(scene.file().is_fresh(scene.clock.now()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_fails_from_the_start_does_not_hold_up_the_first_pass() {
+    let scene = Scene::new(40);
+    scene
+        .scan(HOUR, |number| honest(number).filter(|_| number == 7))
+        .await;
+    assert_eq!([6, 7].map(|it| scene.weight(it)), [1, 700].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_leaves_keeps_its_results_for_four_weeks() {
+    let scene = Scene::new(2);
+    scene.scan(MINUTE, honest).await;
+    scene.list([1]);
+    scene.scan(27 * 24 * HOUR, honest).await;
+    assert_eq!((scene.weight(2), scene.runs_of(2)), (Some(200), 1));
+    scene.scan(2 * 24 * HOUR, honest).await;
+    assert_eq!(scene.weight(2), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_was_a_year_ahead_does_not_date_the_file() {
+    let scene = Scene::new(2);
+    scene.scan(MINUTE, honest).await;
+    scene.clock.run_from(scene.clock.now() - 365 * 24 * HOUR);
+    scene.list([1]);
+    scene.scan(13 * HOUR, honest).await;
+    assert!(scene.file().is_fresh(scene.clock.now()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_line_costs_one_measurement_and_another_programs_file_is_left_alone() {
+    let scene = Scene::new(2);
+    scene.scan(MINUTE, honest).await;
+    let text = fs::read_to_string(scene.path()).unwrap();
+    let edited = text
+        .replace("results=200", "results=")
+        .replace('\n', " \r\n");
+    fs::write(scene.path(), format!("\u{feff}{edited}")).unwrap();
+    scene.scan(MINUTE, honest).await;
+    assert_eq!([1, 2].map(|it| scene.runs_of(it)), [1, 2]);
+
+    fs::write(scene.path(), text.replace("=lanternway", "=other")).unwrap();
+    assert!(
+        scene
+            .open()
+            .err()
+            .unwrap()
+            .cause
+            .contains("didn't write it")
+    );
+}
+
+#[test]
+fn two_scanners_cannot_keep_one_file() {
+    let scene = Scene::new(1);
+    let _first = scene.open().unwrap();
+    assert!(
+        scene
+            .open()
+            .err()
+            .unwrap()
+            .cause
+            .contains("another scanner")
+    );
+}
