@@ -1,6 +1,7 @@
 //! Answers to the challenges by which authorities learn that a key is at an address.
 
 use std::convert::Infallible;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use lanternway_format::{Network, PublicKey};
 use lanternway_net::accept::{self, PeerWait, Room};
 use lanternway_net::{probe, wire};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::{Description, Identity, ProbeLog};
 
@@ -67,9 +68,23 @@ impl Responder {
 
     /// Answers probes for ever. Dropping the future closes the listener and its connections.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
-        listen(listener, move |request| self.reply(request)).await
+        listen(|| listener.accept(), move |request| self.reply(request)).await
+    }
+
+    /// The same for many relays, on any number of listeners. They share one limit on connections.
+    pub async fn serve_all<A: Future<Output = Accepted>>(
+        accept: impl Fn() -> A,
+        lookup: impl Fn(&PublicKey) -> Option<Arc<Self>> + Send + Sync + 'static,
+    ) -> Infallible {
+        let reply = move |request: &Request<Incoming>| {
+            let (identity, _) = probe::parse_path(request.uri().path())?;
+            lookup(&identity)?.reply(request)
+        };
+        listen(accept, reply).await
     }
 }
+
+type Accepted = io::Result<(TcpStream, SocketAddr)>;
 
 /// The body of the reply to a request for `path`, if that is a probe of this key.
 ///
@@ -103,11 +118,12 @@ where
         let signature = answer(&network, &key, address, path)?;
         Some(Response::new(Bytes::copy_from_slice(&signature)))
     };
-    listen(listener, reply).await
+    listen(|| listener.accept(), reply).await
 }
 
-async fn listen<R>(listener: TcpListener, reply: R) -> Infallible
+async fn listen<A, R>(accept: impl Fn() -> A, reply: R) -> Infallible
 where
+    A: Future<Output = Accepted>,
     R: Fn(&Request<Incoming>) -> Option<Response<Bytes>> + Send + Sync + 'static,
 {
     let reply = Arc::new(reply);
@@ -129,7 +145,7 @@ where
         let connection = http.serve_connection(TokioIo::new(stream), service);
         async { drop(connection.await) }
     };
-    accept::run(room, || listener.accept(), serve, |_| {}).await
+    accept::run(room, accept, serve, |_| {}).await
 }
 
 fn header<'a, B>(request: &'a Request<B>, name: &HeaderName) -> Option<&'a str> {

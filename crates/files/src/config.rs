@@ -4,10 +4,11 @@ use std::{
     fmt,
     io::{self, Read as _, Write as _},
     path::{Path, PathBuf},
+    str::FromStr,
 };
 
 use lanternway_format::Network;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 
 use crate::fs::File;
 #[cfg(feature = "operator")]
@@ -81,6 +82,27 @@ pub fn resolve_paths<'a>(
         }
     }
     Ok(())
+}
+
+/// For `#[serde(deserialize_with)]`: an address, or a list of them.
+pub fn one_or_several<'de, D: Deserializer<'de>, T: FromStr<Err: fmt::Display>>(
+    deserializer: D,
+) -> Result<Option<Vec<T>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected \"HOST:PORT\", or a list of them")]
+    enum Texts {
+        One(String),
+        Several(Vec<String>),
+    }
+    let texts = match Texts::deserialize(deserializer)? {
+        Texts::One(text) => vec![text],
+        Texts::Several(texts) => texts,
+    };
+    let endpoints = texts.iter().map(|text| text.parse());
+    endpoints
+        .collect::<Result<_, _>>()
+        .map(Some)
+        .map_err(serde::de::Error::custom)
 }
 
 /// Refuses a key folder that would go with the data folder, which operators may delete or restore.

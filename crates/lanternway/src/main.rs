@@ -114,6 +114,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Node(node::Command::Authority { .. } | node::Command::Cache { .. })
             | Command::Client(_)
             | Command::Mirror(_)
+            | Command::Relay(_)
             | Command::Archive(_)
     ) {
         lanternway_allocator::return_freed_memory_at_once();

@@ -1,5 +1,8 @@
 //! `lanternway relay`: a relay's directory agent.
 
+mod host;
+mod status;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,26 +10,54 @@ use anyhow::ensure;
 use clap::{ArgGroup, Args};
 use lanternway_format::{Capabilities, Contact, ExitPolicy, Fingerprint, Nickname, Standing, Word};
 use lanternway_net::Endpoint;
-use lanternway_relay::{Margin, Outcome, Relay, Settings};
+use lanternway_relay::{HostConfig, Margin, Outcome, RelayConfig, Settings};
 use serde_json::json;
 
 use crate::output::{Output, remark};
 use crate::signals;
 
-pub const EXAMPLE: &str = "Example:
-  lanternway relay --network demo/network.toml --dir my-relay --listen 127.0.0.1:9001 --once";
+pub const EXAMPLE: &str = "Examples:
+  lanternway relay --network demo/network.toml --dir my-relay --listen 127.0.0.1:9001 --once
+  lanternway relay --config /etc/lanternway/relays.toml";
+
+const OF_ONE_RELAY: [&str; 18] = [
+    "network",
+    "dir",
+    "listen",
+    "addresses",
+    "probe_port",
+    "identity_key",
+    "onion_key",
+    "second_key",
+    "capabilities",
+    "relay_version",
+    "contact",
+    "nickname",
+    "bandwidth",
+    "exit_policy",
+    "family_key",
+    "authority",
+    "ending",
+    "timeout",
+];
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("ending").args(["once", "leave", "retire"])))]
 pub struct Options {
+    /// Run all the relays in this file, which takes the place of the other options
+    #[arg(long, value_name = "FILE", conflicts_with_all = OF_ONE_RELAY)]
+    config: Option<PathBuf>,
+    /// Only check that file, and show what it says of each relay
+    #[arg(long, requires = "config", conflicts_with_all = OF_ONE_RELAY)]
+    check: bool,
     /// The network file
-    #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "config")]
+    network: Option<PathBuf>,
     /// The folder for the relay's keys and its last receipt; made if it is missing
-    #[arg(long)]
-    dir: PathBuf,
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
     /// Where to answer probes: HOST:PORT, where port 0 is any free one
-    #[arg(long, value_name = "ADDR", value_parser = host_and_port, required_unless_present_any = ["leave", "retire"])]
+    #[arg(long, value_name = "ADDR", value_parser = Settings::parse_listen, required_unless_present_any = ["config", "leave", "retire"])]
     listen: Option<String>,
     /// The address to announce, if not --listen. Give it twice for IPv4 and IPv6
     #[arg(long = "address", value_name = "ADDR")]
@@ -57,7 +88,7 @@ pub struct Options {
     #[arg(long, default_value = "Unnamed")]
     nickname: Nickname,
     /// What the relay can carry, in kB/s
-    #[arg(long, value_name = "KB/S", default_value_t = 1000)]
+    #[arg(long, value_name = "KB/S", default_value_t = Settings::DEFAULT_BANDWIDTH)]
     bandwidth: u32,
     /// The ports that it connects to as an exit, such as accept:80,443
     #[arg(long, value_name = "POLICY", default_value = "reject:1-65535")]
@@ -85,6 +116,13 @@ pub struct Options {
 pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
     // A flood of connections must leave it files for its key proofs.
     lanternway_server::raise_open_files_limit();
+    if let Some(file) = &options.config {
+        let config = HostConfig::load(file)?;
+        return match options.check {
+            true => host::check(&config, output),
+            false => host::run(config, output).await,
+        };
+    }
     let margin = Margin::default();
     let work = options.run(output, margin.clone());
     if !options.runs_until_stopped() {
@@ -97,24 +135,22 @@ pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
 
 impl Options {
     pub fn runs_until_stopped(&self) -> bool {
-        !self.once && self.standing() == Standing::Active
+        !self.once && !self.check && self.standing() == Standing::Active
     }
 
     async fn run(&self, output: &Output, margin: Margin) -> anyhow::Result<()> {
-        let (network, standing) = (
-            lanternway_files::read_network(&self.network)?,
-            self.standing(),
-        );
-        let key = self.identity_key.as_deref();
-        let mut relay = Relay::open(network, &self.dir, key, standing == Standing::Active)?
-            .keeping(margin)
-            .capabilities(self.capabilities.clone().unwrap_or_default());
-        if let Some(file) = &self.second_key {
-            relay = relay.second_key(file);
-        }
-        if let Some(name) = &self.authority {
-            relay.prefer(name.clone()).await?;
-        }
+        let (network, dir) = (self.network.as_ref().zip(self.dir.clone())).expect("required");
+        let (network, standing) = (lanternway_files::read_network(network)?, self.standing());
+        let config = RelayConfig {
+            dir,
+            identity_key: self.identity_key.clone(),
+            second_key: self.second_key.clone(),
+            capabilities: self.capabilities.clone().unwrap_or_default(),
+            authority: self.authority.clone(),
+            settings: self.settings(),
+        };
+        let relay = config.open(network, standing == Standing::Active).await?;
+        let relay = relay.keeping(margin);
         if let Some(named) = self.retire {
             let id = relay.id();
             ensure!(
@@ -127,10 +163,10 @@ impl Options {
                 .withdraw(standing, self.addresses.clone(), self.timeout)
                 .await?
         } else if self.once {
-            relay.list_once(&self.settings(), self.timeout).await?
+            relay.list_once(&config.settings, self.timeout).await?
         } else {
             let report = |outcome| report(&outcome, standing, output);
-            match relay.stay_listed(&self.settings(), report).await? {}
+            match relay.stay_listed(&config.settings, report).await? {}
         };
         report(&outcome, standing, output);
         Ok(())
@@ -191,13 +227,4 @@ fn report(outcome: &Outcome, standing: Standing, output: &Output) {
         // Not a log line: the exit code doesn't tell, so no log level may hide it.
         remark(format_args!("warning: relay {id} is {state}: {error:#}"));
     }
-}
-
-fn host_and_port(text: &str) -> anyhow::Result<String> {
-    let is_complete = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
-    ensure!(
-        text.rsplit_once(':').is_some_and(is_complete),
-        "expected HOST:PORT, such as 127.0.0.1:9001 or [::1]:9001"
-    );
-    Ok(text.to_owned())
 }

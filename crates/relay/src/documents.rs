@@ -1,5 +1,6 @@
 //! The documents from which the agent learns of its listing.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::resume_unwind;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use tracing::{debug, warn};
 
 use crate::RelayError;
-use crate::proofs::{Prover, warn_of_unsaved};
+use crate::proofs::{Prover, Trees, warn_of_unsaved};
 
 /// Far more than making and saving a proof takes.
 const SLOW_PROOF: std::time::Duration = std::time::Duration::from_secs(10);
@@ -28,6 +29,9 @@ pub(crate) struct Documents {
     clock_lead: ClockLead,
     /// The last list in use whose annex has come.
     newest: watch::Sender<Option<Document>>,
+    trees: Trees,
+    /// What came of the latest fetches of missed lists, so that the relays of a host make each once.
+    missed: tokio::sync::Mutex<BTreeMap<Period, Option<LeanDocument>>>,
 }
 
 /// How far this machine's clock is ahead, in milliseconds. By a fast clock every document has expired, and
@@ -97,6 +101,8 @@ impl Documents {
                 .map_err(|it| RelayError::Client(it.into()))?,
             clock_lead,
             newest: watch::Sender::default(),
+            trees: Trees::default(),
+            missed: Default::default(),
         })
     }
 
@@ -108,6 +114,15 @@ impl Documents {
 
     pub fn newest(&self) -> Option<Document> {
         self.newest.borrow().clone()
+    }
+
+    /// The same, while clients would take it.
+    pub fn usable(&self) -> Option<Document> {
+        self.newest().filter(|it| self.is_usable(it.period()))
+    }
+
+    fn is_usable(&self, period: Period) -> bool {
+        self.client.now() <= self.client.network().schedule().usable_until(period)
     }
 
     /// What tells who the authorities are, by the newest list held at that moment, of whatever age.
@@ -177,8 +192,17 @@ impl Documents {
                 }
             }
         };
+        // Twice in a prover's pause, so that its next try is a new one.
+        let forgetting = async {
+            loop {
+                tokio::time::sleep(period / 16).await;
+                self.trees.forget();
+                self.missed.lock().await.clear();
+            }
+        };
         tokio::select! {
             never = following => never,
+            never = forgetting => never,
             never = annexes => never,
         }
     }
@@ -197,6 +221,7 @@ impl Documents {
     /// Gives `prover` each list as soon as it has come, which is before clients switch to it.
     pub async fn keep_proved(&self, mut prover: Prover) -> Infallible {
         let mut earlier = None;
+        prover.trees = self.trees.clone();
         loop {
             let lists = self.client.lists();
             let newest = lists.last().map(|list| list.id());
@@ -236,10 +261,16 @@ impl Documents {
     ) -> Option<LeanDocument> {
         let schedule = self.client.network().schedule();
         if let Some(in_use) = in_use {
-            let is_usable = |period: &Period| self.client.now() <= schedule.usable_until(*period);
-            for period in prover.missed(in_use.period()).into_iter().filter(is_usable) {
-                if let Some(list) = crate::missed::fetch(&self.client, &in_use, period).await {
-                    return Some(list);
+            let missed = prover.missed(in_use.period()).into_iter();
+            for period in missed.filter(|it| self.is_usable(*it)) {
+                let mut fetched = self.missed.lock().await;
+                let list = match fetched.get(&period) {
+                    Some(list) => list.clone(),
+                    None => crate::missed::fetch(&self.client, &in_use, period).await,
+                };
+                fetched.insert(period, list.clone());
+                if list.is_some() {
+                    return list;
                 }
             }
         }

@@ -27,6 +27,8 @@ pub enum RelayError {
         "{0} is missing, and this relay is in family {1}; to put it in a new family, first run it once without --family-key"
     )]
     NoFamilyKey(PathBuf, Fingerprint),
+    #[error("the relay in {} has {what} too; each needs its own", other.display())]
+    Taken { what: String, other: PathBuf },
     #[error("there is no authority {name}; they are {known}")]
     NoSuchAuthority { name: Word, known: String },
     #[error("{0}")]

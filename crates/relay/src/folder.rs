@@ -32,6 +32,10 @@ impl Folder {
         })
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     pub fn identity_file(&self) -> PathBuf {
         self.dir.join("identity.key")
     }

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use lanternway_files::Draft;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::parts::KeyProof;
+use lanternway_format::parts::{KeyProof, KeyTree};
 use lanternway_format::{Digest, Fingerprint, LeanDocument, Period, STALE_PERIODS};
 use tracing::{info, warn};
 
@@ -32,6 +32,26 @@ impl KeyProofs {
     }
 }
 
+/// The key trees of the lists that have just come, so that the relays of a host build each once. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct Trees(Arc<Mutex<BTreeMap<Digest, KeyTree>>>);
+
+impl Trees {
+    fn prove(&self, list: &LeanDocument, id: Fingerprint) -> Option<KeyProof> {
+        let body = Some(list.body()).filter(|it| it.proves_keys())?;
+        let mut trees = self.0.lock().expect("no holder panics");
+        (trees
+            .entry(list.digest())
+            .or_insert_with(|| body.key_tree()))
+        .prove(id)
+    }
+
+    /// Frees them, unless one is being built or used.
+    pub fn forget(&self) {
+        let _ = self.0.try_lock().map(|mut trees| trees.clear());
+    }
+}
+
 /// Makes the proofs, and keeps each in a folder, as a file named by its period.
 pub(crate) struct Prover {
     id: Fingerprint,
@@ -39,6 +59,7 @@ pub(crate) struct Prover {
     proofs: KeyProofs,
     /// The lists that this run has looked at, whether or not they gave a proof.
     seen: BTreeMap<Period, Digest>,
+    pub trees: Trees,
 }
 
 impl Prover {
@@ -56,6 +77,7 @@ impl Prover {
             dir,
             proofs,
             seen: BTreeMap::new(),
+            trees: Trees::default(),
         }
     }
 
@@ -92,8 +114,7 @@ impl Prover {
     }
 
     fn prove(&self, list: &LeanDocument) {
-        let tree = list.body().proves_keys().then(|| list.body().key_tree());
-        let (proof, period) = (tree.and_then(|tree| tree.prove(self.id)), list.period());
+        let (proof, period) = (self.trees.prove(list, self.id), list.period());
         let mut proofs = self.proofs.lock();
         if proof.is_some() && proofs.is_empty() {
             info!(

@@ -22,11 +22,14 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+use crate::condition::Condition;
 use crate::documents::Documents;
 use crate::farewell::Known;
 use crate::folder::Folder;
 use crate::key_watch::{await_other_identity, follow_keys};
+use crate::ports::Ports;
 use crate::proofs::Prover;
+use crate::shared::Shared;
 use crate::{KeyProofs, RelayError, Settings, keys, read_evidence};
 
 /// Several times what a receipt usually takes.
@@ -41,7 +44,9 @@ pub struct Relay {
     key: Arc<dyn Identity>,
     key_file: PathBuf,
     may_create: bool,
-    documents: OnceLock<Documents>,
+    documents: OnceLock<Arc<Documents>>,
+    host: Option<Arc<Shared>>,
+    condition: Condition,
     authority: Option<Word>,
     proofs: KeyProofs,
     capabilities: Capabilities,
@@ -68,12 +73,12 @@ impl Relay {
     /// Takes the folder. The identity is in `identity_key`, or else in the folder, where it is made
     /// if it is missing and `may_create` allows. The same goes for the folder of documents.
     pub fn open(
-        network: Network,
+        network: impl Into<Arc<Network>>,
         dir: &Path,
         identity_key: Option<&Path>,
         may_create: bool,
     ) -> Result<Self, RelayError> {
-        let (network, folder) = (Arc::new(network), Folder::open(dir)?);
+        let (network, folder) = (network.into(), Folder::open(dir)?);
         let own = folder.identity_file();
         if may_create && identity_key.is_none() && !own.exists() {
             config::read_or_create_key(&own)?;
@@ -95,6 +100,8 @@ impl Relay {
             key_file,
             may_create,
             documents: OnceLock::new(),
+            host: None,
+            condition: Condition::default(),
             network,
             folder,
             authority: None,
@@ -103,6 +110,17 @@ impl Relay {
             second_key: None,
             margin: Margin::default(),
         })
+    }
+
+    /// Makes it one of a host's relays. The host runs what they share, and reads `condition`.
+    pub(crate) fn within(self, host: Arc<Shared>, condition: Condition) -> Self {
+        condition.notes().identity = Some(self.key.public());
+        Self {
+            documents: host.documents.clone().into(),
+            host: Some(host),
+            condition,
+            ..self
+        }
     }
 
     /// Announces what the relay's software can do, so that a path can require it.
@@ -180,6 +198,7 @@ impl Relay {
         report: impl Fn(Outcome),
     ) -> Result<Infallible, RelayError> {
         let handle = |event: Event<'_>| {
+            self.condition.note(&event);
             match event {
                 Event::Acknowledged(signed, acknowledgement) => {
                     report(Outcome::new(signed.descriptor(), acknowledgement));
@@ -286,8 +305,10 @@ impl Relay {
             address: settings.listen.clone(),
             cause,
         };
-        let listener = lanternway_net::accept::listen(&settings.listen)
-            .await
+        let ports = (self.host.as_ref()).map_or_else(Ports::new, |it| it.ports.clone());
+        let address = lanternway_net::accept::listen_address(&settings.listen).await;
+        let listener = address
+            .and_then(|it| ports.open(it))
             .map_err(cannot_listen)?;
         let listening = listener.local_addr().map_err(cannot_listen)?;
         let endpoints = match &settings.addresses[..] {
@@ -300,15 +321,22 @@ impl Relay {
         let addresses = Addresses::resolve(self.network.clone(), endpoints).await?;
         let description =
             Description::from(self.descriptor(settings, addresses.current(), listening)?);
+        let shared = match &self.host {
+            Some(host) => host.clone(),
+            None => Arc::new(Shared::new(self.documents()?.clone(), ports)),
+        };
+        let claim = |what| shared.claim(what, self.folder.dir());
+        let _identity = claim(format!("the identity {}", self.id()))?;
+        let _address = claim(format!("the address {}", addresses.current()[0]))?;
         let agent = self.agent(description.clone())?;
-        let probes = agent.responder().serve(listener);
+        let _answering = shared.ports.answer(self.key.public(), agent.responder());
+        self.condition.notes().stopped = None;
         let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
         let period = self.network.schedule().length;
         let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
         let result = tokio::select! {
-            never = probes => match never {},
-            never = self.documents()?.keep_proved(prover) => match never {},
-            never = self.documents()?.follow(annex_is_wanted) => match never {},
+            never = async { Box::pin(shared.run(annex_is_wanted)).await }, if self.host.is_none() => match never {},
+            never = shared.documents.keep_proved(prover) => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_keys(keys, &description, &log, period) => match never {},
             error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
@@ -454,14 +482,14 @@ impl Relay {
     }
 
     /// Made at its first use, so that a fault in the settings is named before one in the folder.
-    fn documents(&self) -> Result<&Documents, RelayError> {
+    fn documents(&self) -> Result<&Arc<Documents>, RelayError> {
         if let Some(documents) = self.documents.get() {
             return Ok(documents);
         }
         // Root may withdraw a relay, and its agent couldn't use a folder that root had made.
         let dir = Some(self.folder.documents()).filter(|dir| self.may_create || dir.exists());
         let documents = Documents::open(self.network.clone(), dir)?;
-        Ok(self.documents.get_or_init(|| documents))
+        Ok(self.documents.get_or_init(|| documents.into()))
     }
 
     fn newest(&self) -> Option<Document> {

@@ -40,8 +40,7 @@ impl Metrics {
     pub const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
 
     pub(crate) fn new() -> Self {
-        let registry =
-            Registry::new_custom(Some("lanternway".into()), None).expect("a valid prefix");
+        let registry = new_registry();
         let gauge = |name, help| register(&registry, IntGauge::new(name, help));
         let counters = |name, help, label| {
             register(
@@ -107,13 +106,21 @@ impl Metrics {
 
     /// All of them in Prometheus's text format. Gauges are at most a second old.
     pub fn render(&self) -> String {
-        TextEncoder::new()
-            .encode_to_string(&self.registry.gather())
-            .expect("named, non-empty families")
+        render(&self.registry)
     }
 }
 
-fn register<M: Collector + Clone + 'static>(
+pub(crate) fn new_registry() -> Registry {
+    Registry::new_custom(Some("lanternway".into()), None).expect("a valid prefix")
+}
+
+pub(crate) fn render(registry: &Registry) -> String {
+    TextEncoder::new()
+        .encode_to_string(&registry.gather())
+        .expect("named, non-empty families")
+}
+
+pub(crate) fn register<M: Collector + Clone + 'static>(
     registry: &Registry,
     metric: prometheus::Result<M>,
 ) -> M {

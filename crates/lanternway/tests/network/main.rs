@@ -19,6 +19,7 @@ mod names;
 mod net;
 mod one_key;
 mod real_relay;
+mod relay_host;
 mod relays;
 mod rival_chain;
 mod router;

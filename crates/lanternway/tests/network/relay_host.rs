@@ -1,0 +1,169 @@
+//! One agent for many relays.
+
+use std::fs;
+use std::path::PathBuf;
+
+use lanternway_files::config::write_atomically;
+use lanternway_format::parts::KeyProof;
+use lanternway_format::{Document, Entry};
+use lanternway_net::http;
+use lanternway_testnet::{Ports, Process};
+
+use crate::net::{Net, await_some, request};
+use crate::support::command;
+
+struct Host<'a> {
+    net: &'a Net,
+    head: String,
+    url: String,
+    _process: Process,
+    _ports: Ports,
+}
+
+impl<'a> Host<'a> {
+    fn start(net: &'a Net, relays: &str) -> Self {
+        let mut ports = Ports::default();
+        let status = ports.free().unwrap();
+        let head = format!(
+            "network = 'network.toml'\ndata_dir = 'host'\nstatus = '{status}'\n[defaults]\nlisten = '127.0.0.1:0'\n"
+        );
+        fs::write(net.dir().join("relays.toml"), format!("{head}{relays}")).unwrap();
+        let mut agent = command(net.dir(), "relay --config relays.toml");
+        let log = fs::File::create(net.dir().join("host.log")).unwrap();
+        agent.stdout(log.try_clone().unwrap()).stderr(log);
+        Self {
+            net,
+            head,
+            url: format!("http://{status}"),
+            _process: Process::spawn(agent).unwrap(),
+            _ports: ports,
+        }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.net.dir().join(name)
+    }
+
+    fn rewrite(&self, relays: &str) {
+        let text = format!("{}{relays}", self.head);
+        write_atomically(&self.path("relays.toml"), text.as_bytes()).unwrap();
+    }
+
+    #[track_caller]
+    fn await_page(&self, path: &str, status: u16, words: &str) {
+        await_some(&format!("{words} at {path}"), || {
+            let reply = request(&self.url, http::get(path)).filter(|it| it.status() == status)?;
+            String::from_utf8_lossy(reply.body())
+                .contains(words)
+                .then_some(())
+        });
+    }
+
+    #[track_caller]
+    fn await_entry(&self, nickname: &str, accept: impl Fn(&Entry) -> bool) -> Entry {
+        let find = |list: &Document| named(list, nickname).filter(|it| accept(it)).cloned();
+        find(
+            &self
+                .net
+                .await_document(&self.net.authorities[0], nickname, |it| find(it).is_some()),
+        )
+        .unwrap()
+    }
+}
+
+impl Drop for Host<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!(
+                "{}",
+                fs::read_to_string(self.path("host.log")).unwrap_or_default()
+            );
+        }
+    }
+}
+
+fn named<'a>(list: &'a Document, nickname: &str) -> Option<&'a Entry> {
+    (list.body().relays()).find(|it| it.profile.nickname.as_str() == nickname)
+}
+
+#[test]
+#[ignore = "long"]
+fn a_hosts_relays_come_go_and_fail_without_harm_to_each_other() {
+    let net = Net::start(0);
+    for authority in &net.authorities {
+        authority
+            .configure(toml::toml! {
+                params = { key-proofs = 1 }
+                required_version = { version = "0.5.0", from = "2020-01-01T00:00:00Z" }
+            })
+            .unwrap();
+    }
+    let (old, _) = net.upload_once("old", "");
+    let mut ports = Ports::default();
+    let shared = ports.free().unwrap();
+    let routers = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [a, b] = routers.map(|router| {
+        let address = router.local_addr().unwrap();
+        std::thread::spawn(move || router.incoming().count());
+        format!("address = '{address}'\nlisten = '{shared}'\nprobe_port = 0\n")
+    });
+    let made = std::process::Command::new("mkfifo")
+        .arg(net.dir().join("pipe"))
+        .status();
+    assert!(made.unwrap().success());
+    let kept = format!("[relay.old]\ndir = 'old'\n[relay.b]\n{b}");
+    let bad = "[relay.hung]\nonion_key = 'pipe'\n[relay.keyless]\nonion_key = 'later'\n";
+    let host = Host::start(
+        &net,
+        &format!("{kept}[relay.a]\n{a}{bad}[relay.typo]\nbandwith = 1"),
+    );
+    for name in ["a", "b", "old"] {
+        host.await_page(&format!("/health/{name}"), 200, "ok");
+    }
+    host.await_page(
+        "/health",
+        503,
+        "typo: relays.toml: [relay.typo]: unknown field",
+    );
+    host.await_page("/health/keyless", 503, "later: No such file");
+    host.await_page(
+        "/metrics",
+        200,
+        "lanternway_relay_healthy{relay=\"hung\"} 0",
+    );
+
+    let list = net.await_document(&net.authorities[0], "key proofs", |it| {
+        it.body().proves_keys()
+    });
+    assert_eq!(named(&list, "old").unwrap().profile.identity, old);
+    let tree = list.lean().body().key_tree();
+    for (name, dir) in [("a", "host/a"), ("b", "host/b"), ("old", "old")] {
+        let file = host.path(&format!("{dir}/proofs/{}", list.period()));
+        let proof = KeyProof::from_bytes(&await_some("a proof", || fs::read(&file).ok()));
+        assert_eq!(proof.ok(), tree.prove(named(&list, name).unwrap().id()));
+    }
+
+    host.rewrite("[relay.");
+    host.await_page("/health", 503, "the relays run as before");
+    host.rewrite(&format!("{kept}bandwidth = 'much'\n{bad}[relay.new]\n[relay.twin]\n{b}[relay.copy]\nidentity_key = 'old/identity.key'"));
+    fs::write(host.path("later"), "09".repeat(32)).unwrap();
+    host.await_page("/health/a", 404, "");
+    host.await_page("/health/b", 503, "bandwidth");
+    host.await_page("/health/twin", 503, "the relay in host/b has the address");
+    host.await_page("/health/copy", 503, "the relay in old has the identity");
+    host.await_entry("a", |it| !it.is_usable());
+    for name in ["b", "new", "keyless"] {
+        host.await_page("/metrics", 200, &format!("usable{{relay=\"{name}\"}} 1"));
+    }
+
+    host.rewrite(&format!("{kept}[relay.new]\nbandwidth = 77"));
+    host.await_entry("new", |it| it.bandwidth == 77);
+    host.await_page("/health", 200, "ok");
+    for name in ["b", "old"] {
+        host.await_page(
+            "/metrics",
+            200,
+            &format!("receipts_total{{relay=\"{name}\"}} 1\n"),
+        );
+    }
+}
