@@ -2,12 +2,17 @@
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use bytesize::ByteSize;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::Nickname;
 use lanternway_net::Endpoint;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Less is most likely a slip of the unit, and more is no cap.
+const MONTHLY_TRAFFIC: RangeInclusive<ByteSize> = ByteSize::gb(1)..=ByteSize::pb(1);
 
 /// What `lanternway cache --config` reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +27,7 @@ pub struct Config {
     /// Where to listen.
     pub listen: Endpoint,
     /// Where clients reach it, if that isn't `listen`: one place, or one for each IP version.
-    #[serde(default, deserialize_with = "one_or_several")]
+    #[serde(default, deserialize_with = "config::one_or_several")]
     pub address: Option<Vec<Endpoint>>,
     /// A port for the operator's own monitoring, which answers while the public one is flooded.
     pub private_listen: Option<Endpoint>,
@@ -34,6 +39,9 @@ pub struct Config {
     /// The uplink that it may fill, in kB/s.
     #[serde(default, deserialize_with = "positive")]
     pub capacity: Option<u32>,
+    /// The most bytes that it sends and receives in any 31 days. The file gives a unit, as in `"500 GB"`.
+    #[serde(default, deserialize_with = "amount", serialize_with = "with_unit")]
+    pub monthly_traffic: Option<u64>,
 }
 
 impl Config {
@@ -52,26 +60,20 @@ impl Config {
     }
 }
 
-fn one_or_several<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Vec<Endpoint>>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged, expecting = "expected \"HOST:PORT\", or a list of them")]
-    enum Texts {
-        One(String),
-        Several(Vec<String>),
-    }
-    let texts = match Texts::deserialize(deserializer)? {
-        Texts::One(text) => vec![text],
-        Texts::Several(texts) => texts,
-    };
-    let endpoints = texts.iter().map(|text| text.parse());
-    endpoints
-        .collect::<Result<_, _>>()
-        .map(Some)
-        .map_err(serde::de::Error::custom)
-}
-
 fn positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
     Ok(Option::<NonZeroU32>::deserialize(deserializer)?.map(u32::from))
+}
+
+fn amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    let text = String::deserialize(deserializer).unwrap_or_default();
+    match text.trim().parse() {
+        Ok(size) if MONTHLY_TRAFFIC.contains(&size) => Ok(Some(ByteSize::as_u64(&size))),
+        _ => Err(serde::de::Error::custom(
+            "expected an amount from 1 GB to 1000 TB, in quotes and with no comma, such as \"500 GB\" or \"1.5 TB\"",
+        )),
+    }
+}
+
+fn with_unit<S: Serializer>(bytes: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    bytes.map(|it| format!("{it} B")).serialize(serializer)
 }

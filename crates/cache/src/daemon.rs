@@ -2,30 +2,29 @@
 
 use std::convert::Infallible;
 use std::fs::File;
+use std::future::pending;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
-use http::header::CONTENT_TYPE;
-use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::{
-    AddressError, Addresses, Agent, Description, Event, Margin, describe, probe::Responder,
-    set_addresses,
+    AddressError, Addresses, Agent, Description, Event, Margin, describe, set_addresses,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::{create_dir, create_private_dir, keyring::Keyring, lock_dir};
-use lanternway_format::{Member, Network, PublicKey, Role, Trust};
+use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
-use lanternway_net::{Clock, Endpoint, wire};
+use lanternway_net::{Clock, Endpoint};
 use lanternway_server::{
-    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Metrics, PrivatePort,
-    Server, only_when_woken, text_reply,
+    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Meter, PrivatePort, Server,
+    only_when_woken,
 };
 
 use crate::Config;
+use crate::cap::{Cap, Mode};
 use crate::own_ports::check_up;
+use crate::routes::Routes;
 use crate::status::{Listing, Status};
 
 const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
@@ -85,14 +84,53 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
             );
         }
     }
-    let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
-    let sealing_key = lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?;
-    let sealing_public = sealing_key.public();
     let archive = Archive::open(&config.data_dir, &network, Clock::system())?;
     archive.keep_long_history();
     archive.build_ahead();
-    let mut limits = Limits::default();
-    limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
+    let meter = Meter::default();
+    let cache = Cache {
+        cap: Cap::open(&config, network.schedule().length, meter.clone()),
+        config,
+        network,
+        archive,
+        meter,
+        margin,
+    };
+    let serve = async {
+        loop {
+            open(&cache).await?;
+        }
+    };
+    tokio::select! {
+        failure = serve => failure,
+        Some(never) = only_when_woken(async { Some(cache.cap.as_ref()?.run().await) }) => Ok(never),
+    }
+}
+
+/// What outlasts a closing.
+struct Cache {
+    config: Config,
+    network: Arc<Network>,
+    archive: Archive,
+    meter: Meter,
+    margin: Margin,
+    cap: Option<Arc<Cap>>,
+}
+
+/// Returns only once a cap has closed the cache, and lets it open again.
+async fn open(cache: &Cache) -> Result<(), CacheError> {
+    let Cache {
+        config,
+        network,
+        archive,
+        meter,
+        margin,
+        cap,
+    } = cache;
+    let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
+    let sealing_key = lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?;
+    let sealing_public = sealing_key.public();
+    let limits = limits(config, cap.as_deref());
     let listen = resolve(&config.listen).await?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let server = Server::bind(listen, archive.clone(), limits)
@@ -101,11 +139,12 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
             cause,
         })?
         .with_key(sealing_key)
+        .with_meter(meter.clone())
         .behind(&config.proxies)
         .with_cores(cores.min(USEFUL_CORES));
     tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
 
-    let addresses = public_addresses(&network, &config).await?;
+    let addresses = public_addresses(network, config).await?;
     let nickname = config
         .nickname
         .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
@@ -121,6 +160,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         gate: server.gate(),
         checkup: Checkup::new(server.metrics()),
         parts: Default::default(),
+        cap: cap.clone(),
         listing: Mutex::new(Listing::Untold(match &addresses {
             Ok(_) => Finding::good(ASKING),
             Err(finding) => finding.clone(),
@@ -132,19 +172,22 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
     {
         status.checkup.expect_proxy();
     }
-    let agent = Agent::new(network.clone(), key, description.clone()).keeping(margin);
-    let probes = agent.responder();
+    let agent = Agent::new(network.clone(), key, description.clone())
+        .keeping(margin.clone())
+        .through(Arc::new(meter.clone()));
+    let (probes, probe_log) = (agent.responder(), agent.probe_log());
     let follower = Follower::new(
         network.clone(),
         archive.clone(),
         server.gate(),
         description.address().or(Some(listen)),
-    );
+    )
+    .over(Arc::new(meter.clone()));
     let announce = async {
         let addresses = match addresses.inspect_err(Finding::log) {
             Ok(addresses) => addresses,
             Err(_) => {
-                let found = Addresses::await_usable(network.clone(), endpoints(&config)).await;
+                let found = Addresses::await_usable(network.clone(), endpoints(config)).await;
                 description.edit(|it| set_addresses(&mut it.profile, found.current()));
                 *status.listing.lock().expect("no panic under the lock") =
                     Listing::Untold(Finding::good(ASKING));
@@ -152,7 +195,10 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
             }
         };
         let report = |event: Event<'_>| {
-            event.log();
+            // The agent would complain of what a rest is meant to do.
+            if !cap.as_ref().is_some_and(|cap| cap.is_away()) {
+                event.log();
+            }
             status.note(&event);
             ControlFlow::Continue(())
         };
@@ -167,7 +213,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         network: network.clone(),
         status: status.clone(),
         probes,
-        courier: Courier::of_a_cache(),
+        courier: Courier::of_a_cache().with_meter(meter.clone()),
         metrics: server.metrics(),
     });
     let _private_port = match &config.private_listen {
@@ -182,14 +228,41 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         tokio::select! {
             never = follower.run() => never,
             never = announce => never,
-            never = check_up(&network, &description, &status.checkup) => never,
-            never = status.parts.run(&archive) => never,
+            never = check_up(network, &description, &status.checkup) => never,
+            never = status.parts.run(archive) => never,
             never = status.log_changes() => never,
         }
     };
-    tokio::select! {
-        never = server.serve(move |request| routes.clone().reply(request)) => Ok(never),
-        never = only_when_woken(upkeep) => Ok(never),
+    let closed = async {
+        let Some(cap) = cap else {
+            return pending().await;
+        };
+        tokio::select! {
+            never = cap.steer(&probe_log) => match never {},
+            () = cap.until(|mode| mode == Mode::Closed) => cap,
+        }
+    };
+    let cap = tokio::select! {
+        // First, so that a cache that starts at rest answers no probe.
+        biased;
+        cap = only_when_woken(closed) => cap,
+        never = only_when_woken(upkeep) => match never {},
+        never = server.serve(move |request| routes.clone().reply(request)) => match never {},
+    };
+    // Anyone could spend the cap on pages, so only the private port stays open.
+    cap.until(|mode| mode != Mode::Closed).await;
+    Ok(())
+}
+
+fn limits(config: &Config, cap: Option<&Cap>) -> Limits {
+    let wanted = config.capacity.unwrap_or(Limits::default().capacity_kb_s);
+    let capacity_kb_s = cap.map_or(wanted, |cap| wanted.min(cap.most_capacity_kb_s()));
+    if capacity_kb_s < wanted {
+        tracing::info!("`monthly_traffic` limits its capacity to {capacity_kb_s} kB/s");
+    }
+    Limits {
+        capacity_kb_s,
+        ..Limits::default()
     }
 }
 
@@ -230,57 +303,4 @@ async fn public_addresses(
         )))),
         Err(error) => Err(CacheError::Address(error)),
     }
-}
-
-struct Routes {
-    network: Arc<Network>,
-    status: Arc<Status>,
-    probes: Responder,
-    courier: Courier,
-    metrics: Arc<Metrics>,
-}
-
-impl Routes {
-    async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
-        match request.uri().path() {
-            path if let Some(reply) = self.monitoring(path) => reply,
-            path if let Some(question) = path.strip_prefix(wire::TESTIMONY_PREFIX) => {
-                let peer: SocketAddr = *(request.extensions().get()).expect("the server adds it");
-                let (member, own) = (|identity| self.member(identity), |_: &_| not_found());
-                self.courier.reply(question, peer.ip(), member, own).await
-            }
-            _ => self.probes.reply(&request).unwrap_or_else(not_found),
-        }
-    }
-
-    fn monitoring(&self, path: &str) -> Option<Response<Bytes>> {
-        Some(match path {
-            "/" => typed("text/html; charset=utf-8", self.status.page()),
-            wire::HEALTH_PATH => match self.status.health() {
-                (true, text) => text_reply(StatusCode::OK, text),
-                (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
-            },
-            wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
-            _ => return None,
-        })
-    }
-
-    /// The member of the newest list's committee that has this identity.
-    fn member(&self, identity: PublicKey) -> Option<Member> {
-        let mut trust = Trust::new(self.network.clone());
-        (self.status.archive.newest()).inspect(|newest| trust.learn(newest));
-        let mut members = trust.committee().members().iter();
-        members.find(|it| it.identity == identity).cloned()
-    }
-}
-
-fn not_found() -> Response<Bytes> {
-    text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache")
-}
-
-fn typed(media_type: &'static str, body: String) -> Response<Bytes> {
-    let mut reply = Response::new(body.into());
-    let media_type = HeaderValue::from_static(media_type);
-    reply.headers_mut().insert(CONTENT_TYPE, media_type);
-    reply
 }

@@ -3,10 +3,12 @@
 
 #![warn(missing_docs)]
 
+mod cap;
 mod config;
 mod daemon;
 mod own_ports;
 mod parts_check;
+mod routes;
 mod status;
 
 pub use config::Config;

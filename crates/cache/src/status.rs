@@ -8,6 +8,7 @@ use lanternway_format::{Document, Flags, Period, Timestamp};
 use lanternway_server::{Archive, Checkup, Finding, Gate};
 use maud::{DOCTYPE, PreEscaped, html};
 
+use crate::cap::{Cap, Mode};
 use crate::parts_check::PartsCheck;
 
 const USABLE: Flags = Flags::RUNNING.union(Flags::VALID);
@@ -24,6 +25,7 @@ pub(crate) struct Status {
     pub(crate) checkup: Arc<Checkup>,
     pub(crate) listing: Mutex<Listing>,
     pub(crate) parts: PartsCheck,
+    pub(crate) cap: Option<Arc<Cap>>,
 }
 
 /// What its uploads and the documents since have shown.
@@ -145,7 +147,17 @@ impl Status {
         page.into_string()
     }
 
+    fn is_closed(&self) -> bool {
+        (self.cap.as_ref()).is_some_and(|it| it.mode() == Mode::Closed)
+    }
+
     fn current(&self) -> (bool, Finding) {
+        if self.is_closed() {
+            return (
+                false,
+                Finding::bad("closed, to keep within its monthly cap on traffic"),
+            );
+        }
         if !self.gate.is_open() || self.archive.lacks_document_in_use() {
             return (false, Finding::bad("catching up"));
         }
@@ -185,7 +197,12 @@ impl Status {
         }
     }
 
-    fn other_findings(&self) -> Vec<(&'static str, Vec<Finding>)> {
+    fn listing_findings(&self) -> Vec<Finding> {
+        if self.cap.as_ref().is_some_and(|cap| cap.is_away()) {
+            return vec![Finding::good(
+                "it stays out of the list while it rests, and is back within three periods after that",
+            )];
+        }
         let listing = self.listing().clone();
         let told = match listing {
             Listing::Untold(finding) => Some(finding),
@@ -206,15 +223,24 @@ impl Status {
                     .map(|it| it.as_of(age)),
             );
         }
+        listing
+    }
+
+    fn other_findings(&self) -> Vec<(&'static str, Vec<Finding>)> {
+        let traffic = self.cap.as_ref().map(|cap| ("Traffic", cap.findings()));
+        if self.is_closed() {
+            return Vec::from_iter(traffic);
+        }
         let mut reach = self.checkup.reach();
         if reach.is_empty() {
             reach.push(Finding::good("no address has been checked"));
         }
         let mut topics = vec![
-            ("Listing", listing),
+            ("Listing", self.listing_findings()),
             ("Reach", reach),
             ("Load", vec![self.checkup.served()]),
         ];
+        topics.extend(traffic);
         if self.archive.has_stalled() {
             let text = "the disk of its `data_dir` has stalled, so it serves its newest two documents from memory";
             topics.push(("Disk", vec![Finding::bad(text)]));

@@ -26,6 +26,9 @@ mod support;
 #[path = "../../relay/tests/support/seats.rs"]
 mod seats;
 
+#[path = "daemon/cap.rs"]
+mod cap;
+
 use support::*;
 
 /// A network whose authorities are all at one address.

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_TYPE};
 use http::{HeaderValue, Response, StatusCode};
 use lanternway_format::{Digest, Member, PublicKey, Testimony};
-use lanternway_net::{Tcp, http::exchange, wire};
+use lanternway_net::{http::exchange, wire};
 
-use crate::{Allowance, text_reply};
+use crate::{Allowance, Meter, text_reply};
 
 /// How long a member has to answer. With the allowance, this bounds the connections that are open to it.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,6 +22,7 @@ pub struct Courier {
     weight: u32,
     /// For each member that is asked, so that none gets more than this from us, whoever asks.
     allowances: Mutex<HashMap<PublicKey, Allowance>>,
+    meter: Meter,
 }
 
 impl Courier {
@@ -33,6 +34,12 @@ impl Courier {
     /// A cache's, which asks each once a second at most. So 400 caches can send no more than 20 authorities could.
     pub fn of_a_cache() -> Self {
         Self::weighing(20)
+    }
+
+    /// Counts its traffic with `meter`.
+    #[must_use]
+    pub fn with_meter(self, meter: Meter) -> Self {
+        Self { meter, ..self }
     }
 
     /// Answers `question`, which is what follows the prefix of the path. One that names no member is the host's `own`.
@@ -63,14 +70,19 @@ impl Courier {
 
     fn weighing(weight: u32) -> Self {
         let allowances = Mutex::default();
-        Self { weight, allowances }
+        let meter = Meter::default();
+        Self {
+            weight,
+            allowances,
+            meter,
+        }
     }
 
     async fn pass_on(&self, nonce: &Digest, member: &Member, asker: IpAddr) -> Response<Bytes> {
         if !self.admit(member.identity, asker) {
             return text_reply(StatusCode::SERVICE_UNAVAILABLE, wire::BUSY);
         }
-        let Some(answer) = ask(member, nonce).await else {
+        let Some(answer) = ask(&self.meter, member, nonce).await else {
             let cause = format!("{} gave no testimony", member.name);
             return text_reply(StatusCode::BAD_GATEWAY, cause);
         };
@@ -86,10 +98,10 @@ impl Courier {
     }
 }
 
-async fn ask(member: &Member, nonce: &Digest) -> Option<Bytes> {
+async fn ask(meter: &Meter, member: &Member, nonce: &Digest) -> Option<Bytes> {
     let server = member.url.parse().ok()?;
     let request = lanternway_net::http::get(&wire::testimony_path(nonce, None));
-    let reply = exchange(&Tcp, &server, request, Testimony::MAX_BYTES, TIMEOUT).await;
+    let reply = exchange(meter, &server, request, Testimony::MAX_BYTES, TIMEOUT).await;
     let reply = reply.ok().filter(|it| it.status() == StatusCode::OK)?;
     Some(reply.into_body())
 }

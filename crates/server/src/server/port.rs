@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 
 use super::Carrier;
 use super::scheduler::Party;
+use crate::Meter;
 use crate::waking::Arrivals;
 
 /// The usual `net.core.rmem_max`, which only root can raise. It holds about 180 questions.
@@ -67,13 +68,22 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
         tracing::debug!("the kernel won't sort datagrams by kind: {error}");
     }
     let arrivals = Arrivals::new(each.iter().map(|(socket, _)| socket))?.into();
-    Ok((stream, DatagramSockets { each, arrivals }))
+    let meter = Meter::default();
+    Ok((
+        stream,
+        DatagramSockets {
+            each,
+            arrivals,
+            meter,
+        },
+    ))
 }
 
 /// The UDP sockets of one port.
 pub(super) struct DatagramSockets {
     each: Vec<(Socket, UdpSocketState)>,
     arrivals: Mutex<Arrivals<SOCKETS>>,
+    pub(super) meter: Meter,
 }
 
 /// A UDP port in use.
@@ -169,6 +179,9 @@ impl DatagramSockets {
             }
         }
         arrivals.count(batch.count);
+        for slot in &batch.slots[..batch.count] {
+            self.meter.count_datagrams(slot.len);
+        }
     }
 
     /// Reads until the batch is full, or the socket is dry.
@@ -200,7 +213,10 @@ impl DatagramSockets {
             };
             match state.try_send(socket.into(), &transmit) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => drop(sockets.next()),
-                _sent_or_lost => left = rest,
+                _sent_or_lost => {
+                    self.meter.count_datagrams(length);
+                    left = rest;
+                }
             }
         }
     }

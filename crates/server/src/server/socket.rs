@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 
 use super::carrier::Accepted;
 use super::progress::Progress;
+use crate::Meter;
 
 const READ_BYTES: usize = 4096;
 /// How much is read and dropped after the last reply, so that its receiver gets to see it.
@@ -31,6 +32,7 @@ pub(super) struct Socket {
     /// Takes the place of both in a simulation.
     carried: Option<Box<dyn Stream>>,
     progress: Arc<Progress>,
+    meter: Meter,
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
@@ -40,7 +42,8 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(socket: Accepted, progress: Arc<Progress>) -> Self {
+    pub(super) fn new(socket: Accepted, progress: Arc<Progress>, meter: Meter) -> Self {
+        meter.count_connection();
         let (fresh, carried) = match socket {
             Accepted::Kernel(socket) => (Some(socket), None),
             Accepted::Carried(stream) => (None, Some(stream)),
@@ -50,6 +53,7 @@ impl Socket {
             registered: None,
             carried,
             progress,
+            meter,
             unread: Bytes::new(),
             hides_end: false,
             is_blocked: false,
@@ -69,6 +73,7 @@ impl Socket {
                 let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
                 ready!(self.poll_io(context, Interest::READABLE, read))?
             };
+            self.meter.count_stream(length);
             self.unread = Bytes::copy_from_slice(&buffer[..length]);
         }
         Poll::Ready(Ok(!self.unread.is_empty()))
@@ -177,7 +182,10 @@ impl hyper::rt::Write for Socket {
         self.is_blocked = poll.is_pending();
         (self.progress).leave_to_kernel(self.is_blocked && self.carried.is_none());
         match poll {
-            Poll::Ready(Ok(_)) => self.progress.wrote(),
+            Poll::Ready(Ok(written)) => {
+                self.meter.count_stream(written);
+                self.progress.wrote();
+            }
             Poll::Ready(Err(_)) => {}
             Poll::Pending => self.progress.blocked(),
         }
