@@ -35,6 +35,8 @@ A cache wakes in each shift unless it spends a whole share while leaving, which 
 
 A client whose guard rests draws another, within its sample of eight. So capped caches bring clients nearer to that bound.
 
+A closed cache closes its public port. The first version kept a stand-in server there, which rationed its page among other hosts. The private port does that job with no rule.
+
 ## What to count
 
 An interface's counters include other programs, and `TCP_INFO` would cost a call for each connection. So each read, write and connection is counted with its likely headers.
@@ -58,3 +60,5 @@ With 4 s periods, a cache under load rested three times, came back twice, and wa
 A flooded one left the list, closed at 100.3 MB of a 1 GB cap, and stayed closed with its clock 40 days ahead.
 
 In those runs a cache left the list within about two periods. In one other run, a cache that rested from before the founding kept `Running` for four lists. We didn't find out why.
+
+`bench/monthly_cap.py` kills a cache with a 1 GB cap every 2.5 s under load. It closed after five kills, having counted 101.5 MB, while its client had received 93.9 MB. It stayed closed without its data folder and with its clock 40 days ahead.

@@ -33,7 +33,7 @@ The build had no LTO, and the folders were in memory, so syncs cost nothing. A t
 The 500 agents filled all four cores at their start, so their time would be shorter with the authorities on other machines.
 
 Admission sets the pace on a real network. On one that was founded by hand with `production-rules`, 50 new relays on four addresses of one /24 were listed over three documents: 23, 17 and 10.
-A seventeenth relay on one address was refused, and only its own health said so. New signing keys for all 51 relays had their receipts within 3 s.
+A seventeenth relay on one address was refused, and only its own health said so.
 
 ## What each change gained
 
@@ -46,6 +46,9 @@ Each figure is one run with 50 relays.
 | All look at their key files at the same point of each second, and freed memory is returned at once | 386 | 42 |
 
 I expected more of the common tick, since waking was the largest item of the profile. Its gain is within the spread of the later runs.
+
+The common tick and the proofs on the relay's own thread were later left out. With hourly lists they save next to nothing, and a proof that is written on another thread can be warned of when the disk stalls.
+Without them, in a development build, two runs with 50 relays took 42 and 45 MiB and 637 and 761 ms a period. Fifty agents took 598 and 613 MiB, and 3,472 and 3,000 ms.
 
 ## What is left
 

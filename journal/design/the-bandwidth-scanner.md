@@ -32,5 +32,12 @@ Tor's format asks a scanner to cap each figure by the relay's claim. This one do
 
 The first version could use a relay as a witness while it was also being measured, so that one relay's failure halved another's result. That is the likely cause of the 90, though the run wasn't traced. The simulated tests had no shared line, and missed it. Each relay now carries one run of the hook at a time, and they check that.
 
-With a hook that answers at once, a scanner measured 4,930 of 7,984 listed relays in 54 s, in 29 MB. So the downloads set the pace. The seven hours for 8,000 relays are reckoned, at 12 s each and four at once.
+With a hook that answers at once, a scanner measured 4,930 of 7,984 listed relays in 54 s, in 29 MB. So the downloads set the pace.
+
+## Fifty thousand relays
+
+Four measurements at once, of 12 s each, would take 42 hours. A shorter count would weigh a relay's burst more, so the default became eight at once, which asks for a line that carries eight relays.
+The real scanner in virtual time, with a hook that takes 12.5 s and with one relay in twenty silent for 10 s, finished its first pass over 50,000 in 22.7 hours. Each silent relay also costs a run for a witness.
+At 10 Mbit/s a relay, that is 80 Mbit/s and 0.8 TB a pass, by reckoning. With eight at once, `bench/scanner.py` again gave 119, 596, 2,380 and 1.
+
 Scanners of several authorities were not run together. They can meet at a relay by chance, and one low result costs nothing.

@@ -65,7 +65,7 @@ async fn the_examples_hook_counts_bytes_only_from_the_relay_with_the_listed_key(
         period: 1,
         seconds: 1,
     };
-    tokio::spawn(lanternway_router::serve(listener, relay));
+    tokio::spawn(lanternway_router::serve(listener, relay, None));
     assert!(measurement.run().await.unwrap() > 0);
     measurement.onion_key.0[0] ^= 1;
     let refusal = measurement.run().await.unwrap_err();
