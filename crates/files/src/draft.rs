@@ -72,7 +72,7 @@ impl Draft {
                 change: Change::Write,
             };
             fill(&mut file)?;
-            file.sync_all()?;
+            fs::sync(&file)?;
             Ok(draft)
         };
         write().map_err(|error| FileError::new(target, error))
@@ -140,26 +140,26 @@ impl Draft {
 
     /// Makes the change, durably. Returns `false` if it had been cancelled.
     pub fn commit(self) -> Result<bool, FileError> {
-        let commit = || -> io::Result<bool> {
-            let name = self.target.file_name().unwrap_or_default();
-            let changed = match self.change {
-                Change::Write => fs::rename(&self.path, &self.target),
-                Change::MoveAway => fs::rename(&self.target, self.path.join(name)),
-                #[cfg(unix)]
-                Change::Unlink => fs::remove_file(self.path.join(name)),
-            };
-            let is_removal = self.change != Change::Write;
-            match changed {
-                Err(_) if self.is_cancelled() => return Ok(false),
-                Err(error) if is_removal && error.kind() == io::ErrorKind::NotFound => {}
-                changed => changed?,
-            }
-            // Windows can't open a folder as a file.
+        (self.try_commit()).map_err(|error| FileError::new(&self.target, error))
+    }
+
+    /// The same, for a caller that goes by the kind of error.
+    pub fn try_commit(&self) -> io::Result<bool> {
+        let name = self.target.file_name().unwrap_or_default();
+        let changed = match self.change {
+            Change::Write => fs::rename(&self.path, &self.target),
+            Change::MoveAway => fs::rename(&self.target, self.path.join(name)),
             #[cfg(unix)]
-            File::open(folder_of(&self.target))?.sync_all()?;
-            Ok(true)
+            Change::Unlink => fs::remove_file(self.path.join(name)),
         };
-        commit().map_err(|error| FileError::new(&self.target, error))
+        let is_removal = self.change != Change::Write;
+        match changed {
+            Err(_) if self.is_cancelled() => return Ok(false),
+            Err(error) if is_removal && error.kind() == io::ErrorKind::NotFound => {}
+            changed => changed?,
+        }
+        fs::sync_folder(folder_of(&self.target))?;
+        Ok(true)
     }
 }
 

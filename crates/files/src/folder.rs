@@ -1,13 +1,8 @@
 //! Making and locking folders. A synced file is still lost in a power cut if its folder's own name wasn't synced.
 
-use std::{
-    fs::{DirBuilder, File, TryLockError},
-    io,
-    os::unix::fs::DirBuilderExt as _,
-    path::Path,
-};
+use std::{fs::DirBuilder, io, path::Path};
 
-use crate::{config::FileError, take_over};
+use crate::{config::FileError, fs::sync_folder};
 
 /// The database in an authority's data folder.
 pub const AUTHORITY_RECORDS: &str = "records.redb";
@@ -36,9 +31,12 @@ pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
 }
 
 /// Locks a folder for as long as the returned file is open. The error is `if_taken` if another process keeps it.
-pub fn lock_dir(dir: &Path, if_taken: &str) -> Result<File, FileError> {
+#[cfg(unix)]
+pub fn lock_dir(dir: &Path, if_taken: &str) -> Result<std::fs::File, FileError> {
+    use std::fs::{File, TryLockError};
+
     let lock = File::open(dir).map_err(|error| FileError::new(dir, error))?;
-    match take_over(
+    match crate::take_over(
         || lock.try_lock(),
         |it| matches!(it, TryLockError::WouldBlock),
     ) {
@@ -48,6 +46,10 @@ pub fn lock_dir(dir: &Path, if_taken: &str) -> Result<File, FileError> {
     }
 }
 
+#[cfg_attr(
+    windows,
+    expect(unused_variables, reason = "a folder has its parent's rights there")
+)]
 fn create(dir: &Path, mode: u32) -> io::Result<()> {
     let is_missing = |it: &&Path| !it.as_os_str().is_empty() && !it.is_dir();
     let missing = Vec::from_iter(dir.ancestors().take_while(is_missing));
@@ -57,19 +59,23 @@ fn create(dir: &Path, mode: u32) -> io::Result<()> {
         let _ = sync_name(dir);
     }
     for each in missing.into_iter().rev() {
-        let mode = if each == dir { mode } else { 0o777 };
+        let mut builder = DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(
+            &mut builder,
+            if each == dir { mode } else { 0o777 },
+        );
         // Another process may make it first, which only a recursive builder lets pass.
-        DirBuilder::new().recursive(true).mode(mode).create(each)?;
+        builder.recursive(true).create(each)?;
         sync_name(each)?;
     }
     Ok(())
 }
 
 fn sync_name(dir: &Path) -> io::Result<()> {
-    match File::open(dir.join("..")) {
+    match sync_folder(&dir.join("..")) {
         // A folder that may be written and not read can't be opened. Syncing the new one commits its making too.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => File::open(dir)?,
-        parent => parent?,
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => sync_folder(dir),
+        synced => synced,
     }
-    .sync_all()
 }

@@ -7,7 +7,7 @@ mod acl;
 pub mod checked;
 pub mod config;
 mod draft;
-#[cfg(unix)]
+#[cfg(not(target_family = "wasm"))]
 mod folder;
 #[cfg(feature = "operator")]
 pub mod founding;
@@ -32,9 +32,9 @@ mod takeover;
 pub use config::read_network;
 pub use draft::Draft;
 #[cfg(unix)]
-pub use folder::{
-    AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_private_dir, lock_dir,
-};
+pub use folder::lock_dir;
+#[cfg(not(target_family = "wasm"))]
+pub use folder::{AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_private_dir};
 pub use lock::Lock;
 #[cfg(unix)]
 pub use privacy::make_private;

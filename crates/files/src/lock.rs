@@ -1,10 +1,10 @@
 //! A lock for short turns, which no holder can keep.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::take_over;
+use crate::{fs, take_over};
 
 /// A turn among programs that share files. It ends when this is dropped.
 ///
@@ -24,7 +24,7 @@ impl Lock {
         let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
         let wait = || take_over(|| Self::try_take(path), is_taken);
         match wait() {
-            Err(TryLockError::WouldBlock) => match fs::remove_file(path) {
+            Err(TryLockError::WouldBlock) => match free_name(path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => None,
                 _ => wait().ok(),
             },
@@ -34,10 +34,7 @@ impl Lock {
 
     /// Whether no other program has taken the turn away.
     pub fn is_held(&self) -> bool {
-        let (Ok(own), Ok(named)) = (self.file.metadata(), self.path.metadata()) else {
-            return false;
-        };
-        is_same_file(&own, &named)
+        fs::is_same_file(&self.file, &self.path)
     }
 
     fn try_take(path: &Path) -> Result<Self, TryLockError> {
@@ -66,18 +63,17 @@ impl Drop for Lock {
     }
 }
 
+/// Takes the name from a file that its holder has open.
+fn free_name(path: &Path) -> io::Result<()> {
+    if !cfg!(windows) {
+        return fs::remove_file(path);
+    }
+    // On some disks there, a file that is removed keeps its name until it is closed.
+    let aside = crate::draft::new_path(path);
+    fs::rename(path, &aside).inspect(|()| drop(fs::remove_file(&aside)))
+}
+
 /// Opening a pipe would block, and a link may lead anywhere.
 fn is_odd(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|it| !it.is_file())
-}
-
-#[cfg(unix)]
-fn is_same_file(one: &fs::Metadata, other: &fs::Metadata) -> bool {
-    use std::os::unix::fs::MetadataExt as _;
-    (one.dev(), one.ino()) == (other.dev(), other.ino())
-}
-
-#[cfg(not(unix))]
-fn is_same_file(one: &fs::Metadata, other: &fs::Metadata) -> bool {
-    one.modified().ok() == other.modified().ok()
 }

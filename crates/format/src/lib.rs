@@ -33,6 +33,8 @@ mod merkle;
 mod mirror_url;
 mod network;
 pub mod parts;
+#[cfg(feature = "patterns")]
+pub mod patterns;
 mod random;
 mod rank;
 mod receipt;

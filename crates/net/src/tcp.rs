@@ -18,6 +18,8 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const OWN_HEAD_START: Duration = Duration::from_millis(500);
 /// Bounds the sockets that one name can take.
 const MAX_ADDRESSES: usize = 8;
+/// Windows' error for a datagram that is longer than the buffer.
+const WSAEMSGSIZE: i32 = 10040;
 
 static NAT64: Nat64 = Nat64::new();
 
@@ -131,7 +133,15 @@ impl Datagrams for UdpSocket {
     }
 
     fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a> {
-        Box::pin(UdpSocket::recv(self, buffer))
+        Box::pin(async {
+            match UdpSocket::recv(self, buffer).await {
+                // Other systems cut such a datagram short in silence.
+                Err(error) if cfg!(windows) && error.raw_os_error() == Some(WSAEMSGSIZE) => {
+                    Ok(buffer.len())
+                }
+                received => received,
+            }
+        })
     }
 }
 

@@ -80,6 +80,11 @@ fn system_config() -> io::Result<Arc<ClientConfig>> {
     // That passes over a certificate that follows a byte-order mark.
     let named = std::env::var_os("SSL_CERT_FILE").and_then(|path| std::fs::read(path).ok());
     (found.certs).extend(certificates_in(&named.unwrap_or_default()).unwrap_or_default());
+    // Windows fetches most roots only when its own verifier needs them.
+    #[cfg(windows)]
+    if ["SSL_CERT_FILE", "SSL_CERT_DIR"].map(std::env::var_os) == [None, None] {
+        (found.certs).extend_from_slice(webpki_root_certs::TLS_SERVER_ROOT_CERTS);
+    }
     config(found.certs).ok_or_else(|| {
         let cause = found.errors.first().map(|it| format!(" ({it})"));
         io::Error::other(format!(

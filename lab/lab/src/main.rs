@@ -38,7 +38,7 @@ mod report;
 mod roles;
 mod scenario;
 #[expect(dead_code, reason = "the lab uses only a part")]
-#[path = "../../../crates/lanternway/src/signals.rs"]
+#[path = "../../../crates/lanternway/src/signals/unix.rs"]
 mod signals;
 mod simulation;
 #[expect(dead_code, reason = "the lab writes directly")]

@@ -209,3 +209,18 @@ pub fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
 pub fn create_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
     ask(path, Host::make_folder)
 }
+
+/// Makes a file's content durable.
+pub(crate) fn sync(file: &File) -> io::Result<()> {
+    file.sync_all()
+}
+
+/// The host makes names durable as it changes them.
+pub(crate) fn sync_folder(_: &Path) -> io::Result<()> {
+    Ok(())
+}
+
+/// Files have no identity there, and no locks that would need one.
+pub(crate) fn is_same_file(_: &std::fs::File, _: &Path) -> bool {
+    false
+}

@@ -4,21 +4,24 @@
 
 #[cfg(target_family = "wasm")]
 mod hosted;
+#[cfg(unix)]
+mod unix;
+#[cfg(windows)]
+mod windows;
 
 #[cfg(not(target_family = "wasm"))]
-pub use std::fs::{
-    DirEntry, File, Metadata, metadata, read_dir, remove_file, rename, symlink_metadata,
-};
-// Windows can't open a folder as a file, so none is synced there.
-#[cfg(not(any(unix, target_family = "wasm")))]
-pub use std::fs::create_dir_all;
+pub use std::fs::{DirEntry, File, Metadata, metadata, read_dir, symlink_metadata};
 use std::path::Path;
 
 #[cfg(target_family = "wasm")]
 pub use hosted::*;
+#[cfg(unix)]
+pub use unix::*;
+#[cfg(windows)]
+pub use windows::*;
 
 /// As [`std::fs::create_dir_all`], and durable.
-#[cfg(unix)]
+#[cfg(not(target_family = "wasm"))]
 pub fn create_dir_all(path: impl AsRef<Path>) -> std::io::Result<()> {
     crate::create_dir(path.as_ref())
 }

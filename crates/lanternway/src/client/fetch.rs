@@ -34,7 +34,7 @@ pub struct Options {
     #[arg(long, value_name = "URL")]
     from: Vec<Source>,
     /// Write the document in use to this file, and remove it once it has expired
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = super::out::parser())]
     out: Option<PathBuf>,
     /// Also fetch its annex, which has nicknames, and write that beside it as FILE.annex
     // The annex gives nicknames, revisions and whole identity keys. It is off because no path needs

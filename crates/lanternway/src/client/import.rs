@@ -21,7 +21,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
     /// Write the document that is then in use to this file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = super::out::parser())]
     out: Option<PathBuf>,
     /// Hold only the map, as `fetch --map` does
     // See that option for what it gains, and when to turn it on.

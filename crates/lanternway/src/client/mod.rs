@@ -17,6 +17,7 @@ use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
 
 use crate::output::Output;
 use crate::signals::until_stopped;
+#[cfg(target_os = "linux")]
 pub use out::plain_file;
 
 #[derive(Subcommand)]

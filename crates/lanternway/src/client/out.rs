@@ -7,33 +7,47 @@
 //! A file that is mounted by itself can't be replaced, so it is written in place: see [`Mounted`].
 
 mod mounted;
+#[cfg(unix)]
+mod pipe;
 
 use std::fs::{self, File};
 use std::io::{self, BufRead as _, BufReader, ErrorKind, Read as _, Write as _};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use lanternway_client::Client;
+use lanternway_files::fs::is_same_file;
 use lanternway_files::{Draft, Lock, config};
 use lanternway_format::limits::{MAX_ANNEX_BYTES, MAX_DOCUMENT_BYTES};
 use lanternway_format::{Digest, Document, LeanDocument, Period, Timestamp, Trust, UnverifiedLean};
-use tokio::io::AsyncWriteExt;
-use tokio::net::unix::pipe;
+use tokio::io::AsyncWriteExt as _;
 
-pub use self::mounted::Held;
 use self::mounted::Mounted;
+#[cfg(unix)]
+use self::pipe::{Pipe, open_if_pipe};
 use super::{annex_beside, read_document};
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
-/// The error `ENXIO`, which opening a pipe gives while it has no reader.
-const NO_READER: i32 = 6;
-/// How often a pipe is tried for a reader.
-const PIPE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Another program keeps this one from the file for now. `follow` then tries again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Held(String);
+
+/// Checks the value of `--out`.
+pub fn parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        let is_device = |it: PathBuf| it.to_string_lossy().starts_with(r"\\.\");
+        // There the mere look at a pipe would be taken for a writer.
+        match cfg!(windows) && std::path::absolute(&path).is_ok_and(is_device) {
+            true => Err("on Windows it must be a file, and not a device or a pipe"),
+            false => Ok(path),
+        }
+    })
+}
 
 pub struct Out<'a> {
     pub path: &'a Path,
@@ -179,10 +193,17 @@ impl Out<'_> {
 
     /// Whether standard output is this very file or pipe, so that a line printed there would damage the list.
     pub fn is_standard_output(&self) -> bool {
-        let stdout = io::stdout().as_fd().try_clone_to_owned();
-        let stdout = stdout.and_then(|stdout| File::from(stdout).metadata());
-        matches!((stdout, self.path.metadata()), (Ok(one), Ok(other))
-            if !one.file_type().is_char_device() && (one.dev(), one.ino()) == (other.dev(), other.ino()))
+        #[cfg(unix)]
+        let stdout = std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned();
+        #[cfg(windows)]
+        let stdout = std::os::windows::io::AsHandle::as_handle(&io::stdout()).try_clone_to_owned();
+        #[cfg(unix)]
+        if (self.path.metadata())
+            .is_ok_and(|it| std::os::unix::fs::FileTypeExt::is_char_device(&it.file_type()))
+        {
+            return false;
+        }
+        stdout.is_ok_and(|stdout| is_same_file(&stdout.into(), self.path))
     }
 
     /// Keeps other clients from the file between a look at it and a change, until the result is dropped.
@@ -265,7 +286,7 @@ impl Drop for Turn {
 /// Nothing is cut short in a pipe: its reader would see no end, and take the next list for the rest.
 async fn put(
     path: &Path,
-    pipe: &mut Option<pipe::Sender>,
+    pipe: &mut Option<Pipe>,
     mounted: Option<Mounted>,
     draft: Option<Draft>,
     pieces: impl IntoIterator<Item = Bytes>,
@@ -277,7 +298,7 @@ async fn put(
             }
         }
         (_, Some(file), _) => file.write(pieces).with_context(|| name(path))?,
-        (.., Some(draft)) => return Ok(draft.commit()?),
+        (.., Some(draft)) => return commit(&draft, path),
         (None, None, None) => {
             let write =
                 |mut device: File| pieces.into_iter().try_for_each(|it| device.write_all(&it));
@@ -289,18 +310,22 @@ async fn put(
     Ok(true)
 }
 
-/// Waits for a reader, without blocking the thread that follows the list and takes signals.
-async fn open_if_pipe(path: &Path) -> anyhow::Result<Option<pipe::Sender>> {
-    while path.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
-        match pipe::OpenOptions::new().open_sender(path) {
-            Err(error) if error.raw_os_error() == Some(NO_READER) => {
-                tokio::time::sleep(PIPE_INTERVAL).await;
-            }
-            opened => return opened.map(Some).with_context(|| name(path)),
-        }
-    }
+fn commit(draft: &Draft, path: &Path) -> anyhow::Result<bool> {
+    let committed = draft.try_commit().map_err(|error| match error.kind() {
+        ErrorKind::ResourceBusy if cfg!(windows) => anyhow::Error::new(Held(error.to_string())),
+        _ => error.into(),
+    });
+    committed.with_context(|| name(path))
+}
+
+/// Windows has none among its files, and [`parser`] refuses the others.
+#[cfg(windows)]
+async fn open_if_pipe(_: &Path) -> anyhow::Result<Option<Pipe>> {
     Ok(None)
 }
+
+#[cfg(windows)]
+type Pipe = tokio::net::windows::named_pipe::NamedPipeClient;
 
 /// The file to replace, so that readers never see half of it, through a link either.
 pub fn plain_file(path: &Path) -> anyhow::Result<Option<PathBuf>> {
@@ -367,10 +392,13 @@ impl Removal {
 
     /// Returns `false` if it had been cancelled.
     fn commit(self) -> anyhow::Result<bool> {
-        if let Some(Ok(is_done)) = self.draft.map(Draft::commit) {
-            return Ok(is_done);
-        }
         let path = &self.path;
+        match self.draft.map(|draft| commit(&draft, path)) {
+            Some(Ok(is_done)) => return Ok(is_done),
+            // To empty it would cut short what its reader gets.
+            Some(Err(error)) if error.is::<Held>() => return Err(error),
+            _ => {}
+        }
         let cannot = || format!("can't remove the outdated file {}", path.display());
         if path.is_file() {
             let file = self.file.with_context(cannot)?;
@@ -391,14 +419,14 @@ fn unlink_if_same(path: &Path, file: &File) -> io::Result<()> {
             "it is a link to a file that can't be written",
         ));
     }
-    let (name, own) = (path.file_name().unwrap_or_default(), file.metadata()?);
+    let name = path.file_name().unwrap_or_default();
     let aside = path.with_file_name(format!(
         ".{}.{:08x}.draft",
         name.display(),
         std::process::id()
     ));
     fs::rename(path, &aside)?;
-    if aside.metadata()?.ino() != own.ino()
+    if !is_same_file(file, &aside)
         // Unlike a rename, a link can't replace a list that has come since.
         && fs::hard_link(&aside, path).is_err_and(|it| it.kind() != ErrorKind::AlreadyExists)
     {

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_authority::Pattern;
 use lanternway_client::ChoiceError;
 use lanternway_files::config;
 use lanternway_format::limits::MAX_ANNEX_BYTES;
+use lanternway_format::patterns::Pattern;
 use lanternway_format::{Fingerprint, Nickname, Trust, UnverifiedDocument, UnverifiedLean};
 use serde::Serialize;
 use serde_json::{Map, Value};

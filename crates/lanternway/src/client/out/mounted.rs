@@ -1,8 +1,7 @@
 //! A file that is a mount point, as when a container is given one file. It can't be renamed over or removed.
 
 use std::fs::{File, TryLockError};
-use std::io;
-use std::os::unix::fs::FileExt as _;
+use std::io::{self, Read as _, Seek as _, SeekFrom, Write as _};
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,16 +9,11 @@ use anyhow::Context;
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
-use super::name;
+use super::{Held, name};
 
 /// How long another may hold the lock before this delivery fails. `follow` then tries again.
 const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(20);
-
-/// Another program has held the lock for all of [`PATIENCE`].
-#[derive(Debug, thiserror::Error)]
-#[error("another program holds its lock")]
-pub struct Held;
 
 /// Such a file, under its own `flock`. There is no draft to cancel, so the lock is never taken from a
 /// paused writer. A reader that takes it shared sees no write under way.
@@ -55,7 +49,9 @@ impl Mounted {
                 }
             }
         };
-        let locked = timeout(PATIENCE, lock).await.map_err(|_| Held);
+        let locked = timeout(PATIENCE, lock)
+            .await
+            .map_err(|_| Held("another program holds its lock".into()));
         (locked.with_context(|| name(path))?).with_context(|| name(path))
     }
 
@@ -63,7 +59,7 @@ impl Mounted {
     pub fn is_unfinished(path: &Path) -> bool {
         let mut first = [1];
         Self::is_at(path)
-            && File::open(path).is_ok_and(|it| it.read_at(&mut first, 0).is_ok() && first == [0])
+            && File::open(path).is_ok_and(|mut it| it.read(&mut first).is_ok() && first == [0])
     }
 
     /// It is emptied first, so a kill leaves no mix of two texts. The first byte comes last, so what a kill
@@ -72,9 +68,14 @@ impl Mounted {
         let text = Vec::from_iter(pieces).concat();
         self.0.set_len(0)?;
         let (first, rest) = text.split_at(text.len().min(1));
-        let written = (self.0.write_all_at(rest, 1))
-            .and_then(|()| self.0.write_all_at(first, 0))
+        let written = (self.write_at(1, rest))
+            .and_then(|()| self.write_at(0, first))
             .and_then(|()| self.0.sync_all());
         written.inspect_err(|_| drop(self.0.set_len(0)))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        (&self.0).seek(SeekFrom::Start(offset))?;
+        (&self.0).write_all(bytes)
     }
 }

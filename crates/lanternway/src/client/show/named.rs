@@ -3,7 +3,7 @@
 //! An authority could look that up itself, but only for as long as it keeps the list. Ids in its configuration last.
 
 use anyhow::Context;
-use lanternway_authority::{Pattern, Patterns};
+use lanternway_format::patterns::{Pattern, Patterns};
 use serde_json::json;
 
 use super::Shown;

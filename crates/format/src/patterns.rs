@@ -8,8 +8,9 @@ use std::{
 };
 
 use ipnet::IpNet;
-use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey, Selectors};
 use serde::{Deserialize, Serialize};
+
+use crate::{FieldError, Fingerprint, Profile, PublicKey, Selectors};
 
 /// A list of patterns. It is indexed, since every vote holds every relay against it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,12 +31,12 @@ impl Patterns {
     }
 
     /// Whether one of them is this id, or a key that has it.
-    pub(crate) fn have_id(&self, id: Fingerprint) -> bool {
+    pub fn have_id(&self, id: Fingerprint) -> bool {
         self.ids.contains(&id)
     }
 
     /// Those that pick out this family or one of these addresses.
-    pub(crate) fn matching(&self, selectors: Selectors) -> impl Iterator<Item = Pattern> {
+    pub fn matching(&self, selectors: Selectors) -> impl Iterator<Item = Pattern> {
         let around = selectors.addresses().flat_map(|ip| {
             let lengths = self.prefix_lengths.iter();
             lengths.filter_map(move |length| Some(IpNet::new(ip, *length).ok()?.trunc()))
