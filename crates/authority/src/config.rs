@@ -67,6 +67,8 @@ pub struct Config {
     pub recommended_relay_versions: Option<BTreeSet<Word>>,
     /// The oldest release to go on supporting, and from when. Without the key, the authority abstains.
     pub required_version: Option<lanternway_format::RequiredVersion>,
+    /// Every fallback and mirror to list. Without the key, the authority abstains.
+    pub fallbacks: Option<Vec<lanternway_format::Fallback>>,
     /// Values for network parameters; zero unsets one. It abstains on all others.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub params: BTreeMap<Word, u32>,
@@ -107,6 +109,7 @@ impl Config {
             recommended_versions: None,
             recommended_relay_versions: None,
             required_version: None,
+            fallbacks: None,
             params: BTreeMap::new(),
             int_params: BTreeMap::new(),
             peer_addresses: BTreeMap::new(),
@@ -163,11 +166,15 @@ impl Config {
                 "`pardoned` has {range}, and takes only relays' ids and identity keys"
             ));
         }
+        let mut urls = BTreeSet::new();
+        if let Some(twice) = (self.fallbacks.iter().flatten()).find(|it| !urls.insert(&it.url)) {
+            return Err(format!("`fallbacks` has {} twice", twice.url.as_str()));
+        }
         config::check_keys_apart(&self.keys, &self.data_dir)?;
         if !self.settings().fit() {
             let most = Settings::MAX_NAMES;
             return Err(format!(
-                "`params`, `int_params`, `recommended_versions` and `recommended_relay_versions` may each have at most {most} names"
+                "`params`, `int_params`, `fallbacks`, `recommended_versions` and `recommended_relay_versions` may each have at most {most} names"
             ));
         }
         let positive = [
@@ -221,6 +228,8 @@ impl Config {
             recommended_versions: self.recommended_versions.is_some().then_some(releases),
             recommended_relay_versions: for_relays,
             required_version: self.required_version.clone(),
+            fallbacks: (self.fallbacks.as_ref())
+                .map(|all| all.iter().map(|it| (it.url.clone(), it.keys)).collect()),
             ..Settings::default()
         }
     }

@@ -152,6 +152,11 @@ fn a_bad_configuration_is_refused_with_its_key() {
             format!("{REQUIRED}{}", params(65).replace("params", "int_params")),
             "at most 64 names",
         ),
+        (
+            format!("{REQUIRED}fallbacks = ['http://a.test', 'http://A.test:80/']"),
+            "`fallbacks` has http://a.test:80 twice",
+        ),
+        (format!("{REQUIRED}fallbacks = ['a.test']"), "a URL such as"),
         (REQUIRED.replace("'data'", "''"), "`data_dir` is empty"),
         (REQUIRED.replace("'keys'", "''"), "`keys` is empty"),
         (format!("{REQUIRED}{}", params(65)), "at most 64 names"),

@@ -112,8 +112,7 @@ impl Client {
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
         }
-        let spares_of = settings.only.is_none().then_some(&*settings.network);
-        let mut mirrors = Mirrors::new(std::mem::take(&mut settings.mirrors), spares_of);
+        let mut mirrors = Mirrors::new(std::mem::take(&mut settings.mirrors));
         mirrors.bucket = bucket;
         let held = Mutex::new(Held {
             mirrors,
@@ -144,6 +143,7 @@ impl Client {
             new_sources: Notify::new(),
             dormant: watch::Sender::new(false),
         }));
+        client.note_mirrors(&mut client.held_as_it_is());
         given.into_iter().for_each(|given| client.adopt(given));
         // The first refresh reports it, if the fault lasts.
         client.save_blocking();
@@ -192,6 +192,14 @@ impl Client {
         held.compare_parent(&document);
         held.trust.learn(&document);
         held.lists.take(document, self.now());
+        self.note_mirrors(&mut held);
+    }
+
+    fn note_mirrors(&self, held: &mut Held) {
+        if self.0.settings.only.is_none() {
+            let newest = held.lists.newest().map(|it| &**it.body());
+            (held.mirrors).set_spare(self.network().mirrors_with(newest));
+        }
     }
 
     /// Gives up the documents after `last`, and all that was learnt from them.
@@ -205,6 +213,7 @@ impl Client {
         for kept in held.lists.current.iter().chain(&held.lists.next) {
             held.trust.learn(kept);
         }
+        self.note_mirrors(held);
     }
 
     pub(crate) fn directory_of(

@@ -214,7 +214,8 @@ impl Directory {
         let body = self.document.body();
         let successors = body.handovers.iter().map(|it| &it.member);
         let members = self.network.founders().members().iter().chain(successors);
-        let mut urls = members.map(|it| &it.url).chain(self.network.fallbacks());
+        let fallbacks = self.network.fallbacks_with(Some(body));
+        let mut urls = (members.map(|it| &it.url)).chain(fallbacks.iter().map(|it| &it.0));
         let mut listed = (body.caches().filter(|it| it.is_usable())).flat_map(|it| it.addresses());
         urls.any(|url| url.parse::<Endpoint>().is_ok_and(|it| it == *server))
             || listed.any(|it| Some(it) == server.socket_addr())

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lanternway_format::{
-    Handover, Introduction, LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Sealing,
-    Seat, admission,
+    FallbackKeys, Handover, Introduction, LeanBody, LeanEntry, Network, Period, PublicKey,
+    Schedule, Sealing, Seat, admission,
 };
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
@@ -49,8 +49,8 @@ impl Caches {
     /// What a client knows from the network file and, unless it is cold, its newest document.
     pub fn new(network: &Arc<Network>, newest: Option<&LeanBody>) -> Self {
         let entries = Vec::from_iter(newest.iter().flat_map(|body| body.caches()));
-        let fallbacks = network.fallbacks().iter();
-        let fallbacks = fallbacks.map(|url| (url, fallback_key(network, newest, url)));
+        let named = network.fallbacks_with(newest);
+        let fallbacks = (named.iter()).map(|(url, keys)| (url, fallback_key(newest, keys)));
         let witnesses = || fallbacks.clone().chain(authorities(network, newest));
         let handovers = newest.map_or_else(Vec::new, |body| body.handovers.clone());
         let mut caches = Self {
@@ -64,7 +64,8 @@ impl Caches {
             let Ok(witness) = url.parse::<Endpoint>() else {
                 continue;
             };
-            let id = network.fallback_identity(url).map(|it| it.id());
+            let id =
+                (named.iter().find(|it| it.0 == *url)).and_then(|it| Some(it.1.identity?.id()));
             let is_its_own = |entry: &&&LeanEntry| {
                 Some(entry.id) == id
                     || key.is_some() && key_of(entry) == key
@@ -187,7 +188,7 @@ impl Caches {
         (member.url.parse::<Endpoint>().ok()? == *server).then_some(key)
     }
 
-    /// Whether the network file names this server.
+    /// Whether this is a fallback or an authority.
     pub(super) fn is_witness(&self, server: &Endpoint) -> bool {
         self.fallbacks.get(server).is_some() || self.authorities.get(server).is_some()
     }
@@ -250,14 +251,14 @@ fn unambiguous(entries: &[&LeanEntry]) -> Vec<(Hint, u32)> {
     listed.collect()
 }
 
-/// The list's key for a fallback replaces the file's only if the file names its entry. An address is
+/// A listed cache's key replaces a fallback's only if the fallback is named with its identity. An address is
 /// no such proof: whoever shares the host, or is on the path to it, could list an entry there.
-fn fallback_key(network: &Network, newest: Option<&LeanBody>, url: &str) -> Option<PublicKey> {
+fn fallback_key(newest: Option<&LeanBody>, keys: &FallbackKeys) -> Option<PublicKey> {
     let listed = || {
-        let id = network.fallback_identity(url)?.id();
+        let id = keys.identity?.id();
         key_of(newest?.caches().find(|entry| entry.id == id)?)
     };
-    listed().or_else(|| network.sealing_key(url))
+    listed().or(keys.sealing)
 }
 
 /// Each authority's URL and key, which the list has from its own vote. In a network that seals, one

@@ -78,6 +78,8 @@ pub struct Body<E = Entry> {
     pub sealing_keys: BTreeMap<Seat, crate::PublicKey>,
     /// The oldest release that the authorities will go on supporting.
     pub required_version: Option<RequiredVersion>,
+    /// Those that clients use beside their network file's, from merge version 7 on.
+    pub fallbacks: crate::Fallbacks,
     /// How relays' weights are shared between positions in a path.
     pub position_weights: PositionWeights,
     /// Every hand-over since the founding. Their number is the epoch that signs this document.
@@ -128,6 +130,7 @@ impl Default for Body {
             recommended_relay_versions: Default::default(),
             sealing_keys: Default::default(),
             required_version: None,
+            fallbacks: Default::default(),
             position_weights: Default::default(),
             handovers: Default::default(),
             keys: Default::default(),
@@ -204,6 +207,7 @@ impl<E> Body<E> {
             recommended_relay_versions: self.recommended_relay_versions.clone(),
             sealing_keys: self.sealing_keys.clone(),
             required_version: self.required_version.clone(),
+            fallbacks: self.fallbacks.clone(),
             position_weights: self.position_weights,
             handovers: self.handovers.clone(),
             keys: self.keys.clone(),

@@ -1,12 +1,13 @@
 //! The bytes of a vote's keys, hand-overs and settings.
 //!
-//! Merge versions 4 and 5 have each added a part, which is left out if it and all after it are empty. So a vote that
+//! Merge versions 4, 5 and 7 have each added a part, which is left out if it and all after it are empty. So a vote that
 //! uses nothing new has the bytes that an earlier release reads.
 
 use std::{collections::BTreeSet, fmt};
 
 use lanternway_format::{
-    Handover, KeyCertificate, PublicKey, Seat, VoidPeriods, Voidings, Word,
+    FallbackKeys, FallbackUrl, Handover, KeyCertificate, PublicKey, Seat, VoidPeriods, Voidings,
+    Word,
     binary::{self, BinaryError},
 };
 use serde::{
@@ -16,7 +17,7 @@ use serde::{
 
 use crate::{Contribution, MergeOffer, Settings, VoteError};
 
-/// The part that every vote has. The void periods follow it, and then the [`Tail`].
+/// The part that every vote has. The void periods follow it, then the [`Tail`], and then any fallbacks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Head {
     pub certificate: KeyCertificate,
@@ -40,8 +41,21 @@ pub(crate) struct Tail {
     pub random: Contribution,
 }
 
-pub(crate) fn write(head: &Head, void: &BTreeSet<VoidPeriods>, tail: &Tail) -> Vec<u8> {
-    if *tail != Tail::default() {
+/// The part that merge version 7 has added. An empty list is no abstention, so it is written.
+pub(crate) type FallbackNames = Option<Names<(FallbackUrl, FallbackKeys)>>;
+
+/// It comes before that part, so that no padding with zeros reads as a vote against all fallbacks.
+const FALLBACKS_MARK: u8 = 7;
+
+pub(crate) fn write(
+    head: &Head,
+    void: &BTreeSet<VoidPeriods>,
+    tail: &Tail,
+    fallbacks: &FallbackNames,
+) -> Vec<u8> {
+    if let Some(fallbacks) = fallbacks {
+        binary::encode(&(head, void, tail, FALLBACKS_MARK, fallbacks))
+    } else if *tail != Tail::default() {
         binary::encode(&(head, void, tail))
     } else if !void.is_empty() {
         binary::encode(&(head, void))
@@ -51,20 +65,31 @@ pub(crate) fn write(head: &Head, void: &BTreeSet<VoidPeriods>, tail: &Tail) -> V
 }
 
 /// A last part that is empty is refused, as it is by a release that doesn't know it.
-pub(crate) fn read(bytes: &[u8]) -> Result<(Head, BTreeSet<VoidPeriods>, Tail), VoteError> {
+pub(crate) fn read(
+    bytes: &[u8],
+) -> Result<(Head, BTreeSet<VoidPeriods>, Tail, FallbackNames), VoteError> {
     let (head, after_head) = binary::take(bytes)?;
     if after_head.is_empty() {
-        return Ok((head, BTreeSet::new(), Tail::default()));
+        return Ok((head, BTreeSet::new(), Tail::default(), None));
     }
     let (void, after_void) = binary::take::<Names<_>>(after_head)?;
-    let tail = match after_void {
-        [] => (!void.0.is_empty()).then(Tail::default),
-        bytes => Some(binary::decode(bytes)?).filter(|tail| *tail != Tail::default()),
+    let (tail, fallbacks) = match after_void {
+        [] => ((!void.0.is_empty()).then(Tail::default), None),
+        bytes => match binary::take(bytes)? {
+            (tail, []) => (Some(tail).filter(|tail| *tail != Tail::default()), None),
+            (tail, [FALLBACKS_MARK, rest @ ..]) => (Some(tail), Some(binary::decode(rest)?)),
+            _ => (None, None),
+        },
     };
     if void.0.len() > Voidings::MAX_RUNS {
         return Err(VoteError::TooMany);
     }
-    Ok((head, void.collect()?, tail.ok_or(BinaryError::Content)?))
+    Ok((
+        head,
+        void.collect()?,
+        tail.ok_or(BinaryError::Content)?,
+        fallbacks,
+    ))
 }
 
 /// A list that keeps one item more than a vote may have, and passes over the rest. Sorting the

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    Body, Digest, Handover, Network, NextHandover, Period, RequiredVersion, Word,
+    Body, Digest, Fallbacks, Handover, Network, NextHandover, Period, RequiredVersion, Word,
     limits::MAX_PARAMS,
 };
 
@@ -47,6 +47,7 @@ pub(crate) fn merge(
             |said| &said.recommended_relay_versions,
         ),
         required_version: required_version(old, ballots, needed),
+        fallbacks: fallbacks(version, old, ballots, needed),
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
         keys,
         earlier_revocations,
@@ -71,7 +72,7 @@ fn params(
     needed: usize,
 ) -> BTreeMap<Word, u32> {
     let opinions = ballots.iter().map(|ballot| &ballot.vote.settings.params);
-    tally_each(&old.params, opinions, |parent, votes| {
+    tally_each(&old.params, MAX_PARAMS, opinions, |parent, votes| {
         let (parent, votes) = (parent.unwrap_or(0), votes.iter().copied());
         let value = match version {
             Version::V3 => tally::number_by(parent, votes, needed, &mut Vec::new()),
@@ -92,27 +93,42 @@ fn int_params(
         return BTreeMap::new();
     }
     let opinions = ballots.iter().map(|it| &it.vote.settings.int_params);
-    tally_each(&old.int_params, opinions, |parent, votes| {
+    tally_each(&old.int_params, MAX_PARAMS, opinions, |parent, votes| {
         tally::alike(votes.iter().copied().flatten(), needed).unwrap_or(parent)
     })
 }
 
-/// Sets each parameter to what `decide` makes of the parent's value and the votes on it.
-fn tally_each<'a, T: Copy, V: Copy + 'a>(
-    old: &BTreeMap<Word, T>,
-    opinions: impl Iterator<Item = &'a BTreeMap<Word, V>> + Clone,
+/// A vote on them names all that it wants, so it is also against each that it leaves out.
+fn fallbacks(version: Version, old: &Body, ballots: &[Ballot<'_>], needed: usize) -> Fallbacks {
+    if version < Version::V7 {
+        return Fallbacks::new();
+    }
+    let opinions = (ballots.iter()).filter_map(|it| it.vote.settings.fallbacks.as_ref());
+    tally_each(
+        &old.fallbacks,
+        Settings::MAX_NAMES,
+        opinions,
+        |parent, votes| tally::alike(votes.iter().copied(), needed).unwrap_or(parent),
+    )
+}
+
+/// Sets each parameter or fallback to what `decide` makes of the parent's value and the votes on it.
+fn tally_each<'a, K: Clone + Ord + 'a, T: Copy, V: Copy + 'a>(
+    old: &BTreeMap<K, T>,
+    most: usize,
+    opinions: impl Iterator<Item = &'a BTreeMap<K, V>> + Clone,
     decide: impl Fn(Option<T>, &[Option<V>]) -> Option<T>,
-) -> BTreeMap<Word, T> {
-    let mut names: BTreeSet<&Word> = opinions.clone().flat_map(BTreeMap::keys).collect();
+) -> BTreeMap<K, T> {
+    let mut names: BTreeSet<&K> = opinions.clone().flat_map(BTreeMap::keys).collect();
     names.extend(old.keys());
-    let tally = |name: &Word| {
+    let tally = |name: &K| {
         let votes = Vec::from_iter(opinions.clone().map(|params| params.get(name).copied()));
         Some((name.clone(), decide(old.get(name).copied(), &votes)?))
     };
-    // A parameter stays until it is unset, so over time they could outgrow the lines that readers take.
+    // Each stays until it is unset, so over time they could outgrow the lines that readers take.
     let set = names.into_iter().filter_map(tally);
     let (kept, new): (Vec<_>, Vec<_>) = set.partition(|(name, _)| old.contains_key(name));
-    let room = MAX_PARAMS.saturating_sub(kept.len());
+    let room = most.saturating_sub(kept.len());
     kept.into_iter().chain(new.into_iter().take(room)).collect()
 }
 

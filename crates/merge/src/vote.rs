@@ -7,8 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
-    RequiredVersion, Role, Seat, SignedDescriptor, Timestamp, VoidPeriods, Voidings, Word,
+    Body, Digest, Entry, Fallbacks, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile,
+    PublicKey, RequiredVersion, Role, Seat, SignedDescriptor, Timestamp, VoidPeriods, Voidings,
+    Word,
     binary::{self, BinaryError},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -178,6 +179,8 @@ pub struct Settings {
     pub recommended_relay_versions: Option<BTreeSet<Word>>,
     /// The oldest release to support; version `0` votes to name none.
     pub required_version: Option<RequiredVersion>,
+    /// Every fallback and mirror that it wants listed.
+    pub fallbacks: Option<Fallbacks>,
     /// On the version of the merge itself.
     pub merge: MergeOffer,
     /// The key that clients seal their requests to the voter with. Its word alone decides.
@@ -191,7 +194,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The most parameters, and the most versions, in a vote.
+    /// The most parameters, versions or fallbacks in a vote, and the most fallbacks in a document.
     pub const MAX_NAMES: usize = 64;
 
     /// Whether a vote can carry them.
@@ -199,6 +202,7 @@ impl Settings {
         self.params
             .len()
             .max(self.int_params.len())
+            .max(self.fallbacks.as_ref().map_or(0, BTreeMap::len))
             .max(self.recommended_versions.as_ref().map_or(0, BTreeSet::len))
             .max(
                 self.recommended_relay_versions
@@ -208,8 +212,8 @@ impl Settings {
             <= Self::MAX_NAMES
     }
 
-    /// Those that a vote on this parent may have. Until the parent is of merge version 5, peers may run release 0.4,
-    /// and all must judge a vote alike.
+    /// Those that a vote on this parent may have. Until the parent is of the merge version that brought one, peers may
+    /// run a release without it, and all must judge a vote alike.
     #[must_use]
     pub fn allowed_on(mut self, parent: Option<&Body>) -> Self {
         if !crate::may_name_void(parent) {
@@ -219,6 +223,9 @@ impl Settings {
             self.int_params.clear();
             self.checkpoint_key = None;
             self.random = Contribution::default();
+        }
+        if parent.map(Version::of) < Some(Version::V7) {
+            self.fallbacks = None;
         }
         self
     }
@@ -355,9 +362,10 @@ impl Vote {
             checkpoint_key: self.settings.checkpoint_key,
             random: self.settings.random.clone(),
         };
+        let fallbacks = (self.settings.fallbacks.clone()).map(|it| Names(Vec::from_iter(it)));
         binary::seal(&VoteParts {
             uploads: self.uploads.clone(),
-            head: head::write(&head, &self.settings.void, &tail).into(),
+            head: head::write(&head, &self.settings.void, &tail, &fallbacks).into(),
             columns: [
                 compress(&known),
                 compress(&flipped),
@@ -377,7 +385,7 @@ impl Vote {
             head,
             columns,
         } = binary::open(bytes)?;
-        let (wire, void, tail) = head::read(&head)?;
+        let (wire, void, tail, fallbacks) = head::read(&head)?;
         let settings = Settings {
             params: wire.params.collect()?,
             int_params: tail.int_params.collect()?,
@@ -394,6 +402,7 @@ impl Vote {
                     version,
                     from: Timestamp::from_secs(seconds.into()),
                 }),
+            fallbacks: fallbacks.map(Names::collect).transpose()?,
             sealing_key: wire.sealing_key,
             merge: wire.merge,
             void,
@@ -514,7 +523,7 @@ pub enum VoteError {
     #[error("the vote can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error(
-        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters or versions, or {} runs of void periods, or too many shares",
+        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters, versions or fallbacks, or {} runs of void periods, or too many shares",
         Settings::MAX_NAMES,
         Voidings::MAX_RUNS
     )]

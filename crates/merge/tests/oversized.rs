@@ -20,6 +20,7 @@ fn vote(params: usize, versions: usize) -> Vote {
             random: Default::default(),
             merge: Default::default(),
             required_version: None,
+            fallbacks: None,
             params: words(params).zip(1..).collect(),
             int_params: Default::default(),
             recommended_versions: Some(words(versions).collect()),

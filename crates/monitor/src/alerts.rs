@@ -337,6 +337,9 @@ impl Alerts {
                 ),
             });
         }
+        for text in crate::fallbacks::unmet(&state.network, voted.fallbacks.as_ref(), &list) {
+            self.add(Level::Notice, text);
+        }
     }
 
     fn on_key_proofs(&mut self, state: &Observed) {

@@ -41,9 +41,9 @@ pub async fn watch(state: Arc<Observed>) {
 
 /// The fallbacks and the usable listed caches, with the nicknames of the latter.
 fn known(network: &Network, list: &Body) -> BTreeMap<String, Option<String>> {
-    let fallbacks = network.fallbacks().iter();
+    let fallbacks = network.fallbacks_with(Some(list)).into_iter();
     let fallbacks =
-        fallbacks.filter_map(|url| Some((url.parse::<Endpoint>().ok()?.to_string(), None)));
+        fallbacks.filter_map(|(url, _)| Some((url.parse::<Endpoint>().ok()?.to_string(), None)));
     let listed = list
         .caches()
         .filter(|cache| cache.is_usable())

@@ -15,6 +15,7 @@ mod causes;
 mod check;
 pub mod evidence;
 mod explanation;
+mod fallbacks;
 mod gather;
 mod health;
 mod limits;

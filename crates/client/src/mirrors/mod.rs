@@ -11,7 +11,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use lanternway_format::{DocumentId, FieldError, Network, Period};
+use lanternway_format::{DocumentId, FieldError, Period};
 use lanternway_net::{Endpoint, EndpointError};
 use rand::seq::SliceRandom as _;
 
@@ -45,7 +45,7 @@ pub(crate) struct Mirrors {
     pub named: Vec<Mirror>,
     /// Those of them that were named as servers, and [turned out to be mirrors](guess).
     guessed: Vec<Mirror>,
-    /// The network file's, which are asked when no server is reached.
+    /// The network file's and the newest list's, which are asked when no server is reached.
     spare: Vec<Mirror>,
     /// Whether no server has answered since a mirror last had to stand in.
     are_servers_blocked: bool,
@@ -59,14 +59,18 @@ pub(crate) struct Mirrors {
 }
 
 impl Mirrors {
-    pub fn new(named: Vec<Mirror>, spares_of: Option<&Network>) -> Self {
-        let mut spare = spares_of.map_or(Vec::new(), |network| network.mirrors().into());
-        spare.shuffle(&mut crate::random::rng());
+    pub fn new(named: Vec<Mirror>) -> Self {
         Self {
             named: distinct(named),
-            spare,
             ..Self::default()
         }
+    }
+
+    /// Takes these as the spare ones. Those that it has keep their order, so it stays with one that works.
+    pub fn set_spare(&mut self, mut spare: Vec<Mirror>) {
+        self.spare.retain(|it| spare.contains(it));
+        spare.shuffle(&mut crate::random::rng());
+        self.spare = distinct([std::mem::take(&mut self.spare), spare].concat());
     }
 
     pub fn spare(&self) -> Vec<Mirror> {

@@ -5,9 +5,9 @@ use std::io::Write as _;
 
 use super::{FIRST_WORD, Fields};
 use crate::{
-    Body, Committee, Digest, DocumentId, Endorsement, FieldError, Handover, KeyCertificate,
-    KeyRecord, Log, NextHandover, Period, PositionWeights, Random, RequiredVersion, Revocation,
-    Seat, UnknownLine, VoidPeriods,
+    Body, Committee, Digest, DocumentId, Endorsement, FallbackKeys, FieldError, Handover,
+    KeyCertificate, KeyRecord, Log, NextHandover, Period, PositionWeights, Random, RequiredVersion,
+    Revocation, Seat, UnknownLine, VoidPeriods,
 };
 
 /// The keyword of the line that names the annex.
@@ -75,6 +75,11 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     }
     if let Some(RequiredVersion { version, from }) = &body.required_version {
         line!(out, "required-version {version} {from}");
+    }
+    for (url, FallbackKeys { sealing, identity }) in &body.fallbacks {
+        let [sealing, identity] =
+            [sealing, identity].map(|it| it.map_or("-".into(), |it| it.to_string()));
+        line!(out, "fallback {} {sealing} {identity}", url.as_str());
     }
     let PositionWeights {
         guard_as_guard,
@@ -217,6 +222,12 @@ pub(super) fn read_header_line<E>(
                 version: fields.next("a version")?,
                 from: fields.next("an RFC 3339 time")?,
             });
+        }
+        "fallback" => {
+            let url = fields.next("a URL of at most 255 bytes")?;
+            let (sealing, identity) = (fields.optional("a key")?, fields.optional("a key")?);
+            body.fallbacks
+                .insert(url, FallbackKeys { sealing, identity });
         }
         "position-weights" => {
             body.position_weights = PositionWeights {

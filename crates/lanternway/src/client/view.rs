@@ -5,9 +5,9 @@ use std::fmt;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Contact, Digest, Entry, ExitPolicy, Fingerprint, Form, Height, KeyRecord, LeanDocument,
-    LeanEntry, Nickname, Period, PositionWeights, PublicKey, Role, Seat, Standing, UnverifiedLean,
-    Word,
+    Contact, Digest, Entry, ExitPolicy, Fallback, Fingerprint, Form, Height, KeyRecord,
+    LeanDocument, LeanEntry, Nickname, Period, PositionWeights, PublicKey, Role, Seat, Standing,
+    UnverifiedLean, Word,
 };
 use serde::Serialize;
 
@@ -42,6 +42,7 @@ pub struct Header<'a> {
     int_params: &'a BTreeMap<Word, i32>,
     recommended_versions: Vec<&'a Word>,
     recommended_relay_versions: Vec<&'a Word>,
+    fallbacks: Vec<Fallback>,
     position_weights: PositionWeights,
     handovers: Vec<String>,
     signing_keys: Vec<String>,
@@ -130,6 +131,9 @@ impl<'a> Header<'a> {
             int_params: &body.int_params,
             recommended_versions: body.recommended_versions.iter().collect(),
             recommended_relay_versions: body.recommended_relay_versions.iter().collect(),
+            fallbacks: (body.fallbacks.clone().into_iter())
+                .map(|(url, keys)| Fallback { url, keys })
+                .collect(),
             position_weights: body.position_weights,
             handovers: handovers.collect(),
             signing_keys: body.keys.iter().map(signing_key).collect(),

@@ -7,6 +7,7 @@ mod guesses;
 mod hiding;
 mod hosts;
 mod imports;
+mod listed;
 mod newest;
 mod privacy;
 mod site;
