@@ -45,6 +45,15 @@ fun main() = runBlocking {
         fails<Failure.Proof>("no key proof") { client.keys(path.exit, byteArrayOf()) }
         check(client.params()["key-proofs"] == 1u && client.intParams().isEmpty())
         check(client.details().size >= client.relays().size)
+        ProcessBuilder("python3", "tests/mmdb.py").start().inputStream.readBytes().let { client.setGeography(it, it) }
+        val wishes = Wishes(excluding = listOf("AS2"), exitCountry = "de", distinctAs = true)
+        repeat(1_000) {
+            val (guard, middle, exit) = client.path(Route(443u, wishes = wishes))
+            val systems = listOf(guard, middle, exit).map { 1 + it.addresses[0].split(".")[2].toInt() % 8 }
+            check((systems + 2).toSet().size == 4 && systems[2] % 2 == 1)
+        }
+        fails<Failure.Input>("isn't opening") { client.errandGuards("127.0.0.1:1") }
+        fails<Failure.Input>("isn't opening") { client.acceptErrandGuard("127.0.0.1:1", "127.0.0.1:2", "A".repeat(43)) }
         client.setReach(Reach(ports = listOf(1u)))
         fails<Failure.NoGuard>("reach") { client.path(Route(443u)) }
         fails<Failure.Input>("century") { client.setClockOffset(Long.MIN_VALUE) }

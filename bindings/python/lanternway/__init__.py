@@ -24,6 +24,7 @@ from .records import (
     Status,
     WrongClock,
 )
+from .wishes import Wishes
 
 __all__ = [
     "Client",
@@ -45,5 +46,6 @@ __all__ = [
     "Split",
     "Status",
     "StorageError",
+    "Wishes",
     "WrongClock",
 ]

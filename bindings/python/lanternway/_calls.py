@@ -23,6 +23,7 @@ _ARGUMENTS: dict[str, list[Any]] = {
     "list_after split_document": [c_uint64],
     "import_list": [c_char_p, c_size_t],
     "responsible_for": [c_char_p, c_size_t, c_uint32],
+    "set_geography": [c_char_p, c_size_t, c_char_p, c_size_t],
     "open_with": [c_void_p],
     "wait": [c_uint64, c_uint32],
     "task_wait": [c_uint32],

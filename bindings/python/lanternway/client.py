@@ -23,6 +23,7 @@ from .records import (
     Status,
     WrongClock,
 )
+from .wishes import Wishes
 
 Family = Literal["ipv4", "ipv6"]
 
@@ -127,6 +128,7 @@ class Client:
         exit_requiring: Iterable[str] = (),
         avoiding: Iterable[str] = (),
         from_guard: str | None = None,
+        wishes: Wishes | None = None,
     ) -> Path:
         """A path to this destination port, from the first of the client's guards that fits.
 
@@ -135,6 +137,7 @@ class Client:
         requiring, exit_requiring: the capabilities that every hop, or the exit, must announce.
         avoiding: the ids of guards that the app has failed to reach.
         from_guard: the id or first address of a guard that the app keeps by itself.
+        wishes: what the user asks of the relays.
         """
         route = encode(
             port=port,
@@ -144,14 +147,22 @@ class Client:
             exit_requiring=_names(exit_requiring),
             avoiding=_names(avoiding),
             from_guard=from_guard,
+            wishes=wishes and vars(wishes),
         )
         return Path(**answer(library.lanternway_path_for(self._open, route), Hop))
 
     def choose(
-        self, position: Literal["guard", "middle", "exit"], *, port: int = 0, apart_from: Iterable[str] = ()
+        self,
+        position: Literal["guard", "middle", "exit"],
+        *,
+        port: int = 0,
+        apart_from: Iterable[str] = (),
+        wishes: Wishes | None = None,
     ) -> Hop:
         """One hop, unrelated to the relays with these ids or first addresses. An exit needs the `port`."""
-        choice = encode(position=position, port=port, apart_from=_names(apart_from))
+        choice = encode(
+            position=position, port=port, apart_from=_names(apart_from), wishes=wishes and vars(wishes)
+        )
         return cast(Hop, answer(library.lanternway_choose(self._open, choice), Hop))
 
     def keys(self, hop: Hop, proof: bytes = b"") -> Keys:
@@ -221,6 +232,10 @@ class Client:
         reach = " ".join([family or "", *(str(whole(port)) for port in ports)])
         if refusal := library.lanternway_set_reach(self._open, text(reach)):
             raise InputError(take(refusal))
+
+    def set_geography(self, countries: bytes = b"", systems: bytes = b"") -> None:
+        """Takes the MMDB files by which `Wishes` find relays' countries and autonomous systems. One may serve for both."""
+        answer(library.lanternway_set_geography(self._open, *sized(countries), *sized(systems)))
 
     def set_mirrors(self, urls: Iterable[str]) -> None:
         """Replaces the `mirrors` that the client was opened with."""

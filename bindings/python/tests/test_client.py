@@ -18,7 +18,8 @@ from threading import Thread
 
 import lanternway
 import pytest
-from lanternway import Client, InputError, NoGuardError, NoListError
+from lanternway import Client, InputError, NoGuardError, NoListError, Wishes
+from mmdb import places
 
 NETWORK = "network.toml"
 PATIENCE = 60
@@ -92,6 +93,26 @@ def test_guards_and_reach_decide_the_first_hop(client: Client, tmp_path: Path) -
         again.set_clock_offset(86_400_000)
         with pytest.raises(NoListError):
             again.path(443)
+
+
+def test_paths_honour_a_country_and_exclusions_and_repeat_no_system(client: Client) -> None:
+    with pytest.raises(InputError, match="MMDB file of countries"):
+        client.path(443, wishes=Wishes(exit_country="de"))
+    with pytest.raises(InputError, match="not an MMDB file"):
+        client.set_geography(b"nonsense")
+    client.set_geography(places(), places())
+    shunned = {it.addresses[0] for it in client.relays() if "Exit" not in it.flags and it.weight % 3 == 0}
+    wishes = Wishes(excluding=[*shunned, "AS2"], exit_country="de", distinct_as=True)
+    for _ in range(10_000):
+        path = client.path(443, wishes=wishes)
+        addresses = [hop.addresses[0] for hop in (path.guard, path.middle, path.exit)]
+        systems = [1 + int(it.split(".")[2]) % 8 for it in addresses]
+        assert len({*systems, 2}) == 4 and systems[2] % 2 == 1 and shunned.isdisjoint(addresses)
+    assert int(client.choose("middle", wishes=Wishes(excluding="de")).addresses[0].split(".")[2]) % 2 == 1
+    with pytest.raises(lanternway.NoRelayError):
+        client.path(443, wishes=Wishes(exit_country="de", exit_excluding="de"))
+    with pytest.raises(NoGuardError):
+        client.path(443, wishes=Wishes(guard_excluding=["de", "us"]))
 
 
 def test_a_proxy_gets_guards_only_for_the_clients_own_request_once_the_list_has_expired(

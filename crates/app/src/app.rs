@@ -19,6 +19,7 @@ pub struct App {
     news: Arc<Mutex<News>>,
     clock_offset_ms: Arc<AtomicI64>,
     pub(crate) accepts_undrawn_random: bool,
+    pub(crate) geography: Arc<Mutex<client::Geography>>,
 }
 
 /// What downloads have to tell.
@@ -82,6 +83,7 @@ impl App {
             news,
             clock_offset_ms,
             accepts_undrawn_random: options.accepts_undrawn_random,
+            geography: Arc::default(),
         })
     }
 
@@ -221,6 +223,6 @@ fn through(_proxy: &str, _builder: Builder) -> Result<Builder> {
     ))
 }
 
-fn lock(news: &Mutex<News>) -> MutexGuard<'_, News> {
-    news.lock().unwrap_or_else(PoisonError::into_inner)
+pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }

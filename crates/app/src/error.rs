@@ -84,6 +84,9 @@ impl From<ChoiceError> for Failure {
             ChoiceError::NoRelay(_) | ChoiceError::NoRandomValue | ChoiceError::UndrawnValue => {
                 Self::NoRelay(cause.to_string())
             }
+            ChoiceError::OtherIds | ChoiceError::NoCountries | ChoiceError::NoSystems => {
+                Self::input(cause)
+            }
             ChoiceError::NoGuard => Self::NoGuard(cause.to_string()),
         }
     }

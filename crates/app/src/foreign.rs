@@ -123,6 +123,11 @@ impl Client {
         Ok(self.0.app()?.split_document(period))
     }
 
+    /// Takes the MMDB files by which wishes find relays' countries and autonomous systems. An empty one stands for none.
+    fn set_geography(&self, countries: Vec<u8>, systems: Vec<u8>) -> Result<(), Failure> {
+        self.0.app()?.set_geography(countries, systems)
+    }
+
     /// Starts paths only at guards that the app can connect to.
     async fn set_reach(self: Arc<Self>, reach: Reach) -> Result<(), Failure> {
         self.run(|app| async move { app.set_reach(reach).await })

@@ -18,6 +18,7 @@ mod records;
 mod requests;
 #[cfg(feature = "thread")]
 mod session;
+mod wishes;
 
 pub use app::App;
 pub use error::{Failure, Result};

@@ -3,6 +3,8 @@
 //! In a map, the stand-in of a relay with only IPv6 is its rank among such relays, which in the next list is another's.
 //! An app can't keep one list from call to call, so it is given one that is made of the address, as the others are.
 
+use std::collections::BTreeMap;
+
 use lanternway_client::format::{Digest, Fingerprint};
 use lanternway_client::{Directory, LeanEntry};
 
@@ -25,13 +27,18 @@ pub(crate) fn id_of(relay: &LeanEntry) -> Fingerprint {
 }
 
 /// Turns each id that [`id_of`] gave into the one that this list has.
-pub(crate) fn translate(directory: &Directory, ids: &mut [Fingerprint]) -> Result<()> {
-    if !ids.is_empty() {
+pub(crate) fn translate<'a>(
+    directory: &Directory,
+    ids: impl IntoIterator<Item = &'a mut Fingerprint>,
+) -> Result<()> {
+    let mut ids = ids.into_iter().peekable();
+    if ids.peek().is_some() {
         // They come first in a map.
+        let mut listed = BTreeMap::new();
         for relay in directory.relays()?.take_while(|it| is_ranked(it)) {
-            let given = id_of(relay);
-            (ids.iter_mut().filter(|id| **id == given)).for_each(|id| *id = relay.id);
+            listed.entry(id_of(relay)).or_insert(relay.id);
         }
+        ids.for_each(|id| *id = *listed.get(id).unwrap_or(id));
     }
     Ok(())
 }
@@ -39,7 +46,7 @@ pub(crate) fn translate(directory: &Directory, ids: &mut [Fingerprint]) -> Resul
 pub(crate) fn find<'a>(directory: &'a Directory, name: &str) -> Result<Option<&'a LeanEntry>> {
     match (name.parse(), name.parse()) {
         (Ok(mut id), _) => {
-            translate(directory, std::slice::from_mut(&mut id))?;
+            translate(directory, [&mut id])?;
             Ok(directory.relay(id)?)
         }
         (_, Ok(address)) => Ok(directory.relay_at(address)?),

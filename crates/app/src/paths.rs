@@ -16,7 +16,9 @@ impl App {
         let port = checked_port(route.port)?;
         let directory = self.client.directory()?;
         translate(&directory, &mut unreachable)?;
+        let wishes = self.wishes(&directory, route.wishes.as_ref())?;
         let mut wanted = client::Route::to(port)
+            .wishing(&wishes)
             .avoiding(&unreachable)
             .requiring(&of_all)
             .exit_requiring(&of_exit);
@@ -54,7 +56,8 @@ impl App {
                 .ok_or_else(|| Failure::NoRelay(format!("{name} is not a usable relay")))
         };
         let others: Result<Vec<_>> = choice.apart_from.iter().map(listed).collect();
-        let relay = directory.choose(hop, &others?)?;
+        let wishes = self.wishes(&directory, choice.wishes.as_ref())?;
+        let relay = directory.choose_wishing(hop, &others?, &wishes)?;
         Ok(describe(relay, &directory.target(hop, relay)))
     }
 

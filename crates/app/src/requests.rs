@@ -107,6 +107,37 @@ pub struct Route {
     /// The id or first address of a guard that the app keeps by itself, in place of the client's.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub from_guard: Option<String>,
+    /// What the user asks of its relays.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub wishes: Option<Wishes>,
+}
+
+/// What a user asks of a path's relays. No new guard is drawn for that.
+///
+/// Relays are excluded by id, `192.0.2.1:9001`, `192.0.2.0/24`, a country such as `de`, or `AS64500`.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[cfg_attr(target_family = "wasm", derive(Tsify), serde(rename_all = "camelCase"))]
+pub struct Wishes {
+    /// Those that may be no hop.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub excluding: Vec<String>,
+    /// Those that may not be the first.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub guard_excluding: Vec<String>,
+    /// Those that may not be the second.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub middle_excluding: Vec<String>,
+    /// Those that may not be the last.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub exit_excluding: Vec<String>,
+    /// The exit's country.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub exit_country: Option<String>,
+    /// Whether no two hops may be in one autonomous system.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub distinct_as: bool,
 }
 
 /// A place in a path.
@@ -137,6 +168,10 @@ pub struct Choice {
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub apart_from: Vec<String>,
+    /// What the user asks of the path's relays.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub wishes: Option<Wishes>,
 }
 
 impl From<Family> for client::Family {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_app::{App, Options, Route};
+use lanternway_app::{App, Options, Route, Wishes};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Flags, Period, Timestamp};
 
@@ -44,6 +44,7 @@ fn an_id_names_the_same_relay_after_others_have_joined_and_none_after_it_has_lef
         exit_requiring: Vec::new(),
         avoiding,
         from_guard,
+        wishes: None,
     };
     for relay in staying {
         let guard = later
@@ -58,4 +59,27 @@ fn an_id_names_the_same_relay_after_others_have_joined_and_none_after_it_has_lef
         .unwrap()
         .guard;
     assert_eq!(second.id, guards[1].id);
+}
+
+#[test]
+fn an_id_from_an_earlier_map_excludes_the_same_relay() {
+    let (earlier, later) = (app_with(5..20), app_with(1..20));
+    let wishes = Wishes {
+        exit_excluding: earlier
+            .relays()
+            .unwrap()
+            .into_iter()
+            .map(|it| it.id)
+            .collect(),
+        ..Wishes::default()
+    };
+    let route = Route {
+        port: 443,
+        wishes: Some(wishes),
+        ..Route::default()
+    };
+    for _ in 0..100 {
+        let exit = later.path(&route).unwrap().exit;
+        assert!(earlier.relay(&exit.addresses[0]).unwrap().is_none());
+    }
 }

@@ -1,4 +1,4 @@
-//! Times a path with its key proofs, and an agent's work for a list, on made-up relays. Nothing connects to them.
+//! Times a path with its key proofs or with wishes, and an agent's work for a list, on made-up relays. Nothing connects to them.
 //!
 //! Usage: `time_proofs RELAYS FOLDER`. The folder gets what `bench/time_proofs.c` needs.
 
@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use lanternway_client::Client;
+use lanternway_client::{Client, Exclusion, Geography, Route, Wishes};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Entry, Flags, Period};
 
@@ -39,6 +39,49 @@ fn time<T>(what: &str, runs: usize, mut work: impl FnMut() -> T) {
         times[runs / 2],
         times[runs * 99 / 100]
     );
+}
+
+/// A ninth of all addresses are in `de` and a thousandth in `is`, among 3,000 autonomous systems.
+fn time_wishes(client: &Client, relays: &[Entry]) -> Result<(), Box<dyn std::error::Error>> {
+    let addresses = || relays.iter().flat_map(|it| it.profile.address());
+    let place = |number: u16| {
+        let country = [(991, "IS"), (9, "DE"), (1, "US")].into_iter();
+        let country = country
+            .filter(|it| number.is_multiple_of(it.0))
+            .map(|it| it.1)
+            .next();
+        (country.unwrap_or_default(), u32::from(number % 3001))
+    };
+    let file = testing::mmdb(addresses().map(|it| (it.ip(), 24, place(it.port()))));
+    let none = || {
+        Geography::default()
+            .with_countries(file.clone())?
+            .with_systems(file.clone())
+    };
+    let none = Wishes::new(none()?);
+    let half = addresses()
+        .filter(|it| it.port() % 8 < 4)
+        .map(Exclusion::Address);
+    let all = none
+        .clone()
+        .excluding(half.clone())
+        .exit_in("de".parse()?)
+        .distinct_as();
+    for (what, wishes) in [
+        ("no wish", none.clone()),
+        ("half the relays excluded", none.clone().excluding(half)),
+        ("distinct systems", none.clone().distinct_as()),
+        ("a common country", none.clone().exit_in("de".parse()?)),
+        ("all three", all),
+        ("a rare country", none.clone().exit_in("is".parse()?)),
+        ("a country without relays", none.exit_in("va".parse()?)),
+    ] {
+        let directory = client.directory()?;
+        time(what, 300, || {
+            directory.path_for(Route::to(443).wishing(&wishes)).is_ok()
+        });
+    }
+    Ok(())
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -80,6 +123,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         directory.targets(directory.path(443).expect("a path"))
     };
     time("a path", 1000, path);
+    time_wishes(&client, &relays)?;
     let hops = path();
     time("its three proofs", 1000, || {
         for hop in &hops {

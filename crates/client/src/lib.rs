@@ -19,12 +19,15 @@ mod directory;
 mod errand;
 mod error;
 mod follow;
+mod geography;
 mod holding;
 mod import;
 mod lists;
 mod lottery;
 mod memory;
 mod mirrors;
+#[cfg(feature = "mmdb")]
+mod mmdb;
 mod network;
 mod opening;
 mod path;
@@ -41,6 +44,7 @@ mod store;
 mod target;
 mod time;
 mod waiting;
+mod wishes;
 
 use lanternway_download::random;
 
@@ -51,16 +55,19 @@ pub use client::Client;
 pub use directory::Directory;
 pub use errand::{Errand, ErrandError, ErrandGuard, Router};
 pub use error::{NoList, RefreshError, Unusable};
+pub use geography::{Country, Geography};
 pub use import::{ImportError, Imported};
 pub use lanternway_files::config::FileError;
 pub use lanternway_format::parts::EntryKeys;
 pub use lanternway_format::{
-    self as format, Capabilities, Fingerprint, LeanEntry, MirrorUrl as Mirror, Period,
+    self as format, Capabilities, Fingerprint, LeanEntry, MirrorUrl as Mirror, Period, Position,
 };
 #[cfg(not(target_family = "wasm"))]
 pub use lanternway_net::{Binding, ProxyError, Socks5, Tcp};
 pub use lanternway_net::{Connecting, Endpoint, EndpointError, Host, Roots, Stream, Transport};
 pub use mirrors::{Source, SourceError};
+#[cfg(feature = "mmdb")]
+pub use mmdb::MmdbError;
 pub use network::Network;
 pub use path::{ChoiceError, Hop, Path, Route};
 pub use reach::{Family, Reach};
@@ -68,6 +75,7 @@ pub use refresh::{Progress, Refresh};
 pub use split::Split;
 pub use target::{ProofError, Target};
 pub use time::WrongClock;
+pub use wishes::{Exclusion, Wishes};
 
 /// How a download is set up, and its account of what happened.
 pub mod download {

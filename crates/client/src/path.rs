@@ -1,5 +1,7 @@
 //! The choice of relays for a path.
 
+use std::cell::{Cell, OnceCell};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
@@ -13,7 +15,8 @@ use rand::seq::IndexedRandom;
 
 use crate::lottery::Lottery;
 use crate::path_guards::FIRST_GUARDS;
-use crate::{Directory, Family};
+use crate::wishes::Systems;
+use crate::{Directory, Family, Wishes};
 
 /// With so many, relays that have a hundredth of the weight are missed less than once in a hundred times.
 const MAX_DRAWS: usize = 512;
@@ -33,6 +36,14 @@ pub enum Hop {
 }
 
 impl Hop {
+    fn position(self) -> Position {
+        match self {
+            Self::Guard => Position::Guard,
+            Self::Middle => Position::Middle,
+            Self::Exit { .. } => Position::Exit,
+        }
+    }
+
     #[inline]
     pub(crate) fn weight_of(self, relay: EntryView<'_>, shares: &PositionWeights) -> u64 {
         let share = match self {
@@ -67,6 +78,7 @@ pub struct Route<'a> {
     guard: Option<&'a LeanEntry>,
     of_all: Option<&'a Capabilities>,
     of_exit: Option<&'a Capabilities>,
+    wishes: Option<&'a Wishes>,
 }
 
 impl<'a> Route<'a> {
@@ -80,6 +92,7 @@ impl<'a> Route<'a> {
             guard: None,
             of_all: None,
             of_exit: None,
+            wishes: None,
         }
     }
 
@@ -106,6 +119,12 @@ impl<'a> Route<'a> {
     pub fn exit_requiring(self, capabilities: &'a Capabilities) -> Self {
         let of_exit = Some(capabilities);
         Self { of_exit, ..self }
+    }
+
+    /// Only over relays that meet the user's wishes. No new guard is drawn for them.
+    pub fn wishing(self, wishes: &'a Wishes) -> Self {
+        let wishes = Some(wishes);
+        Self { wishes, ..self }
     }
 
     /// From a guard that the program keeps by itself, as in [`Directory::path_from`].
@@ -143,6 +162,17 @@ pub enum ChoiceError {
         "none of this client's guards is running, within its reach and fit for this path, or all were passed over"
     )]
     NoGuard,
+    /// A wish names a relay by an id that this list can't have.
+    #[error(
+        "a relay is excluded by an id of another kind than this list has, since a map has only stand-ins; exclude it by its address"
+    )]
+    OtherIds,
+    /// A wish goes by countries, and the [`Geography`](crate::Geography) has none.
+    #[error("no relay's country is known; give an MMDB file of countries")]
+    NoCountries,
+    /// The same for autonomous systems.
+    #[error("no relay's autonomous system is known; give an MMDB file of those")]
+    NoSystems,
     /// The network hasn't moved to merge version 5 yet.
     #[error("the list has no random value, since the network hasn't moved to merge version 5")]
     NoRandomValue,
@@ -176,23 +206,38 @@ impl Directory {
 
     /// A path from the first of the client's guards that fits `route`.
     pub fn path_for(&self, route: Route<'_>) -> Result<Path<'_>, ChoiceError> {
-        self.document()?;
-        let fits =
-            |guard: &&LeanEntry| route.accepts(guard) && !route.unreachable.contains(&guard.id);
-        if let Some(own) = route.guard {
-            // The entry may be from an earlier list, and only this one says what the relay is now.
-            let guard = self.listed(own).filter(|it| self.admits(Hop::Guard, it));
-            return self.complete(guard.filter(fits).ok_or(ChoiceError::NoGuard)?, route);
-        }
-        let mut error = ChoiceError::NoGuard;
-        // A later guard is used only if no path at all goes on from this one.
-        for guard in self.guards.with_twins(self).filter(fits) {
-            match self.complete(guard, route) {
-                Ok(path) => return Ok(path),
-                Err(cause) => error = cause,
+        self.granting(route.wishes, |wishes| {
+            let fits = |guard: &&LeanEntry| {
+                route.accepts(guard)
+                    && !route.unreachable.contains(&guard.id)
+                    && wishes.allow(Position::Guard, guard)
+                    && wishes.systems_of(guard).are_known()
+            };
+            if let Some(own) = route.guard {
+                // The entry may be from an earlier list, and only this one says what the relay is now.
+                let guard = self.listed(own).filter(|it| self.admits(Hop::Guard, it));
+                return self.complete(
+                    guard.filter(fits).ok_or(ChoiceError::NoGuard)?,
+                    route,
+                    wishes,
+                );
             }
-        }
-        Err(error)
+            let mut error = ChoiceError::NoGuard;
+            // A later guard is used only if no path at all goes on from this one.
+            for guard in self.guards.with_twins(self).filter(fits) {
+                error = match self.complete(guard, route, wishes) {
+                    Ok(path) => return Ok(path),
+                    Err(cause) => cause,
+                };
+                // Each guard costs a search of the whole list, and none helps if nothing can be that hop.
+                if let ChoiceError::NoRelay(hop) = error
+                    && !(self.choices().read_all()).any(|it| self.suits(hop, &it, route, wishes))
+                {
+                    break;
+                }
+            }
+            Err(error)
+        })
     }
 
     /// A path from a guard that the program has chosen and keeps by itself.
@@ -212,43 +257,109 @@ impl Directory {
     /// network, which may have only one subnet, has no rule on subnets. A middle relay also has
     /// an address family in common with each of them, as it must connect them.
     pub fn choose(&self, hop: Hop, apart_from: &[&LeanEntry]) -> Result<&LeanEntry, ChoiceError> {
+        self.choose_wishing(hop, apart_from, &Wishes::default())
+    }
+
+    /// The same among the relays that meet these wishes.
+    pub fn choose_wishing(
+        &self,
+        hop: Hop,
+        apart_from: &[&LeanEntry],
+        wishes: &Wishes,
+    ) -> Result<&LeanEntry, ChoiceError> {
+        self.granting(Some(wishes), |wishes| {
+            let others = Vec::from_iter(apart_from.iter().map(|it| wishes.systems_of(it)));
+            let fits = |relay: &LeanEntry| {
+                let is_apart = |own: Systems| {
+                    own.are_known() && others.iter().all(|it| own.are_apart_from(*it))
+                };
+                self.can_be(hop, relay, apart_from)
+                    && wishes.allow(hop.position(), relay)
+                    && is_apart(wishes.systems_of(relay))
+            };
+            self.pick(hop, fits, &mut crate::random::rng())
+        })
+    }
+
+    fn granting<T>(
+        &self,
+        wishes: Option<&Wishes>,
+        choose: impl FnOnce(&Wishes) -> Result<T, ChoiceError>,
+    ) -> Result<T, ChoiceError> {
         self.document()?;
-        let fits = |relay: &LeanEntry| self.can_be(hop, relay, apart_from);
-        self.pick(hop, fits, &mut crate::random::rng())
+        let none = Wishes::default();
+        let wishes = wishes.unwrap_or(&none);
+        wishes.check_ids(self)?;
+        choose(wishes).map_err(|failure| wishes.explain(self, failure))
+    }
+
+    /// Whether a relay can be a later hop of this route, whatever the other hops are.
+    fn suits(&self, hop: Hop, relay: &LeanEntry, route: Route<'_>, wishes: &Wishes) -> bool {
+        let can_end = || {
+            route.family.is_none_or(|family| family.is_of(relay))
+                && route.of_exit.is_none_or(|it| relay.has_capabilities(it))
+        };
+        self.admits(hop, relay)
+            && route.accepts(relay)
+            && (hop == Hop::Middle || can_end())
+            && wishes.allow(hop.position(), relay)
     }
 
     fn complete<'a>(
         &'a self,
         guard: &'a LeanEntry,
         route: Route<'_>,
+        wishes: &Wishes,
     ) -> Result<Path<'a>, ChoiceError> {
         let (last, rng) = (Hop::Exit { port: route.port }, &mut crate::random::rng());
-        let suits =
-            |hop, relay: &LeanEntry| route.accepts(relay) && self.can_be(hop, relay, &[guard]);
-        let is_exit = |relay: &LeanEntry| {
-            suits(last, relay)
-                && route.family.is_none_or(|family| family.is_of(relay))
-                && route.of_exit.is_none_or(|it| relay.has_capabilities(it))
+        let (list, of_guard) = (self.choices(), wishes.systems_of(guard));
+        // A relay's autonomous systems, if it can be this hop after the guard.
+        let follows = |hop, relay: &LeanEntry| {
+            let fits = self.suits(hop, relay, route, wishes) && self.fits(hop, relay, guard);
+            (fits.then(|| wishes.systems_of(relay))).filter(|it| it.are_apart_from(of_guard))
         };
-        let leads_to = |exit: &LeanEntry, relay: &LeanEntry| {
-            suits(Hop::Middle, relay) && self.fits(Hop::Middle, relay, exit)
+        let leads_to = |exit: &LeanEntry, of_exit, relay: &LeanEntry| {
+            self.fits(Hop::Middle, relay, exit)
+                && follows(Hop::Middle, relay).is_some_and(|it| it.are_apart_from(of_exit))
         };
-        let relays = || self.choices().read_all();
-        // With no middle at all, each exit would cost a search of the whole list.
-        let has_middle = relays().any(|relay| suits(Hop::Middle, &relay));
-        // The exit is scarcer than the middle, so it is chosen first, among those that a middle leads to.
-        let is_reached =
-            |exit: &LeanEntry| has_middle && relays().any(|relay| leads_to(exit, &relay));
-        let exit = self.pick(last, |relay| is_exit(relay) && is_reached(relay), rng);
-        let lacking = || {
-            if relays().any(|relay| is_exit(&relay)) {
-                Hop::Middle
-            } else {
-                last
+        // If draws find no middle for an exit, all are listed once, or each exit would cost a search of the whole list.
+        let middles = OnceCell::new();
+        let list_middles = || {
+            let mut by_systems = BTreeMap::<_, Vec<_>>::new();
+            for (index, relay) in list.read_all().enumerate() {
+                if let Some(systems) = follows(Hop::Middle, &relay) {
+                    by_systems.entry(systems).or_default().push(index as u32);
+                }
             }
+            by_systems
         };
-        let exit = exit.map_err(|_| ChoiceError::NoRelay(lacking()))?;
-        let middle = self.pick(Hop::Middle, |relay| leads_to(exit, relay), rng)?;
+        let last_drawn = Cell::new(None);
+        let is_reached = |exit: &LeanEntry, of_exit| {
+            let draw_middle = || {
+                let index = self.draw(
+                    Hop::Middle,
+                    |it| leads_to(exit, of_exit, it),
+                    &mut crate::random::rng(),
+                );
+                last_drawn.set(index.map(|it| (exit.id, it)));
+                index.is_some()
+            };
+            middles.get().is_none() && draw_middle()
+                || (middles.get_or_init(list_middles).iter())
+                    .filter(|(systems, _)| systems.are_apart_from(of_exit))
+                    .flat_map(|(_, indices)| indices)
+                    .any(|index| self.fits(Hop::Middle, &list.read(*index as usize), exit))
+        };
+        // The exit is scarcer than the middle, so it is chosen first, among those that a middle leads to.
+        let is_exit =
+            |relay: &LeanEntry| follows(last, relay).is_some_and(|it| is_reached(relay, it));
+        let lacking = |_| ChoiceError::NoRelay(middles.get().map_or(last, |_| Hop::Middle));
+        let exit = self.pick(last, is_exit, rng).map_err(lacking)?;
+        let of_exit = wishes.systems_of(exit);
+        let middle = match last_drawn.get() {
+            Some((drawn_for, index)) if drawn_for == exit.id => list.lend(index),
+            _ => self.pick(Hop::Middle, |relay| leads_to(exit, of_exit, relay), rng)?,
+        };
         Ok(Path {
             guard,
             middle,
@@ -263,13 +374,23 @@ impl Directory {
         fits: impl Fn(&LeanEntry) -> bool,
         rng: &mut impl RngExt,
     ) -> Result<&LeanEntry, ChoiceError> {
+        match self.draw(hop, &fits, rng) {
+            Some(index) => Ok(self.choices().lend(index)),
+            None => (self.lot(hop, fits).draw(rng)).ok_or(ChoiceError::NoRelay(hop)),
+        }
+    }
+
+    /// The index of the first relay that fits among some that are drawn from all.
+    fn draw(
+        &self,
+        hop: Hop,
+        fits: impl Fn(&LeanEntry) -> bool,
+        rng: &mut impl RngExt,
+    ) -> Option<usize> {
         let list = self.choices();
         let lottery = self.derived.lottery.get_or_init(|| Lottery::new(self));
         let mut draws = (0..MAX_DRAWS.min(list.len())).map_while(|_| lottery.draw(self, hop, rng));
-        if let Some(index) = draws.find(|index| fits(&list.read(*index))) {
-            return Ok(list.lend(index));
-        }
-        (self.lot(hop, fits).draw(rng)).ok_or(ChoiceError::NoRelay(hop))
+        draws.find(|index| fits(&list.read(*index)))
     }
 
     /// Whether `relay` can be `hop` in a path with these others.

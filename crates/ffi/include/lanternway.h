@@ -82,11 +82,17 @@ char *lanternway_path_with(const lanternway_client *client, const char *unreacha
  *   requiring       a list of the capabilities that every hop must announce
  *   exit_requiring  the same for the exit alone
  *   avoiding        a list of the ids of guards to pass over
- *   from_guard      the id or first address of a guard that the program keeps by itself */
+ *   from_guard      the id or first address of a guard that the program keeps by itself
+ *   wishes          what the user asks of the relays, for which no new guard is drawn:
+ *     excluding     a list of those that may be no hop, each an id, "192.0.2.1:9001", "192.0.2.0/24", a country
+ *                   such as "de", or "AS64500"
+ *     guard_excluding, middle_excluding, exit_excluding  the same for one position
+ *     exit_country  such as "de"
+ *     distinct_as   true if no two hops may be in one autonomous system */
 char *lanternway_path_for(const lanternway_client *client, const char *route);
 
 /* An ANSWER with one hop. choice is JSON: position ("guard", "middle" or "exit"), port for an exit, and
- * optionally apart_from, a list of the ids or first addresses of the path's other relays. */
+ * optionally wishes, and apart_from, a list of the ids or first addresses of the path's other relays. */
 char *lanternway_choose(const lanternway_client *client, const char *choice);
 
 /* ANSWERs with the relays that paths may use: all, the three guards that the client prefers, and the one
@@ -138,6 +144,11 @@ char *lanternway_split_document(const lanternway_client *client, uint64_t period
 
 /* A dormant client sends nothing. On waking it catches up at once. */
 void lanternway_set_dormant(const lanternway_client *client, bool dormant);
+
+/* Copies the MMDB files by which wishes find relays' countries and autonomous systems, in place of any
+ * earlier. Either may be NULL, and one file may serve for both. Gives an ANSWER. */
+char *lanternway_set_geography(const lanternway_client *client, const uint8_t *countries, size_t countries_length,
+                               const uint8_t *systems, size_t systems_length);
 
 /* Replaces the mirrors that the option `mirrors` named. urls is a list in JSON. Gives an ANSWER. */
 char *lanternway_set_mirrors(const lanternway_client *client, const char *urls);

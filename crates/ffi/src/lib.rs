@@ -190,6 +190,24 @@ pub extern "C" fn lanternway_set_reach(client: &Session, reach: Text) -> *mut c_
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_set_geography(
+    client: &Session,
+    countries: *const u8,
+    countries_length: usize,
+    systems: *const u8,
+    systems_length: usize,
+) -> *mut c_char {
+    // SAFETY: the header asks for that.
+    let (countries, systems) = unsafe {
+        (
+            bytes(countries, countries_length),
+            bytes(systems, systems_length),
+        )
+    };
+    answer(|| (client.app()?).set_geography(countries.into(), systems.into()))
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn lanternway_set_mirrors(client: &Session, urls: Text) -> *mut c_char {
     answer(|| {
         client

@@ -60,6 +60,12 @@ static void check_answers(const char *network) {
     assert(has(lanternway_path_for(client, "{\"port\":443}"), "{\"ok\":{\"guard\""));
     assert(has(lanternway_path_for(client, "{}"), "a port from 1"));
     assert(has(lanternway_choose(client, "{\"position\":\"middle\"}"), "\"target\""));
+    assert(has(lanternway_set_geography(client, NULL, 0, (const uint8_t *)"x", 1), "not an MMDB file"));
+    assert(has(lanternway_set_geography(client, NULL, 0, NULL, 0), "{\"ok\":null}"));
+    assert(has(lanternway_path_for(client, "{\"port\":443,\"wishes\":{\"exit_country\":\"de\"}}"), "of countries"));
+    assert(has(lanternway_path_for(client, "{\"port\":443,\"wishes\":{\"excluding\":[\"127.0.0.0/8\"]}}"), "no_guard"));
+    assert(has(lanternway_errand_guards(client, "127.0.0.1:1"), "isn't opening"));
+    assert(has(lanternway_accept_errand_guard(client, "127.0.0.1:1", "127.0.0.1:2", NULL), "NULL"));
     assert(has(outcome(lanternway_details(client)), "\"nickname\":\"a\""));
     assert(has(outcome(lanternway_flush(client)), "{\"ok\":null}"));
     assert(has(lanternway_set_clock_offset(client, INT64_MIN), "century"));

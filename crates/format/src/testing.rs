@@ -292,3 +292,71 @@ pub fn add_changing_lines(body: &mut Body, parent: Option<&UnverifiedDocument>) 
         value: crate::Hash256::of_pieces([&parent.digest.0[..]]),
     });
 }
+
+/// An MMDB file in which each range, given by an address and a length, has a country and an autonomous system.
+pub fn mmdb<'a>(
+    ranges: impl IntoIterator<Item = (std::net::IpAddr, u32, (&'a str, u32))>,
+) -> Vec<u8> {
+    #[derive(Clone, Copy)]
+    enum Record {
+        Nothing,
+        Node(usize),
+        Data(usize),
+    }
+    let text = |it: &str| [&[0x40 | it.len() as u8], it.as_bytes()].concat();
+    let number = |it: u32| [&[0xc4][..], &it.to_be_bytes()].concat();
+    let map = |fields: &[(&str, Vec<u8>)]| {
+        let pairs = fields
+            .iter()
+            .flat_map(|(key, value)| [text(key), value.clone()].concat());
+        Vec::from_iter([0xe0 | fields.len() as u8].into_iter().chain(pairs))
+    };
+    let (mut nodes, mut data) = (vec![[Record::Nothing; 2]], Vec::new());
+    for (address, length, (country, system)) in ranges {
+        let (bits, length) = match address {
+            std::net::IpAddr::V4(ip) => (u128::from(ip.to_bits()), 96 + length),
+            std::net::IpAddr::V6(ip) => (ip.to_bits(), length),
+        };
+        let (bit, mut node) = (|depth: u32| (bits >> (127 - depth) & 1) as usize, 0);
+        for depth in 0..length - 1 {
+            node = if let Record::Node(next) = nodes[node][bit(depth)] {
+                next
+            } else {
+                nodes[node][bit(depth)] = Record::Node(nodes.len());
+                nodes.push([Record::Nothing; 2]);
+                nodes.len() - 1
+            };
+        }
+        nodes[node][bit(length - 1)] = Record::Data(data.len());
+        let country = ("country", map(&[("iso_code", text(country))]));
+        data.extend(map(&[
+            ("autonomous_system_number", number(system)),
+            country,
+        ]));
+    }
+    let records = nodes.iter().flatten().map(|record| match record {
+        Record::Nothing => nodes.len(),
+        Record::Node(next) => *next,
+        Record::Data(offset) => nodes.len() + 16 + offset,
+    });
+    let tree = Vec::from_iter(records.flat_map(|it| (it as u32).to_be_bytes()));
+    let metadata = map(&[
+        ("binary_format_major_version", vec![0xa1, 2]),
+        ("binary_format_minor_version", vec![0xa0]),
+        ("build_epoch", vec![1, 2, 1]),
+        ("database_type", text("test")),
+        ("description", map(&[])),
+        ("ip_version", vec![0xa1, 6]),
+        ("languages", vec![0, 4]),
+        ("node_count", number(nodes.len() as u32)),
+        ("record_size", vec![0xa1, 32]),
+    ]);
+    [
+        &tree,
+        &[0; 16][..],
+        &data,
+        b"\xab\xcd\xefMaxMind.com",
+        &metadata,
+    ]
+    .concat()
+}

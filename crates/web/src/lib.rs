@@ -184,6 +184,16 @@ impl Core {
         Ok(self.0.set_mirrors(&take::<Vec<_>>("urls", &urls)?)?)
     }
 
+    /// Takes the MMDB files by which wishes find relays' countries and autonomous systems. An empty one stands for none.
+    #[wasm_bindgen(js_name = setGeography)]
+    pub fn set_geography(
+        &self,
+        #[wasm_bindgen(unchecked_param_type = "Uint8Array")] countries: JsValue,
+        #[wasm_bindgen(unchecked_param_type = "Uint8Array")] systems: JsValue,
+    ) -> Result<(), Thrown> {
+        Ok((self.0).set_geography(bytes("countries", &countries)?, bytes("systems", &systems)?)?)
+    }
+
     /// Verifies and holds a list that was shipped or carried in. Returns whether it is newer than the one held.
     #[wasm_bindgen(js_name = importList, unchecked_return_type = "boolean")]
     pub async fn import_list(

@@ -215,7 +215,14 @@ impl LeanEntry {
     /// Whether this is a relay of a [`Map`]. Its onion key is then nobody's, and its id is a stand-in that means
     /// nothing outside that one document. Its [`KeyProof`](super::KeyProof) has both.
     pub fn lacks_keys(&self) -> bool {
-        self.role == Role::Relay && self.id.0.starts_with(&STAND_IN) && self.onion_key == NO_KEY
+        self.role == Role::Relay && self.id.is_stand_in() && self.onion_key == NO_KEY
+    }
+}
+
+impl Fingerprint {
+    /// Whether it has the form of the ids that a [`Map`] gives its relays.
+    pub fn is_stand_in(self) -> bool {
+        self.0.starts_with(&STAND_IN)
     }
 }
 

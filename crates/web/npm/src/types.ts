@@ -16,5 +16,6 @@ export type {
   SharedRandom,
   Split,
   Status,
+  Wishes,
   WrongClock,
 } from "./wasm/lanternway.js";

@@ -48,6 +48,23 @@ export function inNode({ text: network, file, servers }: Network): void {
     await client.close();
   });
 
+  it("honours a country and exclusions, and repeats no autonomous system", async () => {
+    const client = await open({ network, stateDir: null });
+    await client.listAfter(0);
+    const places = (await run("python3", ["mmdb.py"], { encoding: "buffer" })).stdout;
+    await client.setGeography(places, places);
+    const wishes = { excluding: ["AS2"], exitCountry: "de", distinctAs: true };
+    for (const path of await Promise.all(Array.from({ length: 200 }, () => client.path({ port: 443, wishes })))) {
+      const systems = [path.exit, path.middle, path.guard].map(
+        (it) => 1 + (Number(it.addresses[0]?.split(".")[2]) % 8),
+      );
+      assert.equal(new Set([...systems, 2]).size, 4);
+      assert.equal(Number(systems[0]) % 2, 1);
+    }
+    await assert.rejects(client.path({ port: 443, wishes: { exitCountry: "jp" } }), { kind: "no_relay" });
+    await client.close();
+  });
+
   it("has stored a guard before it gives it, in a folder that the command reads too", async () => {
     const stateDir = newFolder();
     const script = (dormant: boolean, steps: string) => `${guardsOf}; ${guardsHeld};
