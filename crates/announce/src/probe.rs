@@ -63,6 +63,10 @@ impl Responder {
         };
         let mut reply = Response::new(Bytes::copy_from_slice(&self.key.sign(&statement).0));
         *reply.status_mut() = status;
+        if let Some(certificate) = self.key.certificate() {
+            let value = certificate.to_hex().try_into().expect("hexadecimal digits");
+            reply.headers_mut().insert(probe::CERTIFICATE, value);
+        }
         Some(reply)
     }
 

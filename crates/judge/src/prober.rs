@@ -15,10 +15,10 @@ use lanternway_format::{
     Digest, Network, Profile, PublicKey, Role, Signature, Standing, Statement, Word,
     admission::{self, params::Rules},
 };
-use lanternway_net::{probe, wire};
+use lanternway_net::{Clock, probe, wire};
 use tokio::{sync::watch, time::timeout};
 
-use challenge::{NoConnection, Verdict};
+use challenge::{Head, NoConnection, Verdict};
 pub use download::Downloads;
 pub use findings::{Findings, MIN_SUSPICIOUS_FAILURES};
 pub use newcomers::Newcomers;
@@ -36,6 +36,7 @@ pub struct Prober {
     /// What the authority calls itself in a probe.
     pub name: watch::Sender<Word>,
     findings: Arc<Findings>,
+    clock: Clock,
 }
 
 /// What an authority asks of a relay or cache.
@@ -125,11 +126,12 @@ fn is_true((identity, statement, signature): &Answer) -> bool {
 
 impl Prober {
     /// One whose outcomes go to `findings`.
-    pub fn new(network: Arc<Network>, findings: Arc<Findings>) -> Arc<Self> {
+    pub fn new(network: Arc<Network>, findings: Arc<Findings>, clock: Clock) -> Arc<Self> {
         Arc::new(Self {
             network,
             name: watch::Sender::new("unseated".parse().expect("a word")),
             findings,
+            clock,
         })
     }
 
@@ -158,20 +160,35 @@ impl Prober {
             Ok(reply)
         };
         match timeout(self.timeout(), both).await {
-            Ok(Ok(Some((Verdict::Owns, signature)))) => {
-                let statement = probe::statement(&self.network, target.address, &nonce);
-                Outcome::Answered((target.identity, statement, signature))
-            }
-            Ok(Ok(Some((Verdict::Disowns, signature)))) => {
-                let is_signed = |key: &PublicKey| {
-                    let statement = probe::disowning(&self.network, target.address, &nonce, key);
-                    target.identity.verify(&statement, &signature)
-                };
-                (target.onion_key.filter(is_signed)).map_or(Outcome::Failed, Outcome::Disowned)
-            }
+            Ok(Ok(Some(reply))) => self
+                .read_answer(target, &nonce, reply)
+                .unwrap_or(Outcome::Failed),
             Ok(Err(NoConnection::NotAsked)) => Outcome::NotAsked,
             Ok(Err(NoConnection::Refused)) => Outcome::Refused,
             _ => Outcome::Failed,
+        }
+    }
+
+    fn read_answer(
+        &self,
+        target: Target,
+        nonce: &Digest,
+        (head, signature): (Head, Signature),
+    ) -> Option<Outcome> {
+        let signer = match head.certificate {
+            Some(it) => (it.verify(&self.network, &target.identity, self.clock.now())).ok()?,
+            None => target.identity,
+        };
+        match head.verdict {
+            Verdict::Owns => {
+                let statement = probe::statement(&self.network, target.address, nonce);
+                Some(Outcome::Answered((signer, statement, signature)))
+            }
+            Verdict::Disowns => {
+                let key = target.onion_key?;
+                let statement = probe::disowning(&self.network, target.address, nonce, &key);
+                (signer.verify(&statement, &signature)).then_some(Outcome::Disowned(key))
+            }
         }
     }
 

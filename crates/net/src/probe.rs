@@ -2,9 +2,13 @@
 
 use std::net::SocketAddr;
 
+use http::HeaderName;
 use lanternway_format::{Digest, Network, Period, PublicKey, Purpose, Statement};
 
 use crate::wire::PROBE_PREFIX;
+
+/// In an answer: the certificate of the key that signed it, if that isn't the identity key.
+pub const CERTIFICATE: HeaderName = HeaderName::from_static("lanternway-certificate");
 
 /// The path to ask for. The reply's body is the 64 bytes of a signature over [`statement`].
 pub fn path(identity: &PublicKey, nonce: &Digest) -> String {

@@ -19,6 +19,8 @@ pub(crate) struct Notes {
     pub identity: Option<PublicKey>,
     /// Why the agent isn't running.
     pub stopped: Option<String>,
+    /// What is wrong with its signing key or family certificate, though it runs.
+    pub keys: Option<String>,
     last_sign_of_life: Option<Instant>,
     /// Why the last upload got no receipt.
     failure: Option<String>,
@@ -107,7 +109,7 @@ impl Condition {
             listed_from: notes.listed_from,
             receipts: notes.receipts,
             failed_uploads: notes.failed_uploads,
-            problems: Vec::from_iter(listing),
+            problems: listing.into_iter().chain(notes.keys.clone()).collect(),
         }
     }
 }

@@ -12,6 +12,9 @@ use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, Si
 
 use crate::evidence;
 
+pub(crate) const IDENTITY_KEY: &str = "identity.key";
+pub(crate) const SIGNING_KEY: &str = "signing.key";
+pub(crate) const FAMILY_CERTIFICATE: &str = "family.cert";
 /// Holds the id of a key, and the highest revision of it that was ever sent.
 const REVISION: &str = "revision";
 
@@ -34,10 +37,6 @@ impl Folder {
 
     pub fn dir(&self) -> &Path {
         &self.dir
-    }
-
-    pub fn identity_file(&self) -> PathBuf {
-        self.dir.join("identity.key")
     }
 
     pub fn documents(&self) -> PathBuf {

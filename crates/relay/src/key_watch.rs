@@ -1,6 +1,5 @@
 //! Keeps what the agent announces in step with the key files of the relay beside it.
 
-use std::path::Path;
 use std::time::Duration;
 
 use lanternway_announce::{Description, ProbeLog};
@@ -9,12 +8,10 @@ use lanternway_format::{Extras, PublicKey};
 use tokio::time::{Instant, sleep};
 use tracing::{error, info};
 
-use crate::{RelayError, keys};
-
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A file that is being replaced may be missing or half written for this long.
-const GRACE: Duration = Duration::from_secs(3);
+pub const GRACE: Duration = Duration::from_secs(3);
 
 /// Announces each new onion key, and each new second key.
 ///
@@ -56,12 +53,4 @@ pub async fn follow_keys(
             Err(_) => {}
         }
     }
-}
-
-/// Ends when the file holds another key. One that is missing may only have been taken offline.
-pub async fn await_other_identity(path: &Path, identity: PublicKey) -> RelayError {
-    while keys::read_identity(path).map_or(true, |key| key.public() == identity) {
-        sleep(POLL_INTERVAL).await;
-    }
-    RelayError::OtherIdentity(path.into())
 }

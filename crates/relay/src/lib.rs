@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod condition;
+mod credentials;
 mod documents;
 mod error;
 mod evidence;
@@ -15,6 +16,7 @@ mod host;
 mod key_watch;
 pub mod keys;
 mod missed;
+mod offline;
 mod ports;
 mod proofs;
 mod relay;
@@ -26,6 +28,7 @@ pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
 pub use host::{Board, Host, HostConfig, HostStatus};
 pub use lanternway_announce::Margin;
+pub use offline::Master;
 pub use proofs::KeyProofs;
 pub use relay::{Outcome, Relay};
 pub use settings::{RelayConfig, Settings};

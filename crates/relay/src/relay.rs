@@ -1,5 +1,7 @@
 //! The agent: a probe server, a client and an uploader, run together.
 
+mod renewal;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -14,8 +16,8 @@ use lanternway_announce::{
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey, Role,
-    Standing, Timestamp, Trust, Word,
+    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey,
+    RelayCertificateError, Role, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use tokio::sync::Notify;
@@ -23,10 +25,11 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use crate::condition::Condition;
+use crate::credentials::{Credentials, KeyFiles};
 use crate::documents::Documents;
 use crate::farewell::Known;
 use crate::folder::Folder;
-use crate::key_watch::{await_other_identity, follow_keys};
+use crate::key_watch::follow_keys;
 use crate::ports::Ports;
 use crate::proofs::Prover;
 use crate::shared::Shared;
@@ -41,8 +44,10 @@ const STORING_TIME: Duration = Duration::from_secs(2);
 pub struct Relay {
     network: Arc<Network>,
     folder: Folder,
-    key: Arc<dyn Identity>,
-    key_file: PathBuf,
+    identity: PublicKey,
+    files: KeyFiles,
+    /// As they were when it was opened, with the identity key if that is here. A key may come from a pipe.
+    opened: Credentials,
     may_create: bool,
     documents: OnceLock<Arc<Documents>>,
     host: Option<Arc<Shared>>,
@@ -71,7 +76,7 @@ pub struct Outcome {
 
 impl Relay {
     /// Takes the folder. The identity is in `identity_key`, or else in the folder, where it is made
-    /// if it is missing and `may_create` allows. The same goes for the folder of documents.
+    /// if it is missing, `may_create` allows, and no signing key stands in for it. The same goes for the folder of documents.
     pub fn open(
         network: impl Into<Arc<Network>>,
         dir: &Path,
@@ -79,15 +84,24 @@ impl Relay {
         may_create: bool,
     ) -> Result<Self, RelayError> {
         let (network, folder) = (network.into(), Folder::open(dir)?);
-        let own = folder.identity_file();
-        if may_create && identity_key.is_none() && !own.exists() {
-            config::read_or_create_key(&own)?;
+        let (files, last) = (KeyFiles::new(dir, identity_key), read_evidence(dir).ok());
+        if identity_key.is_none() && !files.identity.exists() && !files.has_signing_key() {
+            if last
+                .as_ref()
+                .is_some_and(|(it, _)| it.certificate().is_some())
+            {
+                let cause = "it is missing, and this relay's identity key is offline";
+                return Err(FileError::new(&files.signing, cause).into());
+            }
+            if may_create {
+                config::read_or_create_key(&files.identity)?;
+            }
         }
-        let key_file = identity_key.map_or(own, Path::to_owned);
-        let key = keys::read_identity(&key_file)?;
+        let last = last.map(|(last, _)| last.profile().identity);
+        let opened = files.read(&network, last, None)?;
+        let Credentials { key, key_file, .. } = &opened;
         // It goes on, since replacing the key is also how a relay takes a new identity.
-        let last = read_evidence(dir).map(|(last, _)| last.profile().identity);
-        if let Some(last) = last.ok().filter(|last| *last != key.public()) {
+        if let Some(last) = last.filter(|last| *last != key.public()) {
             warn!(
                 "this folder's receipt is for relay {}, but {} holds the key of {}; to keep the earlier identity and its flags, restore its key or name it with --identity-key",
                 last.id(),
@@ -96,8 +110,9 @@ impl Relay {
             );
         }
         Ok(Self {
-            key,
-            key_file,
+            identity: key.public(),
+            files,
+            opened,
             may_create,
             documents: OnceLock::new(),
             host: None,
@@ -114,7 +129,7 @@ impl Relay {
 
     /// Makes it one of a host's relays. The host runs what they share, and reads `condition`.
     pub(crate) fn within(self, host: Arc<Shared>, condition: Condition) -> Self {
-        condition.notes().identity = Some(self.key.public());
+        condition.notes().identity = Some(self.identity);
         Self {
             documents: host.documents.clone().into(),
             host: Some(host),
@@ -147,7 +162,7 @@ impl Relay {
 
     /// Its name in the document.
     pub fn id(&self) -> Fingerprint {
-        self.key.public().id()
+        self.identity.id()
     }
 
     /// What the router must send clients where relays prove their keys. [`stay_listed`](Self::stay_listed) fills it.
@@ -224,7 +239,15 @@ impl Relay {
         addresses: Vec<Endpoint>,
         limit: Duration,
     ) -> Result<Outcome, RelayError> {
-        let (identity, documents) = (self.key.public(), self.documents()?);
+        let (identity, documents) = (self.identity, self.documents()?);
+        let credentials = self.opened.clone();
+        if credentials.expires().is_some() && standing == Standing::Retired {
+            return Err(FileError::new(
+                &credentials.key_file,
+                RelayCertificateError::NeedsIdentity,
+            )
+            .into());
+        }
         let last = self.folder.last(&self.network, identity)?;
         let mut addresses = match addresses.is_empty() {
             true => Vec::new(),
@@ -269,13 +292,14 @@ impl Relay {
             listed,
             addresses: &addresses,
         };
-        let farewell = known
+        let mut farewell = known
             .farewell(standing)
             .ok_or(RelayError::Unknown(self.id()))?;
+        farewell.profile.revision = farewell.profile.revision.max(credentials.first_revision);
         let is_leaving = |it: Standing| it == Standing::Leaving;
         let has_left =
             is_leaving(standing) && listed.is_some_and(|it| is_leaving(it.profile.standing));
-        let agent = self.agent(farewell.into())?;
+        let agent = self.agent(credentials.key, farewell.into())?;
         let outcome = tokio::select! {
             never = documents.follow(async {}) => match never {},
             outcome = self.first_receipt(agent, limit, Arc::default()) => outcome,
@@ -287,12 +311,12 @@ impl Relay {
         })
     }
 
-    /// Runs `work` beside all that keeps the description true and answers for it.
+    /// Runs `work` beside all that keeps the description true and answers for it, and anew with each new signing key.
     async fn serve<T, F>(
         &self,
         settings: &Settings,
         annex_is_wanted: impl Future<Output = ()>,
-        work: impl FnOnce(Agent) -> F,
+        work: impl Fn(Agent) -> F,
     ) -> Result<T, RelayError>
     where
         F: Future<Output = Result<T, RelayError>>,
@@ -319,8 +343,10 @@ impl Relay {
             given => given.to_vec(),
         };
         let addresses = Addresses::resolve(self.network.clone(), endpoints).await?;
-        let description =
-            Description::from(self.descriptor(settings, addresses.current(), listening)?);
+        let mut descriptor = self.descriptor(settings, addresses.current(), listening)?;
+        let mut credentials = self.opened.clone();
+        self.put_under(&credentials, settings, &mut descriptor)?;
+        let description = Description::from(descriptor);
         let shared = match &self.host {
             Some(host) => host.clone(),
             None => Arc::new(Shared::new(self.documents()?.clone(), ports)),
@@ -328,19 +354,29 @@ impl Relay {
         let claim = |what| shared.claim(what, self.folder.dir());
         let _identity = claim(format!("the identity {}", self.id()))?;
         let _address = claim(format!("the address {}", addresses.current()[0]))?;
-        let agent = self.agent(description.clone())?;
-        let _answering = shared.ports.answer(self.key.public(), agent.responder());
-        self.condition.notes().stopped = None;
-        let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
-        let period = self.network.schedule().length;
+        let agents = async {
+            loop {
+                let agent = self.agent(credentials.key.clone(), description.clone())?;
+                let _answering = shared.ports.answer(self.identity, agent.responder());
+                self.condition.notes().stopped = None;
+                let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
+                let period = self.network.schedule().length;
+                credentials = tokio::select! {
+                    never = follow_keys(keys, &description, &log, period) => match never {},
+                    renewed = self.await_renewal(&credentials) => renewed?,
+                    result = work(agent) => return result,
+                };
+                let mut descriptor = description.get();
+                self.put_under(&credentials, settings, &mut descriptor)?;
+                description.edit(|it| *it = descriptor);
+            }
+        };
         let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
         let result = tokio::select! {
             never = async { Box::pin(shared.run(annex_is_wanted)).await }, if self.host.is_none() => match never {},
             never = shared.documents.keep_proved(prover) => match never {},
             never = addresses.follow(&description) => match never {},
-            never = follow_keys(keys, &description, &log, period) => match never {},
-            error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
-            result = work(agent) => result,
+            result = agents => result,
         };
         self.margin.wait().await;
         result
@@ -352,7 +388,7 @@ impl Relay {
         addresses: &[SocketAddr],
         listening: SocketAddr,
     ) -> Result<Descriptor, RelayError> {
-        let identity = self.key.public();
+        let identity = self.identity;
         let mut descriptor = describe(
             Role::Relay,
             identity,
@@ -383,27 +419,6 @@ impl Relay {
             ),
             _ => {}
         }
-        let last = (self.folder.last(&self.network, identity)?).map(|last| last.profile);
-        if last
-            .as_ref()
-            .is_some_and(|last| last.standing == Standing::Retired)
-        {
-            return Err(self.retired());
-        }
-        let family = last.as_ref().and_then(|last| last.family);
-        let used = (last.map(|last| last.revision)).max(self.folder.highest_sent(identity));
-        profile.revision = used.unwrap_or(0).saturating_add(1);
-        if let Some(path) = &settings.family_key {
-            match (path.exists(), family) {
-                (true, _) => {}
-                // Paths could then have this relay beside others of its operator.
-                (false, Some(family)) => {
-                    return Err(RelayError::NoFamilyKey(path.clone(), family.id()));
-                }
-                (false, None) => warn!("{} is missing, so a new family is made", path.display()),
-            }
-            descriptor.join_family(&self.network, &config::read_or_create_key(path)?);
-        }
         Ok(descriptor)
     }
 
@@ -426,16 +441,14 @@ impl Relay {
         RelayError::Retired { id, note: path }
     }
 
-    fn agent(&self, description: Description) -> Result<Agent, RelayError> {
-        let last = self.folder.last(&self.network, self.key.public())?;
-        Ok(
-            Agent::new(self.network.clone(), self.key.clone(), description)
-                .prefer(self.authority.clone())
-                .keeping(self.margin.clone())
-                .trusting(self.documents()?.trust())
-                .noting_revisions(self.folder.revision_writer(self.key.public()))
-                .noting_receipts(last, self.folder.receipt_writer()),
-        )
+    fn agent(&self, key: Arc<dyn Identity>, description: Description) -> Result<Agent, RelayError> {
+        let last = self.folder.last(&self.network, self.identity)?;
+        Ok(Agent::new(self.network.clone(), key, description)
+            .prefer(self.authority.clone())
+            .keeping(self.margin.clone())
+            .trusting(self.documents()?.trust())
+            .noting_revisions(self.folder.revision_writer(self.identity))
+            .noting_receipts(last, self.folder.receipt_writer()))
     }
 
     /// Tells `trouble` of each authority that gives none.

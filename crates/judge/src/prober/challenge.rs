@@ -6,7 +6,8 @@
 use std::{io, net::SocketAddr, time::Duration};
 
 use httparse::{EMPTY_HEADER, Header, Response, Status::Complete, parse_chunk_size};
-use lanternway_format::Signature;
+use lanternway_format::{RelayCertificate, Signature};
+use lanternway_net::probe;
 use rustix::{
     io::Errno,
     net::{self, AddressFamily, SocketFlags, SocketType, sockopt},
@@ -39,6 +40,14 @@ pub enum NoConnection {
 pub enum Verdict {
     Owns,
     Disowns,
+}
+
+/// What a reply says before its signature.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub verdict: Verdict,
+    /// That of the key which signed, if that isn't the identity key.
+    pub certificate: Option<RelayCertificate>,
 }
 
 /// The request will go in the handshake's last packet. The connection ends with one reset when it is
@@ -74,27 +83,27 @@ pub(super) fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
 }
 
 /// Sends the request, and gives the signature with which the reply's body begins.
-pub async fn ask(mut stream: TcpStream, request: &str) -> Option<(Verdict, Signature)> {
+pub async fn ask(mut stream: TcpStream, request: &str) -> Option<(Head, Signature)> {
     stream.write_all(request.as_bytes()).await.ok()?;
     let (mut stream, mut reply) = (stream.take(MAX_REPLY_BYTES), Vec::with_capacity(256));
     for _ in 0..MAX_READS {
         stream.read_buf(&mut reply).await.ok().filter(|n| *n > 0)?;
-        let (verdict, body) = parse(&reply)?;
+        let (head, body) = parse(&reply)?;
         if let Some(signature) = body.first_chunk() {
-            return Some((verdict, Signature(*signature)));
+            return Some((head?, Signature(*signature)));
         }
     }
     None
 }
 
-/// The verdict and as much of the body as has come, or `None` if the reply is broken or no answer.
-fn parse(mut rest: &[u8]) -> Option<(Verdict, Vec<u8>)> {
+/// The head and as much of the body as has come, or `None` if the reply is broken or no answer.
+fn parse(mut rest: &[u8]) -> Option<(Option<Head>, Vec<u8>)> {
     let (mut headers, mut content) = ([EMPTY_HEADER; MAX_HEADERS], Vec::new());
     let is_coding = |header: &Header| header.name.eq_ignore_ascii_case("transfer-encoding");
-    let verdict = loop {
+    let said = loop {
         let mut head = Response::new(&mut headers);
         let Complete(length) = head.parse(rest).ok()? else {
-            return Some((Verdict::Owns, content));
+            return Some((None, content));
         };
         rest = &rest[length..];
         let verdict = match head.code? {
@@ -103,10 +112,17 @@ fn parse(mut rest: &[u8]) -> Option<(Verdict, Vec<u8>)> {
             409 => Verdict::Disowns,
             _ => return None,
         };
+        let is_certificate = |it: &&Header| probe::CERTIFICATE == it.name;
+        let certificate = (head.headers.iter().find(is_certificate))
+            .and_then(|it| RelayCertificate::from_hex(it.value));
+        let said = Some(Head {
+            verdict,
+            certificate,
+        });
         if head.headers.iter().any(is_coding) {
-            break verdict;
+            break said;
         }
-        return Some((verdict, rest.into()));
+        return Some((said, rest.into()));
     };
     while let Complete((start, length @ 1..)) = parse_chunk_size(rest).ok()? {
         let chunk = &rest[start..];
@@ -114,7 +130,7 @@ fn parse(mut rest: &[u8]) -> Option<(Verdict, Vec<u8>)> {
         content.extend(chunk);
         rest = after.get("\r\n".len()..).unwrap_or_default();
     }
-    Some((verdict, content))
+    Some((said, content))
 }
 
 #[cfg(test)]

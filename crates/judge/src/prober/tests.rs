@@ -24,7 +24,7 @@ fn prober(test_network: bool) -> Arc<Prober> {
     let net = TestNetwork::with(genesis, Duration::from_secs(60), |file| {
         file.test_network = test_network
     });
-    Prober::new(net.network, Arc::default())
+    Prober::new(net.network, Arc::default(), Clock::system())
 }
 
 async fn admit(prober: &Arc<Prober>, target: Target) -> bool {
@@ -168,7 +168,7 @@ impl Swept {
             _archive: tempfile::tempdir().unwrap(),
         };
         let archive = Archive::open(swept._archive.path(), &network, Clock::system()).unwrap();
-        let prober = Prober::new(network.clone(), swept.findings.clone());
+        let prober = Prober::new(network.clone(), swept.findings.clone(), Clock::system());
         let sweep = Sweep::new(prober, Downloads::new(network, archive));
         let cursor = PublicKey::default();
         tokio::spawn(sweep.run(swept.list.subscribe(), swept.unlisted.clone(), cursor));
@@ -538,7 +538,7 @@ impl Stepped {
         tokio::spawn(probe::serve(listener, network.clone(), lookup));
         let (folder, findings) = (tempfile::tempdir().unwrap(), Arc::<Findings>::default());
         let archive = Archive::open(folder.path(), &network, Clock::system()).unwrap();
-        let prober = Prober::new(network.clone(), findings.clone());
+        let prober = Prober::new(network.clone(), findings.clone(), Clock::system());
         Self {
             sweep: Sweep::new(prober, Downloads::new(network, archive)),
             findings,
@@ -636,4 +636,54 @@ async fn a_cache_that_serves_only_an_authoritys_address_fails_its_test_download(
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     let passed = downloads.test(address, &name, Duration::MAX).await;
     assert_ne!(passed, Some(true), "it passed");
+}
+
+/// Relay 0, as it answers with a signing key.
+struct Certified(
+    lanternway_format::RelayCertificate,
+    lanternway_format::SecretKey,
+);
+
+impl lanternway_announce::Identity for Certified {
+    fn public(&self) -> PublicKey {
+        relay(0)
+    }
+
+    fn sign(&self, statement: &Statement) -> Signature {
+        self.1.sign(statement)
+    }
+
+    fn certificate(&self) -> Option<lanternway_format::RelayCertificate> {
+        Some(self.0)
+    }
+}
+
+#[tokio::test]
+async fn a_signing_key_answers_for_the_identity_that_certified_it_until_it_expires() {
+    let (prober, now) = (prober(true), Clock::system().now());
+    let later = now + Duration::from_secs(3600);
+    let cases = [
+        (0, 5, later, true),
+        (0, 5, now, false),
+        (1, 5, later, false),
+        (0, 6, later, false),
+    ];
+    for (issuer, signer, expires, passes) in cases {
+        let (listener, address) = listen().await;
+        let mut own = testing::descriptor(0, now);
+        own.profile.ipv4 = address.to_string().parse().ok();
+        let sign = |statement: &_| testing::key("relay", issuer).sign(statement);
+        let certificate =
+            lanternway_format::RelayCertificate::issue(&prober.network, relay(5), 1, expires, sign);
+        let key = Certified(certificate, testing::key("relay", signer));
+        let agent = Agent::new(prober.network.clone(), key, own);
+        tokio::spawn(agent.responder().serve(listener));
+        for onion_key in [None, Some(PublicKey([7; 32]))] {
+            let target = Target {
+                onion_key,
+                ..at(0, address)
+            };
+            assert_eq!(admit(&prober, target).await, passes);
+        }
+    }
 }

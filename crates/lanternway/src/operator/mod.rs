@@ -1,4 +1,4 @@
-//! What an authority's operator does away from the server: keys, founding and hand-overs.
+//! What an operator does away from the server: keys, founding and hand-overs.
 
 mod consent;
 mod handover;
@@ -6,6 +6,7 @@ mod keys;
 mod merge_order;
 mod network;
 mod orders;
+mod relay_keys;
 
 use std::path::Path;
 
@@ -19,6 +20,9 @@ pub enum Command {
     /// Make, renew and revoke an authority's keys
     #[command(subcommand, after_help = keys::EXAMPLE)]
     Keys(keys::Command),
+    /// Make relays' identity keys offline, and renew their signing keys
+    #[command(subcommand, after_help = relay_keys::EXAMPLE)]
+    RelayKeys(relay_keys::Command),
     /// Assemble and compare network files
     #[command(subcommand, after_help = network::EXAMPLE)]
     Network(network::Command),
@@ -39,6 +43,7 @@ pub enum Command {
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Keys(command) => keys::run(command, output),
+        Command::RelayKeys(command) => relay_keys::run(command, output),
         Command::Network(command) => network::run(command, output),
         Command::Handover(command) => handover::run(command, output).await,
         Command::MergeOrder(command) => merge_order::run(command, output),

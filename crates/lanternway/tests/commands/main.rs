@@ -12,6 +12,7 @@ mod handover;
 mod log;
 mod merge_order;
 mod named;
+mod relay_keys;
 mod responsible;
 mod saved;
 mod split;

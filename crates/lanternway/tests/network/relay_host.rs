@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use lanternway_files::config::write_atomically;
 use lanternway_format::parts::KeyProof;
 use lanternway_format::{Document, Entry};
-use lanternway_net::http;
+use lanternway_net::{http, system_time};
 use lanternway_testnet::{Ports, Process};
 
 use crate::net::{Net, await_some, request};
-use crate::support::command;
+use crate::support::{command, fail, succeed};
 
 struct Host<'a> {
     net: &'a Net,
@@ -166,4 +166,91 @@ fn a_hosts_relays_come_go_and_fail_without_harm_to_each_other() {
             &format!("receipts_total{{relay=\"{name}\"}} 1\n"),
         );
     }
+}
+
+#[test]
+#[ignore = "long"]
+fn the_offline_identity_key_takes_a_relay_back_from_a_thief_of_its_host() {
+    let net = Net::start(0);
+    let dir = net.dir();
+    let renew = |options: &str| {
+        succeed(
+            dir,
+            &format!("relay-keys renew --network network.toml --family-key family {options}"),
+        )
+    };
+    succeed(
+        dir,
+        "relay-keys init --family-key family offline/a offline/b",
+    );
+    let first = renew("--out host offline/a offline/b");
+    let host = Host::start(&net, "[relay.a]\n[relay.b]");
+    host.await_page("/health", 200, "ok");
+    let [a, b] = ["a", "b"].map(|name| host.await_entry(name, Entry::is_usable));
+    assert!(a.profile.family.is_some() && a.profile.family == b.profile.family);
+
+    let stolen = fs::read(host.path("host/a/signing.key")).unwrap();
+    fs::create_dir(host.path("thief")).unwrap();
+    fs::write(host.path("thief/signing.key"), &stolen).unwrap();
+    let last_but_one = first["relays"][0]["last_revision"].as_u64().unwrap() as u32 - 1;
+    assert!(
+        u64::from(a.profile.revision) <= system_time().as_secs() + 60,
+        "it signs the time"
+    );
+    fs::write(
+        host.path("thief/revision"),
+        format!("{} {last_but_one}", a.id()),
+    )
+    .unwrap();
+    assert_eq!(net.upload_once("thief", "").0, a.profile.identity);
+    renew("--out host offline/a");
+    host.await_entry("a", |it| {
+        it.profile.revision > last_but_one + 1 && it.is_usable()
+    });
+    fs::remove_file(host.path("thief/revision")).unwrap();
+    fs::remove_file(host.path("thief/descriptor")).unwrap();
+    let thiefs = format!("{} --once", crate::net::relay_command("thief"));
+    fail(
+        dir,
+        &thiefs,
+        1,
+        "refused: a later signing key has replaced this one",
+    );
+
+    for (name, cause) in [("a", "a later signing key"), ("b", "this is the folder of")] {
+        fs::write(host.path(&format!("host/{name}/signing.key")), &stolen).unwrap();
+        host.await_page(&format!("/health/{name}"), 503, cause);
+    }
+    // The agent warns in the last third of a key's life, and nothing signs its beginning.
+    renew("--out short offline/b --lifetime 1h");
+    let short = fs::read_to_string(host.path("short/b/signing.key")).unwrap();
+    let issued = short.lines().find(|it| it.starts_with("issued")).unwrap();
+    fs::write(
+        host.path("host/b/signing.key"),
+        short.replace(issued, "issued = 2020-01-01T00:00:00Z"),
+    )
+    .unwrap();
+    host.await_page("/health/b", 503, "the signing key expires in");
+    let log = || fs::read_to_string(host.path("host.log")).ok();
+    await_some("a reminder", || {
+        log()?.find("WARN relay{name=b}: the signing key expires in")
+    });
+    drop(host);
+
+    fs::remove_file(dir.join("host/b/signing.key")).unwrap();
+    let alone = "relay --network network.toml --dir host/b --listen 127.0.0.1:0 --once";
+    fail(
+        dir,
+        alone,
+        1,
+        "it is missing, and this relay's identity key is offline",
+    );
+    let last = renew("--revoke --out clean offline/a")["relays"][0]["last_revision"].as_u64();
+    let farewell = succeed(dir, "relay --network network.toml --dir clean/a --leave");
+    assert_eq!(farewell["revision"].as_u64(), last.map(|it| it - 0xffff));
+    let retire = format!(
+        "relay --network network.toml --dir offline/a --retire {}",
+        a.id()
+    );
+    assert_eq!(succeed(dir, &retire)["standing"], "retired");
 }

@@ -1,0 +1,136 @@
+//! What needs no network of relays' offline keys.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use lanternway_net::system_time;
+use lanternway_relay::Master;
+
+use crate::support::{fail, succeed};
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+const RENEW: &str = "relay-keys renew --network network.toml --out host";
+const RUN: &str = "relay --network network.toml --dir host/a --listen 127.0.0.1:0 --once";
+
+/// With a network whose authorities are at a port that the test holds.
+fn folder() -> (tempfile::TempDir, std::net::TcpListener) {
+    let (dir, silent) = (
+        tempfile::tempdir().unwrap(),
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    let fixture = Path::new(ROOT).join("tests/fixtures/up-v1/network.toml");
+    let mut file = lanternway_files::read_network(&fixture)
+        .unwrap()
+        .file()
+        .clone();
+    file.fallbacks.clear();
+    for member in &mut file.authorities {
+        member.url = format!("http://{}", silent.local_addr().unwrap());
+    }
+    for name in ["network", "other"] {
+        file.name = name.parse().unwrap();
+        fs::write(
+            dir.path().join(format!("{name}.toml")),
+            toml::to_string(&file).unwrap(),
+        )
+        .unwrap();
+    }
+    (dir, silent)
+}
+
+#[test]
+fn renewing_never_harms_an_identity_and_each_key_outranks_the_last() {
+    let (folder, _port) = folder();
+    let dir = folder.path();
+    succeed(dir, "relay-keys init a x/a");
+    fail(
+        dir,
+        "relay-keys init b a",
+        1,
+        "a/identity.key exists already",
+    );
+    fail(
+        dir,
+        &format!("{RENEW} a b"),
+        1,
+        "b: not a folder with identity.key",
+    );
+    fail(
+        dir,
+        &format!("{RENEW} a x/a"),
+        1,
+        "two folders are called a",
+    );
+    fail(
+        dir,
+        &format!("{RENEW} a --family-key typo"),
+        1,
+        "typo: No such file",
+    );
+    fail(dir, &format!("{RENEW} a --lifetime 367d"), 2, "to a year");
+    assert!(!dir.join("host").exists() && !dir.join("b").exists());
+
+    let last = |()| succeed(dir, &format!("{RENEW} a"))["relays"][0]["last_revision"].as_u64();
+    let [first, second] = [(); 2].map(last);
+    assert!(first < second && first > Some(system_time().as_secs()));
+    let written = fs::metadata(dir.join("host/a/signing.key")).unwrap();
+    assert_eq!(written.permissions().mode() & 0o777, 0o600);
+    assert_eq!(fs::read_dir(dir.join("host/a")).unwrap().count(), 1);
+}
+
+#[test]
+fn an_unfit_signing_key_or_family_certificate_is_refused_by_name() {
+    let (folder, _port) = folder();
+    let dir = folder.path();
+    let id = &succeed(dir, "relay-keys init --family-key family a b")["relays"][0]["id"];
+    succeed(dir, &format!("{RENEW} --family-key family a b"));
+    let retire = format!(
+        "relay --network network.toml --dir host/a --retire {}",
+        id.as_str().unwrap()
+    );
+    fail(dir, &retire, 1, "only the identity key can retire");
+    fail(
+        dir,
+        &RUN.replace("network.toml", "other.toml"),
+        1,
+        "signing.key: it was made for another network",
+    );
+
+    fs::copy(
+        dir.join("host/b/family.cert"),
+        dir.join("host/a/family.cert"),
+    )
+    .unwrap();
+    fail(dir, RUN, 1, "family.cert: it is for relay");
+    fs::remove_file(dir.join("host/a/family.cert")).unwrap();
+    fail(
+        dir,
+        &format!("{RUN} --identity-key b/identity.key"),
+        1,
+        "remove one of the two",
+    );
+
+    let file = dir.join("host/a/signing.key");
+    let whole = fs::read_to_string(&file).unwrap();
+    fs::write(&file, whole.replace("expires = \"2", "expires = \"3")).unwrap();
+    fail(dir, RUN, 1, "damaged or edited");
+    fs::write(&file, &whole[..whole.len() - 9]).unwrap();
+    fail(dir, RUN, 1, "not a whole signing key");
+
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let (mut master, day) = (
+        Master::open(&dir.join("a")).unwrap(),
+        Duration::from_secs(86_400),
+    );
+    for (clock, cause) in [
+        (system_time() - 2 * day, "expired at"),
+        (system_time() + 999 * day, "check the clock"),
+    ] {
+        master
+            .renew(&network, clock, day, false, &dir.join("host/a"))
+            .unwrap();
+        fail(dir, RUN, 1, cause);
+    }
+}
