@@ -1,5 +1,5 @@
 # Example Prometheus rules for a network with hourly periods; docs/monitoring.md has the metrics.
-# They expect authorities and caches to be scraped under job names that start with "lanternway".
+# They expect each program to be scraped under job names that start with "lanternway".
 groups:
   - name: lanternway
     rules:
@@ -37,6 +37,33 @@ groups:
         for: 90m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} doesn't know whether {{ $value }} links work; its health page names them" }
+      - alert: LanternwayPeerUnlinked
+        expr: lanternway_peer_connected == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has no link to {{ $labels.authority }}" }
+      - alert: LanternwayPortUnreachable
+        expr: lanternway_unreachable_ways > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} of the ways in that {{ $labels.instance }} announces fail; its /health names them" }
+      # The authorities judge the list themselves. These take the median, so that no minority of them raises or hides an alert.
+      - alert: LanternwayRelaysUnusable
+        expr: quantile by (about) (0.5, lanternway_list_warnings{about="unusable"}) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Clients can't use most of the listed relays; run lanternway status" }
+      - alert: LanternwayListFell
+        expr: quantile by (about) (0.5, lanternway_list_warnings{about="fall"}) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Usable relays, guards, exits or cache capacity fell suddenly; run lanternway status" }
+      - alert: LanternwayListSurged
+        expr: quantile by (about) (0.5, lanternway_list_warnings{about="surge"}) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Usable relays, guards, exits or cache capacity rose suddenly; check who has come" }
+      - alert: LanternwayVotesDisagree
+        expr: quantile by (about) (0.5, lanternway_list_warnings{about=~"settings|sanctions|flags"}) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Authorities disagree on {{ $labels.about }}; lanternway status shows their votes" }
       - alert: LanternwayEquivocation
         expr: max by (authority) (lanternway_peer_equivocations) > 0
         labels: { severity: critical }
@@ -83,3 +110,12 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} can't store documents" }
+      - alert: LanternwayCacheClosed
+        expr: lanternway_traffic_closed == 1
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has reached its monthly cap, and serves nobody" }
+      - alert: LanternwayRelayUnhealthy
+        expr: lanternway_relay_healthy == 0 or lanternway_relay_host_problems > 0
+        for: 2h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} {{ $labels.relay }} needs attention; the agent's /health says why" }

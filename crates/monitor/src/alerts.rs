@@ -1,8 +1,6 @@
 //! Decides what needs an operator's attention.
 
-use lanternway_format::{
-    Flags, KeyProofsHindrance, KeyRecord, Seat, Standing, admission::params::FOUNDING_RANGES,
-};
+use lanternway_format::{KeyProofsHindrance, KeyRecord, Seat, admission::params::FOUNDING_RANGES};
 use lanternway_merge::{Version, plan_after};
 use lanternway_protocol::{Loss, Waiting};
 
@@ -12,7 +10,7 @@ use super::{
     reports,
 };
 use crate::{
-    Observed,
+    Observed, list_alerts,
     record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE, UNTRIED_CONFIGURATION},
     recovery::Recovery,
 };
@@ -54,7 +52,8 @@ pub fn raise(state: &Observed, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_key_proofs(state);
     alerts.on_params(state);
     alerts.on_founding(state);
-    alerts.on_usable_relays(state);
+    let on_list = list_alerts::raise(status, record).into_iter();
+    alerts.0.extend(on_list.map(|(_, alert)| alert));
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in status.holders() {
         alerts.on_peer(status, peer, skew_ms);
@@ -262,32 +261,6 @@ impl Alerts {
                 "the next document moves from merge version {used} to {next}; going back to a release that lacks {next} would stop publication"
             );
             self.add(Level::Notice, text);
-        }
-    }
-
-    fn on_usable_relays(&mut self, state: &Observed) {
-        let Some(list) = state.list.borrow().clone() else {
-            return;
-        };
-        // Founders upload early, and may start their relays much later.
-        let rules = state.knowledge.rules();
-        let needed = match rules.are_strict() && rules.is_founding() {
-            true => Flags::VALID,
-            false => Flags::VALID | Flags::RUNNING,
-        };
-        let active = || {
-            list.relays()
-                .filter(|it| it.profile.standing == Standing::Active)
-        };
-        let (relays, unusable) = (
-            active().count(),
-            active().filter(|it| !it.flags.contains(needed)).count(),
-        );
-        if unusable > relays / 2 {
-            let text = format!(
-                "clients can't use {unusable} of the {relays} relays; `lanternway explain` says why"
-            );
-            self.add(Level::Warning, text);
         }
     }
 

@@ -122,9 +122,7 @@ impl EvidenceFolder {
         let mut searched = self.searched.lock().expect("no holder panics");
         searched.take_if(|merged| merged.document.period() != period);
         if searched.is_none() {
-            let unsaved = state.record().unsaved_evidence.get(&period).cloned();
-            let evidence: Arc<Evidence> =
-                unsaved.or_else(|| binary::open(&self.read(period)?).ok())?;
+            let evidence = self.opened(state, period)?;
             let document = archive.load(period).ok()??;
             let parent = match document.body().parent {
                 Some(parent) => Some(archive.load(parent.period).ok()??),
@@ -144,6 +142,12 @@ impl EvidenceFolder {
             }));
         }
         searched.clone()
+    }
+
+    /// A period's evidence, stored or not.
+    pub(crate) fn opened(&self, state: &Observed, period: Period) -> Option<Arc<Evidence>> {
+        let unsaved = state.record().unsaved_evidence.get(&period).cloned();
+        unsaved.or_else(|| binary::open(&self.read(period)?).ok())
     }
 
     /// Damaged evidence isn't offered, so an audit takes a peer's copy.

@@ -14,7 +14,7 @@ use super::{
     participation, reports, rounds,
 };
 use crate::{
-    Observed,
+    Census, Observed,
     record::{MAX_PERIODS, Record},
 };
 
@@ -136,6 +136,7 @@ pub fn status(state: &Observed, own: &Report, now: Timestamp) -> Status {
         period: schedule.period_at(now),
         newest,
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
+        list: list.as_ref().map(|list| Census::of(&state.network, list)),
         merge_version,
         unhealthy: health::health(state, linked, now).err(),
         outlook,
@@ -255,6 +256,7 @@ fn sample(record: &Record, round: &Round) -> Sample {
         period: round.period,
         outcome: round.outcome,
         relays: published.map(|published| published.relays),
+        census: record.censuses.get(&round.period).copied(),
         margin_ms: published
             .filter(|_| round.outcome != Outcome::Unseen)
             .and_then(|published| Some(Span::between(published.at?, deadline).0)),

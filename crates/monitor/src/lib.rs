@@ -12,6 +12,7 @@ mod assessment;
 mod cache_reading;
 pub mod caches;
 mod causes;
+mod census;
 mod check;
 pub mod evidence;
 mod explanation;
@@ -19,6 +20,9 @@ mod fallbacks;
 mod gather;
 mod health;
 mod limits;
+mod list_alerts;
+mod list_metrics;
+mod list_page;
 mod mesh;
 mod metrics;
 mod observed;
@@ -35,6 +39,7 @@ mod rounds;
 mod search;
 pub mod split;
 mod status;
+mod survey;
 #[cfg(test)]
 mod tests;
 pub mod vigil;
@@ -47,7 +52,7 @@ use http::{HeaderValue, Response, StatusCode, Uri, header};
 use lanternway_format::{Digest, Period, Span, Timestamp, binary};
 use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
-    STYLE_PATH,
+    STYLE_PATH, VOTES_PATH,
 };
 use lanternway_protocol::message::Report;
 use lanternway_server::{Allowance, Archive, Finding, Metrics, text_reply};
@@ -57,6 +62,7 @@ use tokio::{runtime::Handle, sync::watch};
 use assessment::RefusedUploads;
 pub use assessment::{Assessment, RefusedUpload};
 pub use caches::newest_period;
+pub use census::Census;
 pub use check::{Check, NoPass};
 use evidence::EvidenceFolder;
 pub use evidence::MAX_EVIDENCE_BYTES;
@@ -67,6 +73,7 @@ pub use outlook::{NextList, Outlook};
 pub use participation::{Reboot, SittingOut};
 pub use search::{Match, named_key, search};
 pub use status::*;
+pub use survey::*;
 
 const BINARY: &str = "application/octet-stream";
 const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; \
@@ -161,7 +168,7 @@ impl Monitor {
     fn allowance(&self, route: &Route) -> &Allowance {
         match route {
             Route::Page(..) | Route::Style | Route::Script => &self.allowances.page,
-            Route::Status => &self.allowances.status,
+            Route::Status | Route::Votes => &self.allowances.status,
             Route::Metrics => &self.allowances.metrics,
             Route::Evidence(_) | Route::Proof(_) | Route::Assessment(_) => &self.allowances.audits,
         }
@@ -174,12 +181,18 @@ impl Monitor {
             Route::Page(query, number) => {
                 let results = (!query.is_empty()).then(|| self.results(query, *number));
                 let refresh = self.state.network.schedule().length / 2;
-                let page = page::render(&self.status(), query, results, refresh);
+                let survey = self.state.record().survey.clone();
+                let page = page::render(&self.status(), survey.as_deref(), query, results, refresh);
                 reply("text/html; charset=utf-8", page.into_string())
             }
             Route::Status => json(&self.status()),
+            Route::Votes => {
+                let survey = self.state.record().survey.clone();
+                let none = || text_reply(StatusCode::NOT_FOUND, "no votes here yet");
+                survey.as_deref().map_or_else(none, json)
+            }
             Route::Metrics => reply(
-                prometheus::TEXT_FORMAT,
+                Metrics::CONTENT_TYPE,
                 metrics::render(&self.status(), &self.state, &*self.links)
                     + &self.downloads.render(),
             ),
@@ -289,6 +302,7 @@ enum Route {
     Style,
     Script,
     Status,
+    Votes,
     Metrics,
     Evidence(Period),
     Proof(Digest),
@@ -304,6 +318,7 @@ impl Route {
             "/" => Self::Page(page::query(uri), page::number(uri)),
             METRICS_PATH => Self::Metrics,
             STATUS_PATH => Self::Status,
+            VOTES_PATH => Self::Votes,
             _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
                 (EVIDENCE_PREFIX, period) => Self::Evidence(Period(period.parse().ok()?)),
                 (PROOF_PREFIX, id) => Self::Proof(id.parse().ok()?),

@@ -8,7 +8,9 @@ use lanternway_net::wire::{DOCUMENT_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PAT
 use lanternway_protocol::Step;
 use maud::{DOCTYPE, Markup, html};
 
-use super::{Level, Outcome, Outlook, Part, Round, Span, Status, plot::plot, step_noun};
+use super::{
+    Level, Outcome, Outlook, Part, Round, Span, Status, Survey, list_page, plot::plot, step_noun,
+};
 
 pub const SCRIPT_PATH: &str = "/live.js";
 
@@ -35,7 +37,13 @@ pub fn number(uri: &Uri) -> usize {
 }
 
 /// The page, with the `results` of a search if there was one. It updates itself after each `refresh`.
-pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Duration) -> Markup {
+pub fn render(
+    status: &Status,
+    survey: Option<&Survey>,
+    query: &str,
+    results: Option<Markup>,
+    refresh: Duration,
+) -> Markup {
     let own = status
         .authorities
         .iter()
@@ -72,7 +80,9 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
                     @if let Some(results) = results { (results) }
                     p #reboot { "This authority is " (unbroken(status.reboot_advice())) "." }
                     (plots(status))
+                    (list_page::supplies(status))
                     (rounds(status))
+                    (list_page::votes(survey))
                     (authorities(status))
                     (caches(status))
                     section #port {
@@ -116,7 +126,7 @@ fn alerts(status: &Status) -> Markup {
 fn plots(status: &Status) -> Markup {
     let history = &status.history;
     html! {
-        section #plots {
+        section #plots .plots {
             (plot("Relays listed", history, |sample| sample.relays.map(|count| count as i64), None, |count| count.to_string()))
             (plot("Published ahead of the deadline by", history, |sample| sample.margin_ms, Some(0), |ms| Span(ms).to_string()))
         }

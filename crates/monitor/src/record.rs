@@ -16,7 +16,7 @@ use lanternway_protocol::{Equivocation, Event, Evidence, Waiting, Work, message:
 use tokio::time::Instant;
 use tracing::{debug, error, info, warn};
 
-use crate::{Check, NoPass, reports};
+use crate::{Census, Check, NoPass, Survey, reports};
 use crate::{
     cache_reading::CacheReading,
     recovery::{Recovery, way_to_found},
@@ -102,6 +102,11 @@ pub struct Record {
     /// When they were asked.
     pub caches_asked_at: Option<Timestamp>,
     pub(crate) absences: crate::absence::Absences,
+    /// Of the latest documents, some of them from before the start.
+    pub(crate) censuses: BTreeMap<Period, Census>,
+    /// The votes behind the newest document of which it has them.
+    pub(crate) survey: Option<Arc<Survey>>,
+    pub(crate) previous_survey: Option<Arc<Survey>>,
     /// When each peer was last seen to have no link.
     pub last_unlinked: BTreeMap<PublicKey, Timestamp>,
     /// Since when its messages have been let out: its start, or when its disk took writes again.
@@ -180,6 +185,9 @@ impl Record {
             caches: Vec::new(),
             caches_asked_at: None,
             absences: Default::default(),
+            censuses: BTreeMap::new(),
+            survey: None,
+            previous_survey: None,
             last_unlinked: BTreeMap::new(),
             speaks_since: Instant::now(),
             writing_since: HashMap::new(),
@@ -362,7 +370,7 @@ impl Record {
     /// Notes the round that this run begins in, whose document may be on the disk already.
     pub fn add_start(&mut self, stored: Option<&Document>, now: Timestamp) {
         let round = self.trust.network().schedule().round_at(now);
-        stored.inspect(|newest| self.note_absences(newest));
+        stored.inspect(|newest| self.note_newest(newest));
         let own = stored.filter(|document| document.period() == round);
         self.join(round, own.map(|document| Publication::of(document, None)));
     }
@@ -386,12 +394,27 @@ impl Record {
             "published"
         );
         self.period(period).published = Some(publication);
-        self.note_absences(document);
+        self.note_newest(document);
     }
 
-    fn note_absences(&mut self, newest: &Document) {
+    fn note_newest(&mut self, newest: &Document) {
         let seats = self.trust.committee().members().len();
         self.absences.add_newest(newest, seats);
+        self.add_census(
+            newest.period(),
+            Census::of(self.trust.network(), newest.body()),
+        );
+    }
+
+    pub(crate) fn add_census(&mut self, period: Period, census: Census) {
+        self.censuses.insert(period, census);
+        if self.censuses.len() > MAX_PERIODS {
+            self.censuses.pop_first();
+        }
+    }
+
+    pub(crate) fn add_survey(&mut self, survey: Survey) {
+        self.previous_survey = self.survey.replace(Arc::new(survey));
     }
 
     /// Notes whether a start could use the configuration as it is now.

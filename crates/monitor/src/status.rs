@@ -12,7 +12,7 @@ use lanternway_format::{
 use lanternway_protocol::{Equivocation, Step, Waiting};
 use serde::{Deserialize, Serialize};
 
-use super::{Check, LinkFaults, Outlook, Reboot, SittingOut, Span};
+use super::{Census, Check, LinkFaults, Outlook, Reboot, SittingOut, Span};
 pub use crate::cache_reading::{CacheReading, Freshness};
 
 /// What `/v1/status` gives.
@@ -36,6 +36,9 @@ pub struct Status {
     pub newest: Period,
     /// How many relays that lists.
     pub relays: usize,
+    /// What that gives clients. Release 0.5 doesn't say.
+    #[serde(default)]
+    pub list: Option<Census>,
     /// The merge version of the round after that document, unless an order sets another.
     pub merge_version: u32,
     /// What clients have, and what the network has to spare.
@@ -313,6 +316,9 @@ pub struct Sample {
     pub outcome: Outcome,
     /// How many relays its document lists.
     pub relays: Option<usize>,
+    /// What that gives clients. It stays out of the JSON, which must be a small reply.
+    #[serde(skip)]
+    pub census: Option<Census>,
     /// How long before the deadline that was served.
     pub margin_ms: Option<i64>,
 }

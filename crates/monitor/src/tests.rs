@@ -9,6 +9,7 @@ use lanternway_format::{
 use lanternway_judge::{Knowledge, Policy, Thresholds, prober::Question};
 use lanternway_net::Clock;
 use lanternway_protocol::{Claim, Equivocation, Event, Topic, Waiting, message::Report};
+use lanternway_server::Families;
 
 use super::{
     CacheReading, Freshness, Refusal, Status, causes, gather, metrics, page, reports, results,
@@ -18,8 +19,10 @@ use crate::Observed;
 mod ages;
 mod judging;
 mod links;
+mod list;
 mod present;
 mod reboots;
+mod votes;
 
 const PERIOD: Period = Period(7);
 const WELL: &str = "Nothing needs attention";
@@ -133,7 +136,8 @@ impl Scene {
     }
 
     fn page(&self) -> String {
-        page::render(&self.status(), "", None, Duration::ZERO).into_string()
+        let survey = self.state.record().survey.clone();
+        page::render(&self.status(), survey.as_deref(), "", None, Duration::ZERO).into_string()
     }
 
     /// Checks that the page shows this alert at this level, and doesn't also say that all is well.
@@ -191,8 +195,8 @@ fn a_signing_key_is_named_for_its_last_30_days_and_after() {
 fn the_metric_of_a_keys_expiry_follows_the_key_that_is_in_use() {
     let scene = Scene::new();
     let expiry_of = |name: &str| -> u64 {
-        let families = metrics::Families::default();
-        families.of_peers(&scene.status());
+        let families = Families::default();
+        metrics::of_peers(&families, &scene.status());
         let text = families.text();
         let series = format!(r#"{KEY_EXPIRY}{{authority="{name}"}} "#);
         let value = text.lines().find_map(|line| line.strip_prefix(&series));
@@ -396,7 +400,7 @@ fn what_others_say_stays_text() {
         cause: hostile(),
     }];
     let results = results::render(None, None, &hostile(), 1, |_| None, |_, _| None);
-    let page = page::render(&status, &hostile(), Some(results), Duration::ZERO).into_string();
+    let page = page::render(&status, None, &hostile(), Some(results), Duration::ZERO).into_string();
     assert_eq!(page.matches("&quot;&gt;&lt;b id=x&gt;").count(), 6);
     assert!(!page.contains("<b id=x"));
 }

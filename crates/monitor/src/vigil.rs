@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use lanternway_format::Body;
 use tracing::{info, warn};
 
-use super::{Monitor, Outlook, alerts, health};
+use super::{Monitor, Outlook, Survey, alerts, census, health};
 
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -19,8 +20,11 @@ pub(crate) struct Glance {
 /// Runs until it is dropped.
 pub async fn keep(monitor: Arc<Monitor>) {
     let interval = (monitor.state.network.schedule().length / 8).min(MAX_INTERVAL);
-    let mut told = Vec::new();
+    let (state, archive) = (monitor.state.clone(), monitor.archive.clone());
+    tokio::task::spawn_blocking(move || census::recall(&state, &archive));
+    let (mut told, mut surveyed) = (Vec::new(), None);
     loop {
+        survey_newest(&monitor, &mut surveyed);
         let status = monitor.status();
         let peer_port = alerts::peer_port(&monitor.state, &status).err();
         let seat = health::seat(&monitor.state, status.now).err();
@@ -39,4 +43,25 @@ pub async fn keep(monitor: Arc<Monitor>) {
         told = faults;
         tokio::time::sleep(interval).await;
     }
+}
+
+/// Surveys the votes behind the newest list once they are here. The `last` list that it did so for is kept, since that
+/// is usually the next one's parent.
+fn survey_newest(monitor: &Monitor, last: &mut Option<Arc<Body>>) -> Option<()> {
+    let (state, list) = (&monitor.state, monitor.state.list.borrow().clone()?);
+    if last.as_ref().is_some_and(|it| it.period == list.period) {
+        return None;
+    }
+    let parent_period = list.parent.map(|it| it.period);
+    last.take_if(|it| Some(it.period) != parent_period);
+    let evidence = monitor.evidence_folder.opened(state, list.period)?;
+    let parent = match (last.replace(list.clone()), parent_period) {
+        (None, Some(period)) => Some(monitor.archive.load(period).ok()??.body().clone()),
+        (held, _) => held,
+    };
+    let trust = state.record().trust.clone();
+    let committee = trust.committee_at(list.epoch())?;
+    let survey = Survey::of(&list, parent.as_deref(), &evidence, committee)?;
+    state.record().add_survey(survey);
+    Some(())
 }

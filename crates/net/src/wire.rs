@@ -51,6 +51,8 @@ pub const HEALTH_PATH: &str = "/health";
 pub const METRICS_PATH: &str = "/metrics";
 /// An authority's status, as JSON.
 pub const STATUS_PATH: &str = "/v1/status";
+/// What each authority voted for, as JSON.
+pub const VOTES_PATH: &str = "/v1/votes";
 /// Followed by a period: an authority's evidence for that period's document.
 pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
 /// Followed by [`CHECKPOINT`] or a tile's path: the present log, as <https://c2sp.org/tlog-tiles> has it.

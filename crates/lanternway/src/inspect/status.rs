@@ -2,6 +2,7 @@
 
 mod shared;
 mod splits;
+mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +11,9 @@ use std::{
 
 use clap::Args;
 use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
-use lanternway_monitor::{Alert, Level, NoPass, Peer, Proof, Reboot, Round, SittingOut, Status};
+use lanternway_monitor::{
+    Alert, Level, NoPass, Peer, Proof, Reboot, Round, SittingOut, Status, Survey,
+};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
@@ -34,6 +37,7 @@ struct Report<'a> {
     source: &'a Endpoint,
     #[serde(flatten)]
     status: &'a Status,
+    votes: Option<Survey>,
     answers: Vec<Answer<'a>>,
     /// The servers that can't open the network file's sealing key for them.
     wrong_sealing_keys: Vec<String>,
@@ -115,6 +119,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         clocks_ahead_ms,
         source,
         status: &status,
+        votes: votes::gather(&accounts, agreed).await,
         answers: answers.collect(),
     };
     output.report(&report, &report)
@@ -159,8 +164,9 @@ impl fmt::Display for Report<'_> {
             Period(0) => writeln!(f, "It has no document yet\n")?,
             newest => writeln!(
                 f,
-                "Its newest document is of period {newest}, and lists {} relays\n",
-                status.relays
+                "Its newest document is of period {newest}, and lists {} relays{}\n",
+                status.relays,
+                (status.list).map_or_else(String::new, |census| format!(". {census}"))
             )?,
         }
         self.write_alerts(f)?;
@@ -192,6 +198,9 @@ impl fmt::Display for Report<'_> {
             "Late or missing",
         ];
         writeln!(f, "{}\n", table(&heads, status.rounds.iter().map(round)))?;
+        if let Some(survey) = &self.votes {
+            votes::write(f, survey)?;
+        }
 
         write!(f, "Caches: {}", status.cache_summary())?;
         for cache in status.caches.iter().filter(|cache| !cache.keeps_up()) {

@@ -97,6 +97,7 @@ impl Nine {
             period,
             newest: period,
             relays: 0,
+            list: None,
             merge_version: 4,
             outlook: Outlook {
                 in_use: period,

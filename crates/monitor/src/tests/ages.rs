@@ -32,15 +32,15 @@ fn after_a_pause_it_does_not_claim_to_know_what_the_others_did() {
                 .iter()
                 .all(|it| it.outcome == Outcome::Unseen)
         );
-        let page = page::render(&status, "", None, Duration::ZERO).into_string();
+        let page = page::render(&status, None, "", None, Duration::ZERO).into_string();
         for words in [
             "As far as this authority knows, clients have no usable list",
             "period 12 is overdue here, though the others may have published it",
         ] {
             assert!(page.contains(words), "{words}: {page}");
         }
-        let families = metrics::Families::default();
-        families.of_network(&status);
+        let families = Families::default();
+        metrics::of_network(&families, &status);
         assert!(families.text().contains("rounds_overdue 5"));
     }
 }
@@ -73,8 +73,8 @@ fn the_countdown_is_to_the_end_of_a_list_that_is_signed_and_not_yet_in_use() {
             line.contains(&coming) && !line.contains("(in 20 minutes)"),
             "{line}"
         );
-        let families = metrics::Families::default();
-        families.of_network(&status);
+        let families = Families::default();
+        metrics::of_network(&families, &status);
         let expiry = format!(
             "list_expiry_timestamp_seconds {}",
             schedule.usable_until(last).as_secs()

@@ -48,9 +48,9 @@ fn a_link_between_two_others_that_is_broken_one_way_is_named_and_costs_a_spare()
             .to_string()
             .contains("a link is broken")
     );
-    let families = metrics::Families::default();
-    families.of_network(&status);
-    families.of_mesh(&status);
+    let families = Families::default();
+    metrics::of_network(&families, &status);
+    metrics::of_mesh(&families, &status);
     for line in [
         "spare_authorities 0",
         "safe_to_reboot 0",

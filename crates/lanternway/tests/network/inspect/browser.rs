@@ -181,7 +181,7 @@ async fn browse(browser: &Client, url: &str, relay: &str) {
     click(browser, "#steps summary").await;
     assert_has(&text(browser, "#steps").await, "prepare");
     let drawn = "[...document.querySelectorAll('svg path')].map(line => line.getTotalLength() > 0)";
-    assert_eq!(evaluate(browser, drawn).await, json!([true, true]));
+    assert_eq!(evaluate(browser, drawn).await, json!(vec![true; 6]));
     let loaded =
         "performance.getEntriesByType('resource').map(each => each.name).slice(0, 2).sort()";
     assert_eq!(

@@ -5,6 +5,7 @@ mod browser;
 mod explain;
 mod log;
 mod status;
+mod votes;
 
 use lanternway_files::config;
 use lanternway_format::{Epoch, Handover, Period, Seat};

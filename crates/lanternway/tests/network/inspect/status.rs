@@ -236,7 +236,9 @@ fn check_names_of_metrics(node: &lanternway_testnet::Node) {
     let read = |path| {
         std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
     };
-    let used = names(&read("packaging/alerts.yml"));
+    let mut used = names(&read("packaging/alerts.yml"));
+    // An authority has none of these. `.ci/monitoring` finds them at a relay's agent and a capped cache.
+    used.retain(|name| !name.starts_with("relay_") && !name.starts_with("traffic_"));
     assert!(
         used.len() > 5 && used.is_subset(&served),
         "{used:?} {served:?}"
