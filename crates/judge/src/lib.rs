@@ -114,14 +114,16 @@ impl Judge {
         if !is_wide || is_silent {
             self.doubting_since.remove(&question);
         }
-        // Clients can't wait while we doubt, and the caches that pass are the ones to send them to.
-        if is_wide && (is_silent || question != Question::Download) {
+        if is_wide {
             let since = *self.doubting_since.entry(question).or_insert(period);
-            if period.0.abs_diff(since.0) < DOUBT_PERIODS {
+            let failed = (subjects.iter().zip(&mut answers)).filter(|(_, it)| **it == Some(false));
+            // Clients can't wait while we doubt, and the caches that pass are the ones to send them to.
+            let mut doubted = failed
+                .filter(|(subject, _)| is_silent || subject.profile.role == Role::Relay)
+                .peekable();
+            if period.0.abs_diff(since.0) < DOUBT_PERIODS && doubted.peek().is_some() {
                 warn!(%period, "{failures} {question} failed at once, so this authority abstains on them; check its own network");
-                for outcome in &mut answers {
-                    *outcome = outcome.filter(|answered| *answered);
-                }
+                doubted.for_each(|(_, outcome)| *outcome = None);
             }
         }
         Answers {

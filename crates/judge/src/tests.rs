@@ -171,6 +171,15 @@ fn mass_failure_is_doubted_for_three_periods_and_total_failure_for_ever() {
     assert_eq!(on(Flags::RUNNING, &court.vote(|_| Some(false))), [None; 20]);
 }
 
+#[test]
+fn caches_that_rest_together_lose_running_at_once_unless_nobody_answers() {
+    let mut court = Court::new(10);
+    (court.entries[..8].iter_mut()).for_each(|it| it.profile.role = Role::Cache);
+    let running = on(Flags::RUNNING, &court.vote(|entry| Some(entry == 9)));
+    assert_eq!(running[7..], [Some(false), None, Some(true)]);
+    assert_eq!(on(Flags::RUNNING, &court.vote(|_| Some(false))), [None; 10]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn failures_in_an_outage_of_our_own_are_never_voted_however_few_they_are() {
     let mut court = Court::new(40);
