@@ -1,6 +1,6 @@
 """An MMDB file that places an IPv4 address by its third byte, N: in AS 1 + N % 8, and in DE if N is even, or else in US.
 
-As a program, it prints that file.
+Its fields are IPinfo's, since the tests in Rust have MaxMind's. As a program, it prints the file.
 """
 
 import sys
@@ -17,8 +17,8 @@ def _map(**fields: bytes) -> bytes:
 
 
 def places() -> bytes:
-    countries = [_map(iso_code=_text(code)) for code in ("DE", "US")]
-    data = [_map(autonomous_system_number=bytes([0xC1, 1 + n]), country=countries[n % 2]) for n in range(8)]
+    codes = [_text("DE"), _text("US")] * 4
+    data = [_map(asn=_text(f"AS{1 + n}"), country=_text("A name"), country_code=codes[n]) for n in range(8)]
     records = [node + 1 for node in range(SKIPPED_BITS) for _ in range(2)]
     records += [*range(SKIPPED_BITS + 1, NODES), *(NODES + 16 + n * len(data[0]) for n in range(8))]
     metadata = _map(
