@@ -28,3 +28,7 @@ Now middles are drawn for an exit, and only if 512 draws find none are they all 
 A rare country costs 24 ms, since draws miss it and each exit is looked up. A table of places for each list would save that, and was left out because a circuit takes far longer.
 
 **A wrong guess:** the benchmark's first rare country took 30 µs. Its relays were the heaviest, by a shared modulus.
+
+## Size
+
+The WebAssembly grew from 2,361,222 to 2,470,718 bytes, or by 41 kB with gzip. In the native library's dev build, the functions of `maxminddb` and of wishes take 84 kB.
