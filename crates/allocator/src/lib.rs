@@ -21,6 +21,35 @@ pub fn return_freed_memory_at_once() {
     unsafe { mi_option_set(PURGE_DELAY, 0) }
 }
 
+/// Keeps the heap in pages of 2 MiB where the kernel offers them, and gives none back. Call it before any thread is started.
+///
+/// It is for a simulation, which visits gigabytes at random. No server should do so, since it would hold far more memory.
+#[cfg(target_os = "linux")]
+pub fn use_huge_pages() {
+    use std::ffi::{c_int, c_void};
+
+    /// Only addresses are taken. A larger heap goes on in ordinary pages.
+    const HEAP_BYTES: usize = 128 << 30;
+    unsafe extern "C" {
+        fn mi_reserve_os_memory(bytes: usize, commit: bool, allow_large: bool) -> c_int;
+        fn mi_arena_area(number: c_int, bytes: *mut usize) -> *mut c_void;
+    }
+    // SAFETY: No other thread is there to read the option. mimalloc gives each arena's own range, or null after the
+    // last, and the advice changes no byte of it. Whatever fails leaves the pages as they were.
+    unsafe {
+        mi_option_set(PURGE_DELAY, -1);
+        libc::prctl(libc::PR_SET_THP_DISABLE, 0_usize, 0_usize, 0_usize, 0_usize);
+        mi_reserve_os_memory(HEAP_BYTES, true, false);
+        for number in 1.. {
+            let mut bytes = 0;
+            match mi_arena_area(number, &mut bytes) {
+                start if start.is_null() => break,
+                start => libc::madvise(start, bytes, libc::MADV_HUGEPAGE),
+            };
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::{fs, hint::black_box};

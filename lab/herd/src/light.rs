@@ -64,7 +64,8 @@ pub(crate) async fn run(
             seed: rng.random(),
         };
         let start = Instant::now();
-        let report = download::run(job, guards, &path, &mut comparer).await;
+        // Boxed, so that a client which waits for its next poll takes little memory.
+        let report = Box::pin(download::run(job, guards, &path, &mut comparer)).await;
         effort.add(&report);
         if let Some(update) = comparer
             .update

@@ -122,15 +122,17 @@ impl Processor {
     }
 }
 
-impl std::ops::AddAssign for Work {
-    fn add_assign(&mut self, other: Self) {
-        self.cpu_s += other.cpu_s;
-        self.agreements += other.agreements;
-        self.datagrams_in += other.datagrams_in;
-        self.datagrams_overflowed += other.datagrams_overflowed;
-        self.datagrams_out += other.datagrams_out;
-        self.bursts_out += other.bursts_out;
-        self.connections += other.connections;
+impl std::iter::Sum for Work {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, each| Self {
+            cpu_s: sum.cpu_s + each.cpu_s,
+            agreements: sum.agreements + each.agreements,
+            datagrams_in: sum.datagrams_in + each.datagrams_in,
+            datagrams_overflowed: sum.datagrams_overflowed + each.datagrams_overflowed,
+            datagrams_out: sum.datagrams_out + each.datagrams_out,
+            bursts_out: sum.bursts_out + each.bursts_out,
+            connections: sum.connections + each.connections,
+        })
     }
 }
 

@@ -23,6 +23,9 @@ pub struct Simulated {
     slices: usize,
     link: LinkFigures,
     caches_work: Work,
+    /// A part of the caches'.
+    fallbacks_work: Work,
+    authorities_work: Work,
     pub periods: Vec<Period>,
 }
 
@@ -54,19 +57,20 @@ pub struct Slice {
     pub link: Traffic,
     pub bytes_by_line: BTreeMap<String, u64>,
     pub caches_work: Work,
+    pub fallbacks_work: Work,
+    pub authorities_work: Work,
 }
 
 impl Simulated {
     /// The sizes of bodies, and the times of publication, are those of the first slice.
     pub fn new(slices: &[Slice]) -> anyhow::Result<Self> {
-        let (first, mut link, mut caches_work) = (&slices[0], Traffic::default(), Work::default());
+        let (first, mut link) = (&slices[0], Traffic::default());
         let mut bytes_by_line = BTreeMap::new();
         for slice in slices {
             for (name, bytes) in &slice.bytes_by_line {
                 *bytes_by_line.entry(name.clone()).or_default() += bytes;
             }
             link += slice.link;
-            caches_work += slice.caches_work;
         }
         let period = |(index, round): (usize, u32)| {
             let waves = Vec::from_iter(
@@ -98,7 +102,9 @@ impl Simulated {
                 bytes_by_line,
                 account: Account::new(&link, &slices.iter().flat_map(|it| &it.waves).sum()),
             },
-            caches_work,
+            caches_work: slices.iter().map(|it| it.caches_work).sum(),
+            fallbacks_work: slices.iter().map(|it| it.fallbacks_work).sum(),
+            authorities_work: slices.iter().map(|it| it.authorities_work).sum(),
             periods: rounds.map(period).collect::<anyhow::Result<_>>()?,
         })
     }
@@ -132,8 +138,12 @@ impl Display for Simulated {
         )?;
         write!(
             f,
-            "{}\n{}\ncaches took {}",
-            self.link.traffic, self.link.account, self.caches_work
+            "{}\n{}\ncaches took {}\nof that, fallbacks took {}\nauthorities took {}",
+            self.link.traffic,
+            self.link.account,
+            self.caches_work,
+            self.fallbacks_work,
+            self.authorities_work
         )
     }
 }
