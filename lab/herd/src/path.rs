@@ -10,7 +10,9 @@ use lanternway_format::PublicKey;
 use lanternway_net::seal::{Agreement, Repeats, SealError};
 use lanternway_net::{Connecting, Datagrams, Endpoint, Nat64, Opening, Stream, Tcp, Transport};
 
-use crate::{Speed, link, sim};
+use crate::clients::PathShape;
+use crate::own_line::{Blocked, OwnLine};
+use crate::{link, sim};
 
 /// What a name server behind NAT64 gives for `ipv4only.arpa`, under the well-known prefix.
 const KNOWN_ADDRESS: Ipv6Addr = Ipv6Addr::new(0x64, 0xff9b, 0, 0, 0, 0, 0xc000, 0xaa);
@@ -39,6 +41,9 @@ pub(crate) struct Path {
     answers_handshakes: bool,
     /// If it has only IPv6: what it knows of the translator, and how long its name server takes.
     only_ipv6: Option<(Arc<Nat64>, Duration)>,
+    /// What the link would do, if there were one.
+    own_line: Option<Arc<OwnLine>>,
+    blocks_datagrams: bool,
 }
 
 impl Medium {
@@ -56,6 +61,8 @@ impl Medium {
             light: None,
             answers_handshakes: false,
             only_ipv6: None,
+            own_line: None,
+            blocks_datagrams: false,
         }
     }
 
@@ -71,9 +78,13 @@ impl Path {
         Self { light, ..self }
     }
 
-    /// With what `line` does at the client's end. The [`link`] does the rest.
-    pub fn on(self, line: Option<&Speed>, round_trip: Duration) -> Self {
+    /// With what `shape` does at the client's end. The [`link`] does the rest.
+    pub fn on(self, shape: &PathShape) -> Self {
+        let (line, round_trip) = (shape.speed, shape.round_trip);
+        let lacks_link = matches!(self.medium, Medium::Direct);
         Self {
+            own_line: (line.filter(|_| lacks_link)).map(|it| OwnLine::new(it.downlink)),
+            blocks_datagrams: lacks_link && shape.blocks_datagrams,
             answers_handshakes: line.is_some_and(|it| it.answers_handshakes),
             only_ipv6: (line.filter(|it| it.only_ipv6)).map(|_| (Arc::default(), round_trip)),
             ..self
@@ -116,7 +127,22 @@ impl Path {
     }
 
     async fn connect_through(&self, server: &Endpoint) -> io::Result<Box<dyn Stream>> {
-        self.reach(server, |server| self.connect_to(server)).await
+        let stream = self.reach(server, |it| self.connect_to(it)).await?;
+        Ok(match self.own_line.clone() {
+            Some(line) => line.stream(stream),
+            None => stream,
+        })
+    }
+
+    async fn datagrams_through(&self, server: &Endpoint) -> io::Result<Box<dyn Datagrams>> {
+        if self.blocks_datagrams {
+            return Ok(Box::new(Blocked));
+        }
+        let socket = self.reach(server, |it| self.datagrams_to(it)).await?;
+        Ok(match self.own_line.clone() {
+            Some(line) => line.datagrams(socket),
+            None => socket,
+        })
     }
 
     async fn connect_to(&self, server: Endpoint) -> io::Result<Box<dyn Stream>> {
@@ -172,7 +198,7 @@ impl Transport for Path {
     }
 
     fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
-        Box::pin(self.reach(server, |server| self.datagrams_to(server)))
+        Box::pin(self.datagrams_through(server))
     }
 
     fn agree(&self, server: &PublicKey) -> Result<Agreement, SealError> {

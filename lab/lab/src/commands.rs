@@ -19,7 +19,7 @@ use crate::report::Report;
 use crate::scenario::Servers;
 use crate::stage::{Launch, Stage};
 use crate::supervisor::flood;
-use crate::{files, links, mixes, plan, roles, simulation};
+use crate::{files, hosts, links, mixes, plan, roles, simulation};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -46,6 +46,16 @@ pub enum Command {
         /// Simulate this many separate copies, with successive seeds and on every core, and report them as one network
         #[arg(long, value_name = "COUNT", default_value_t = NonZeroU16::MIN)]
         slices: NonZeroU16,
+    },
+    /// Print a list of hosts that can carry a scenario, for `prepare` with the same seed
+    #[command(
+        after_help = "Example:\n  lanternway-lab hosts scenarios/grown-tenth.toml --prefix host > hosts.txt"
+    )]
+    Hosts {
+        #[command(flatten)]
+        what: What,
+        #[command(flatten)]
+        shape: hosts::Shape,
     },
     /// Make the folder that every host of a run on separate hosts needs a copy of
     #[command(
@@ -178,8 +188,14 @@ impl Command {
         match self {
             Self::Run { what, out, checker } => run(&what, out, &checker.path(), output),
             Self::Simulate { what, slices } => {
+                lanternway_allocator::use_huge_pages();
                 let report = simulation::run(&what.order(), slices)?;
                 output.report(&report, &report)
+            }
+            Self::Hosts { what, shape } => {
+                let scenario = what.order().scenario()?;
+                let lines = shape.lines(&scenario, what.seed.unwrap_or(scenario.run.seed));
+                output.report(&json!({ "hosts": lines }), lines.join("\n"))
             }
             Self::Prepare {
                 what,

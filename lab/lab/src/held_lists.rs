@@ -37,7 +37,7 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// Gives them to `generator`. A host without nodes has no history, so its generators fetch them.
+/// Gives them to `generator`.
 pub fn load(stage: &Stage, generator: &Generator) -> anyhow::Result<()> {
     let files = periods(stage).into_iter().map(|period| file(stage, period));
     let mut last = None;

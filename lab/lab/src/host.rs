@@ -241,7 +241,7 @@ fn install_nodes(
         .collect();
     let history = prebuilt::folder(stage);
     let mut log = None;
-    if !nodes.is_empty() {
+    if !nodes.is_empty() || roles.iter().any(|role| matches!(role, Role::Clients(_))) {
         let recorder = nodes
             .contains(&Role::Authority(0))
             .then(|| Recorder::open(&stage.launch.records, "history"))

@@ -19,6 +19,7 @@ mod files;
 mod handovers;
 mod held_lists;
 mod host;
+mod hosts;
 mod layout;
 mod links;
 mod relay_model;

@@ -90,10 +90,11 @@ impl Supervisor {
             pending.retain(|episode| !matches!(episode.start, Start::At(start) if episode.end.time(start) < now));
         }
         let (step_sender, steps) = mpsc::unbounded_channel();
-        let start = if matches!(role, Role::Authority(_)) {
-            stage.authorities_start()
-        } else {
-            now
+        let start = match role {
+            Role::Authority(_) => stage.authorities_start(),
+            // Hosts may be set up periods ahead, when the history's last lists would still lie in the future.
+            Role::Cache(_) | Role::Watchers if !stage.layout.local => stage.launch.start,
+            _ => now,
         };
         let supervisor = Self {
             child: Child::new(&stage, role, recorder.clone(), step_sender),
