@@ -90,6 +90,10 @@ groups:
         expr: min by (authority) (lanternway_peer_key_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }
         annotations: { summary: "The signing key of {{ $labels.authority }} expires in {{ $value | humanizeDuration }}" }
+      - alert: LanternwayIdentityKeyUnproved
+        expr: time() - max by (authority) (lanternway_peer_identity_proved_timestamp_seconds) > 120 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The identity key of {{ $labels.authority }} was last proved {{ $value | humanizeDuration }} ago" }
       - alert: LanternwayAuthorityTrouble
         expr: lanternway_own_alerts{level="warning"} > 0
         for: 90m

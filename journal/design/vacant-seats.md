@@ -43,5 +43,5 @@ The limit on vacant seats is only in the commands. In the check of a hand-over i
 
 ## What was tried
 
-`lab/sim/tests/vacancies.rs` plays other families' faults beside a vacant seat, and `crates/protocol/tests/protocol/vacancies.rs` both sides of the first two rules.
+`lab/sim/tests/vacancies.rs` plays other families' faults beside a vacant seat, and passed 40 seeds of each of four families, with `SEEDS=40`. `crates/protocol/tests/protocol/vacancies.rs` has both sides of the first two rules.
 On real processes, eight authorities of 0.5.1 founded a network with a vacant seat, beside a cache, agents and clients of that release. They were upgraded one at a time with no period missed, and the list moved to version 7 by itself.

@@ -1,6 +1,7 @@
 //! An authority's configuration file.
 
 mod apart;
+mod id_files;
 mod params;
 
 use std::{
@@ -58,6 +59,12 @@ pub struct Config {
     /// Relays that get `BadExit`.
     #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub bad_exits: Patterns,
+    /// Files of ids, which [`load`](Self::load) adds to `reject`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reject_files: Vec<PathBuf>,
+    /// The same for `bad_exits`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bad_exits_files: Vec<PathBuf>,
     /// Identities that those two lists name only by what they state now, and not by what they had.
     #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub pardoned: Patterns,
@@ -105,6 +112,8 @@ impl Config {
             max_cache_capacity: None,
             reject: Patterns::default(),
             bad_exits: Patterns::default(),
+            reject_files: Vec::new(),
+            bad_exits_files: Vec::new(),
             pardoned: Patterns::default(),
             recommended_versions: None,
             recommended_relay_versions: None,
@@ -132,6 +141,19 @@ impl Config {
             ("bandwidth_file", config.bandwidth_file.as_mut()),
         ];
         config::resolve_paths(path, paths)?;
+        for (key, files, patterns) in [
+            ("reject_files", &mut config.reject_files, &mut config.reject),
+            (
+                "bad_exits_files",
+                &mut config.bad_exits_files,
+                &mut config.bad_exits,
+            ),
+        ] {
+            for file in files {
+                config::resolve_paths(path, [(key, Some(&mut *file))])?;
+                id_files::add(file, patterns)?;
+            }
+        }
         config.respell_releases();
         config
             .check()

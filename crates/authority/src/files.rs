@@ -12,6 +12,7 @@ mod version;
 pub mod voids;
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -38,6 +39,8 @@ pub struct Files {
     config_file: PathBuf,
     started_with: Config,
     config_read: LastRead,
+    /// The files of ids that the configuration names.
+    id_files_read: BTreeMap<PathBuf, LastRead>,
     addresses: watch::Sender<next_start::Addresses>,
     network: NetworkFile,
     scanner: Scanner,
@@ -66,6 +69,7 @@ impl Files {
             history: HistoryFile::new(&started_with.data_dir),
             started_with,
             config_read: LastRead::default(),
+            id_files_read: BTreeMap::new(),
             addresses: watch::Sender::default(),
             scanner: Scanner::default(),
             checked_period: None,
@@ -135,6 +139,14 @@ impl Files {
     }
 
     fn poll_config(&mut self) -> bool {
+        let config = self.state.config.borrow().clone();
+        for file in config.reject_files.iter().chain(&config.bad_exits_files) {
+            let last_read = self.id_files_read.entry(file.clone()).or_default();
+            // They are read with the configuration.
+            if last_read.if_changed(file, |_| Ok::<_, ()>(())).is_some() {
+                self.config_read = LastRead::default();
+            }
+        }
         let Some(loaded) = self.config_read.if_changed(&self.config_file, Config::load) else {
             return false;
         };

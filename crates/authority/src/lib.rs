@@ -13,6 +13,7 @@
 
 #![warn(missing_docs)]
 
+mod check;
 mod committer;
 mod config;
 mod driver;
@@ -31,6 +32,7 @@ mod threads;
 mod transparency;
 mod uploads;
 
+pub use check::check;
 pub use config::Config;
 pub use error::Error;
 pub use lanternway_judge::{Pattern, Patterns};

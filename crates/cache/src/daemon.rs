@@ -72,6 +72,18 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> Result
     Ok(())
 }
 
+/// Checks all of a configuration but its ports and its rights to folders, and changes nothing. Returns what a start
+/// would only warn of.
+pub async fn check(config: &Config) -> Result<Vec<String>, CacheError> {
+    let network = Arc::new(lanternway_files::read_network(&config.network)?);
+    lanternway_files::check_not_an_authoritys(&config.data_dir)?;
+    Archive::check(&config.data_dir, &network)?;
+    // A start would replace a damaged key, though the network file may name it.
+    Keyring::new(&config.keys).check_own_keys()?;
+    let unlisted = public_addresses(&network, config).await?.err();
+    Ok(Vec::from_iter(unlisted.map(|finding| finding.text)))
+}
+
 async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     // First, since it may be the parent of the other.

@@ -12,4 +12,4 @@ mod routes;
 mod status;
 
 pub use config::Config;
-pub use daemon::{CacheError, run, run_until};
+pub use daemon::{CacheError, check, run, run_until};

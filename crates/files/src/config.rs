@@ -13,7 +13,8 @@ use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use crate::fs::File;
 #[cfg(feature = "operator")]
 pub use crate::secrets::{
-    create_key, create_secret, read_key, read_or_create_key, set_aside_damaged_key,
+    create_key, create_own_secret, create_secret, read_key, read_or_create_key,
+    set_aside_damaged_key,
 };
 
 /// The largest TOML file read.

@@ -25,6 +25,7 @@ pub const SEALING_KEY_FILE: &str = "sealing.key";
 pub const CACHE_IDENTITY_FILE: &str = "identity.key";
 /// Each costs a server one more key agreement for every question that it can't open.
 const MAX_RETIRED_SEALING_KEYS: usize = 3;
+const CHECKPOINT_KEY_FILE: &str = "checkpoint.key";
 const REVOCATION: &str = "revocation";
 const RETIRED_SEALING_PREFIX: &str = "sealing-retired-";
 
@@ -83,11 +84,18 @@ impl Keyring {
         Ok(config::read_or_create_key(&self.dir.join(SEALING_KEY_FILE))?.expose_seed())
     }
 
+    /// Whether each key that a server makes for itself can be read, if it is there. It changes nothing.
+    pub fn check_own_keys(&self) -> Result<(), FileError> {
+        let paths = [CACHE_IDENTITY_FILE, SEALING_KEY_FILE, CHECKPOINT_KEY_FILE]
+            .map(|it| self.dir.join(it));
+        (paths.iter().filter(|it| it.exists())).try_for_each(|it| config::read_key(it).map(drop))
+    }
+
     /// The key that signs the log's checkpoints. It outlasts signing keys, as witnesses are given it by hand. It is made
     /// if there is none.
     pub fn checkpoint_key(&self) -> Result<SecretKey, FileError> {
         crate::create_private_dir(&self.dir)?;
-        config::read_or_create_key(&self.dir.join("checkpoint.key"))
+        config::read_or_create_key(&self.dir.join(CHECKPOINT_KEY_FILE))
     }
 
     /// Each secret that was replaced, or why it can't be read, newest first.

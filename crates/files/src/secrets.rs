@@ -68,9 +68,14 @@ fn checksum(key: &SecretKey) -> String {
     hex::encode(&Digest::of(&key.expose_seed()).0[..4])
 }
 
-/// As [`create_secret`], for a key that stays the caller's wherever it is put, such as an identity key.
+/// As [`create_secret`], for one that stays the caller's wherever it is put, such as an identity key.
+pub fn create_own_secret(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    create(path, content, Owner::Caller)
+}
+
+/// Creates such a file with this key.
 pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    create(path, key_text(key).as_bytes(), Owner::Caller)
+    create_own_secret(path, key_text(key).as_bytes())
 }
 
 fn key_text(key: &SecretKey) -> String {

@@ -31,6 +31,14 @@ pub struct KeyCertificate {
 }
 
 impl KeyCertificate {
+    /// A certificate starts this long before it is made, since an offline machine's clock drifts.
+    pub const BACKDATING: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
+
+    /// When it was made, by its maker's clock. A test network's, which is good for all time, doesn't say.
+    pub fn issued_at(&self) -> Option<Timestamp> {
+        (self.from > 0).then(|| Timestamp::from_secs(self.from) + Self::BACKDATING)
+    }
+
     /// Certifies `key` for this span of time.
     pub fn issue(
         identity: &SecretKey,

@@ -1,5 +1,7 @@
 //! `lanternway authority` and `lanternway cache`.
 
+mod check;
+
 use std::path::PathBuf;
 
 use clap::Subcommand;
@@ -19,6 +21,9 @@ pub enum Command {
         /// Its configuration file, which is read again when it changes
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Only check that it could start by that file, as this user. It changes nothing, and works while it runs
+        #[arg(long)]
+        check: bool,
     },
     /// Run a directory cache
     #[command(after_help = "Example:\n  lanternway cache --config /etc/lanternway/cache.toml")]
@@ -26,13 +31,24 @@ pub enum Command {
         /// Its configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Only check that it could start by that file, as this user. It changes nothing, and works while it runs
+        #[arg(long)]
+        check: bool,
     },
 }
 
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     lanternway_server::raise_open_files_limit();
     match command {
-        Command::Authority { config } => {
+        Command::Authority {
+            config,
+            check: true,
+        } => return check::report(&config, check::authority(&config).await, output),
+        Command::Cache {
+            config,
+            check: true,
+        } => return check::report(&config, check::cache(&config).await, output),
+        Command::Authority { config, .. } => {
             let (stop, stopped) = (CancellationToken::new(), signals::stopped()?);
             let guard = stop.clone().drop_guard();
             tokio::spawn(async move {
@@ -41,7 +57,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             });
             lanternway_authority::run(&config, lanternway_authority::honest, stop).await?;
         }
-        Command::Cache { config } => {
+        Command::Cache { config, .. } => {
             let config = lanternway_cache::Config::load(&config)?;
             lanternway_cache::run_until(config, signals::stopped()?).await?;
         }

@@ -54,10 +54,12 @@ pub fn raise(state: &Observed, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_founding(state);
     let on_list = list_alerts::raise(status, record).into_iter();
     alerts.0.extend(on_list.map(|(_, alert)| alert));
+    alerts.0.extend(crate::look_alikes::newest_alert(state));
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in status.holders() {
         alerts.on_peer(status, peer, skew_ms);
     }
+    alerts.0.extend(crate::identities::alerts(status));
     alerts.0.extend(status.links.alerts());
     alerts.on_revocations(state, status, record);
     alerts.0.extend(status.accusations());
@@ -460,7 +462,7 @@ impl Alerts {
             self.0.push(Alert {
                 level,
                 own,
-                text: format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`{unless}"),
+                text: format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`{unless}. If the identity key is lost, see \"Identity keys\" in the manual"),
             });
         }
     }

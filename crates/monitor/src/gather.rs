@@ -9,7 +9,7 @@ use lanternway_protocol::{Step, Timing, Waiting, message::Report};
 
 use super::{
     NextList, Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span,
-    Status, alerts, health,
+    Status, alerts, health, identities,
     mesh::{End, Mesh},
     participation, reports, rounds,
 };
@@ -80,6 +80,7 @@ pub fn status(state: &Observed, own: &Report, now: Timestamp) -> Status {
             round_trip_ms: clock.map(|clock| clock.round_trip.as_millis() as u64),
             key_until: key.map(|key| Timestamp::from_secs(key.until)),
             key_due: key.is_some_and(|key| is_due(&key, now)),
+            identity_proved_at: identities::proved_at([own_key, used_key, listed_key], now),
             missed_rounds: missed_rounds(&rounds, seat.index()),
             merge_versions: offered.cloned().unwrap_or_default(),
         }

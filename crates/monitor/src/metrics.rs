@@ -183,6 +183,11 @@ pub(super) fn of_peers(families: &Families, status: &Status) {
         "When its signing key expires.",
         &|peer| peer.key_until.map(|until| until.as_secs() as f64),
     );
+    gauge(
+        "peer_identity_proved_timestamp_seconds",
+        "When its identity key last certified a signing key, or NaN if that isn't known.",
+        &|peer| Some((peer.identity_proved_at).map_or(f64::NAN, |at| at.as_secs() as f64)),
+    );
     let labels = ["authority", "version"];
     let offered = families.gauges("peer_merge_version", "1 for each that it offers.", &labels);
     for peer in status.holders() {

@@ -22,6 +22,8 @@ pub struct Observed {
     pub(crate) knowledge: Arc<Knowledge>,
     /// Set once the public port is open.
     pub checkup: OnceLock<Arc<Checkup>>,
+    /// What one list gave, since it takes a pass over every relay.
+    pub(crate) look_alikes: Mutex<(std::sync::Weak<Body>, Option<crate::Alert>)>,
     record: Mutex<Record>,
 }
 
@@ -64,6 +66,7 @@ impl Observed {
             signer,
             list: knowledge.list.clone(),
             knowledge,
+            look_alikes: Mutex::default(),
             checkup: OnceLock::new(),
         })
     }

@@ -220,7 +220,7 @@ fn authorities(status: &Status) -> Markup {
         section #authorities {
             h2 { "Authorities" }
             div.scroll { table {
-                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Last seen key expires in"]))
+                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Last seen key expires in", "Identity key last proved"]))
                 @for peer in &status.authorities {
                     tr {
                         th { (peer.name) }
@@ -230,6 +230,7 @@ fn authorities(status: &Status) -> Markup {
                         td { (or_dash(peer.clock_offset_ms.map(Span))) }
                         td { (or_dash(peer.round_trip_ms.map(|ms| Span(ms as i64)))) }
                         td.warning[peer.key_due] title=[peer.key_until] { (or_dash(peer.key_until.map(|until| Span::between(status.now, until)))) }
+                        td.warning[peer.is_proof_due(status.now)] title=[peer.identity_proved_at] { (or_dash(peer.last_proved(status.now))) }
                     }
                 }
             } }

@@ -213,6 +213,9 @@ pub struct Peer {
     pub key_until: Option<Timestamp>,
     /// Whether that is near enough to act on.
     pub key_due: bool,
+    /// When its identity key last certified a signing key. Release 0.5.1 doesn't say.
+    #[serde(default)]
+    pub identity_proved_at: Option<Timestamp>,
     /// In how many rounds in a row, up to the latest, it was missing.
     pub missed_rounds: usize,
     /// The merge versions that its latest vote offered. Empty if none was seen in the last two periods.

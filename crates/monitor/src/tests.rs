@@ -17,6 +17,7 @@ use super::{
 use crate::Observed;
 
 mod ages;
+mod identities;
 mod judging;
 mod links;
 mod list;

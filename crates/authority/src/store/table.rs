@@ -112,6 +112,21 @@ enum Failure {
 impl Table {
     /// Reads the table in this file. It is empty if there is no file, or a damaged one.
     pub fn open(path: &Path) -> Result<Self, FileError> {
+        Self::read_or(path, Self::recover)
+    }
+
+    /// The same, but it leaves a damaged file where it is. So it may look at one that is in use.
+    pub fn peek(path: &Path) -> Result<Self, FileError> {
+        Self::read_or(path, |table, failure| match failure {
+            Failure::Damaged(_) => Ok(()),
+            failure => Err(table.error(failure)),
+        })
+    }
+
+    fn read_or(
+        path: &Path,
+        recover: fn(&mut Self, Failure) -> Result<(), FileError>,
+    ) -> Result<Self, FileError> {
         let mut table = Self {
             path: path.into(),
             tail_path: tail::path_of(path),
@@ -125,7 +140,7 @@ impl Table {
         };
         match attempt(|| read(path)) {
             Ok(content) => (table.label, table.records, table.commits, table.notes) = content,
-            Err(failure) => table.recover(failure)?,
+            Err(failure) => recover(&mut table, failure)?,
         }
         table.bytes = table
             .records

@@ -1,8 +1,9 @@
-//! The commands that look into a running network: `status`, `explain` and `audit`.
+//! The commands that look into a running network: `status`, `explain`, `look-alikes` and `audit`.
 
 mod accounts;
 mod audit;
 mod explain;
+mod look_alikes;
 mod merged;
 mod proofs;
 mod sealing;
@@ -27,6 +28,11 @@ pub enum Command {
     /// Say why a relay is or isn't listed, and where its flags and weight came from
     #[command(after_help = "Example:\n  lanternway explain --network network.toml myrelay")]
     Explain(explain::Options),
+    /// Name groups of new relays that look alike, and write their ids for other operators to adopt
+    #[command(
+        after_help = "Example:\n  lanternway look-alikes --network network.toml --out look-alikes.txt"
+    )]
+    LookAlikes(look_alikes::Options),
     /// Check the authorities' work, trusting nothing but the network file
     #[command(
         subcommand,
@@ -39,6 +45,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Status(options) => status::run(&options, output).await,
         Command::Explain(options) => explain::run(&options, output).await,
+        Command::LookAlikes(options) => look_alikes::run(&options, output).await,
         Command::Audit(command) => audit::run(command, output).await,
     }
 }

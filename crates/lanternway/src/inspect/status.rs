@@ -178,6 +178,7 @@ impl fmt::Display for Report<'_> {
             "Link",
             "Clock ahead",
             "Last seen key expires in",
+            "Identity proved",
             "Merge versions",
         ];
         writeln!(
@@ -250,6 +251,7 @@ impl Report<'_> {
             let own = answer
                 .alerts
                 .iter()
+                .filter(|own| alerts.iter().all(|(_, text)| *text != own.text))
                 .map(|alert| (alert.level, format!("said: {}", alert.text)));
             let other_file = answer.has_other_void_periods.then(|| {
                 let text = "started with other void periods than this network file has; a hand-over can stop publication until all, newcomers too, have restarted with one file";
@@ -313,6 +315,7 @@ impl Report<'_> {
                 peer.key_until
                     .map(|until| Span::between(self.status.now, until)),
             ),
+            or_dash(peer.last_proved(self.status.now)),
             or_dash(
                 peer.merge_versions
                     .iter()

@@ -24,7 +24,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::{check_absent, consent::Consent};
+use super::{check_absent, consent::Consent, identity::Identity};
 use crate::inspect::newest_of_committee;
 use crate::output::{Output, remark};
 
@@ -74,9 +74,8 @@ pub enum Command {
     Approve {
         #[command(flatten)]
         committee: Current,
-        /// Your identity key
-        #[arg(long, value_name = "FILE")]
-        identity: PathBuf,
+        #[command(flatten)]
+        identity: Identity,
         /// The file to write
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -444,12 +443,12 @@ fn holds_sealing_key(keys: &Path, key: PublicKey) -> bool {
 
 fn approve(
     trust: &Trust,
-    identity_file: &Path,
+    identity: &Identity,
     mut ranked: RankedHandover,
     consent: &Consent,
 ) -> anyhow::Result<RankedHandover> {
     let network = trust.network();
-    let identity = config::read_key(identity_file)?;
+    let (identity_file, identity) = (&identity.path, identity.open()?);
     let seat = trust
         .committee()
         .seat_of(&identity.public())

@@ -17,15 +17,16 @@ use lanternway_net::{Endpoint, system_time};
 use serde_json::json;
 use tracing::warn;
 
-use super::{check_absent, handover::Current};
+use super::{
+    check_absent,
+    handover::Current,
+    identity::{self, Identity, Passphrase},
+};
 use crate::output::{Output, remark};
 
 pub const EXAMPLE: &str = "Example:
   lanternway keys init --name alpha --url http://alpha.example.org:9030 \\
       --peer alpha.example.org:9031 --identity offline/identity.key --keys keys";
-
-/// A certificate starts this long before it is made, since an offline machine's clock drifts.
-const BACKDATING: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -37,6 +38,16 @@ pub enum Command {
         after_help = "Example:\n  lanternway keys rotate --identity offline/identity.key --keys keys"
     )]
     Rotate(Renew),
+    /// Show the network that you still have your identity key, by certifying a new signing key as `rotate` does
+    #[command(
+        after_help = "Example:\n  lanternway keys prove --identity offline/identity.key --keys keys"
+    )]
+    Prove(Renew),
+    /// Write a copy of an identity key with a new passphrase, or with none. The file itself is never changed
+    #[command(
+        after_help = "Example:\n  lanternway keys passphrase --identity offline/identity.key --out offline/protected.key"
+    )]
+    Passphrase(Protect),
     /// Certify a new signing key that revokes all earlier ones
     #[command(
         after_help = "Example:\n  lanternway keys revoke --identity offline/identity.key --keys keys \\\n      --network network.toml --document current.txt"
@@ -75,15 +86,32 @@ pub struct Init {
     /// The file to publish [default: NAME.toml]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Ask for a passphrase that protects the identity key. --passphrase-file sets one too
+    #[arg(long)]
+    protect: bool,
     #[command(flatten)]
     certify: Certify,
 }
 
 #[derive(Args)]
-pub struct Certify {
-    /// The identity key, which stays offline
+pub struct Protect {
+    #[command(flatten)]
+    identity: Identity,
+    /// Read the new passphrase from this file, and not from the terminal
     #[arg(long, value_name = "FILE")]
-    identity: PathBuf,
+    new_passphrase_file: Option<PathBuf>,
+    /// Give the copy no passphrase
+    #[arg(long, conflicts_with = "new_passphrase_file")]
+    remove: bool,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Certify {
+    #[command(flatten)]
+    identity: Identity,
     /// The folder for the signing key, which goes to the server
     #[arg(long, value_name = "DIR")]
     keys: PathBuf,
@@ -125,6 +153,12 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             output.report(&json!({ "sealing_key": key }), key)
         }
         Command::Rotate(renew) => renew.run(false, output),
+        Command::Prove(renew) => {
+            renew.run(false, output)?;
+            remark("Every authority's status shows the proof once a document has that key.");
+            Ok(())
+        }
+        Command::Passphrase(protect) => protect.run(output),
         Command::Revoke(renew) => renew.run(true, output),
     }
 }
@@ -136,7 +170,11 @@ fn sealing_key(keys: &Path) -> anyhow::Result<PublicKey> {
 impl Init {
     fn run(self, output: &Output) -> anyhow::Result<()> {
         let Certify {
-            identity: identity_file,
+            identity:
+                Identity {
+                    path: identity_file,
+                    passphrase_file,
+                },
             keys,
             ..
         } = &self.certify;
@@ -164,13 +202,17 @@ impl Init {
             keys.display()
         );
 
+        let is_protected = self.protect || passphrase_file.is_some();
+        let passphrase =
+            (is_protected.then(|| Passphrase::choose(passphrase_file.as_deref()))).transpose()?;
+
         // The identity and signing keys are never overwritten, so write them last. A wrong path then leaves
         // no file that would block a second try.
         create_private_dir(keys)?;
         identity_file.parent().map(create_private_dir).transpose()?;
         let public_text = founding::public_text(&member, Some(sealing_key(keys)?));
         config::write_atomically(&public_file, public_text.as_bytes())?;
-        config::create_key(identity_file, &identity)
+        identity::create(identity_file, &identity, passphrase.as_ref())
             .inspect_err(|_| drop(std::fs::remove_file(&public_file)))?;
         let (signing_file, signer) = self.certify.issue(&identity, &[], false)?;
         let until = Timestamp::from_secs(signer.certificate.until);
@@ -192,9 +234,34 @@ impl Init {
     }
 }
 
+impl Protect {
+    fn run(&self, output: &Output) -> anyhow::Result<()> {
+        check_absent(&self.out)?;
+        let key = self.identity.open()?;
+        let choose = || Passphrase::choose(self.new_passphrase_file.as_deref());
+        let passphrase = (!self.remove).then(choose).transpose()?;
+        identity::create(&self.out, &key, passphrase.as_ref())?;
+        if let Err(error) = self.identity.copy_records_to(&self.out) {
+            warn!(
+                "{error:#}; copy the .toml files beside the old key by hand, under the new one's name"
+            );
+        }
+        output.report(
+            &json!({ "identity": key.public(), "file": self.out.to_string_lossy(), "protected": !self.remove }),
+            format_args!(
+                "Wrote {}, a copy of identity {} {} a passphrase.\n{} is unchanged. Destroy it and its backups only once `keys prove` has opened the copy, and that is backed up.",
+                self.out.display(),
+                key.public(),
+                if self.remove { "without" } else { "with" },
+                self.identity.path.display(),
+            ),
+        )
+    }
+}
+
 impl Renew {
     fn run(&self, revoke: bool, output: &Output) -> anyhow::Result<()> {
-        let identity = config::read_key(&self.certify.identity)?;
+        let identity = self.certify.identity.open()?;
         let earlier = self.earlier_keys(&identity.public())?;
         let (signing_file, signer) = self.certify.issue(&identity, &earlier, revoke)?;
         let KeyCertificate {
@@ -299,7 +366,7 @@ impl Certify {
             inherited.unwrap_or(0)
         };
         let key = SecretKey::generate();
-        let span = now - BACKDATING..now + self.lifetime;
+        let span = now - KeyCertificate::BACKDATING..now + self.lifetime;
         let signer = Signer {
             identity: identity.public(),
             certificate: KeyCertificate::issue(identity, key.public(), serial, revokes_below, span),
@@ -315,7 +382,7 @@ impl Certify {
 
     /// Where the newest certificate is remembered, for when the key folder is lost or stolen.
     fn record(&self) -> PathBuf {
-        self.identity.with_added_extension("newest.toml")
+        self.identity.path.with_added_extension("newest.toml")
     }
 }
 

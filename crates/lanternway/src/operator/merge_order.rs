@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
-use lanternway_files::config::{self, FileError};
+use lanternway_files::config::FileError;
 use lanternway_files::keyring::Keyring;
 use lanternway_files::merge_order;
 use lanternway_format::{LeanDocument, MergeOrder, OrderError, Period, Trust};
@@ -16,8 +16,8 @@ use lanternway_net::system_time;
 use serde_json::json;
 
 use super::check_absent;
-use super::consent::Consent;
 use super::handover::Current;
+use super::{consent::Consent, identity::Identity};
 use crate::output::{Output, remark};
 
 /// Long enough for the operators to reach their offline keys.
@@ -51,9 +51,8 @@ pub enum Command {
     Approve {
         #[command(flatten)]
         committee: Current,
-        /// Your identity key
-        #[arg(long, value_name = "FILE")]
-        identity: PathBuf,
+        #[command(flatten)]
+        identity: Identity,
         /// The file to write
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -130,9 +129,9 @@ fn draft(trust: &Trust, document: &LeanDocument, version: u32) -> MergeOrder {
     }
 }
 
-fn approve(trust: &Trust, identity_file: &Path, draft: &Path) -> anyhow::Result<MergeOrder> {
+fn approve(trust: &Trust, identity: &Identity, draft: &Path) -> anyhow::Result<MergeOrder> {
     let mut order = merge_order::read(draft, trust.network())?;
-    let identity = config::read_key(identity_file)?;
+    let (identity_file, identity) = (&identity.path, identity.open()?);
     let seat = trust.committee().seat_of(&identity.public());
     let stranger = || FileError::new(identity_file, "is not the key of one of the authorities");
     order.approvals.clear();

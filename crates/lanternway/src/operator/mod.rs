@@ -2,6 +2,7 @@
 
 mod consent;
 mod handover;
+mod identity;
 mod keys;
 mod merge_order;
 mod network;
@@ -53,7 +54,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
 }
 
 /// Refuses to let an output take the place of a file, which might be a key.
-fn check_absent(path: &Path) -> Result<(), FileError> {
+pub fn check_absent(path: &Path) -> Result<(), FileError> {
     match path.symlink_metadata() {
         Ok(_) => Err(FileError::new(
             path,

@@ -82,6 +82,7 @@ impl Nine {
             round_trip_ms: None,
             key_until: None,
             key_due: false,
+            identity_proved_at: None,
             missed_rounds: 0,
             merge_versions: Vec::new(),
         });

@@ -3,12 +3,14 @@
 mod accounts;
 mod archived;
 mod audit;
+mod check;
 #[path = "../support/checks.rs"]
 mod checks;
 mod explain;
 mod fixtures;
 mod founding;
 mod handover;
+mod identity;
 mod log;
 mod merge_order;
 mod named;

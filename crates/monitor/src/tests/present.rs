@@ -26,7 +26,7 @@ impl Scene {
     }
 
     /// The next round, in which these seats take part. The time is then just after its period starts.
-    fn play_round(&mut self, seats: Range<u8>, edit: fn(&mut Body)) {
+    pub(super) fn play_round(&mut self, seats: Range<u8>, edit: fn(&mut Body)) {
         self.now = self.now + HOUR;
         let schedule = self.net.network.schedule();
         let period = schedule.period_at(self.now);
@@ -50,7 +50,7 @@ impl Scene {
     }
 
     #[track_caller]
-    fn assert_well(&self) {
+    pub(super) fn assert_well(&self) {
         assert!(self.page().contains(WELL), "{:#?}", self.status().alerts);
     }
 }

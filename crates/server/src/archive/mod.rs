@@ -99,7 +99,12 @@ impl Archive {
         Ok(archive)
     }
 
-    /// The same without a thread, for a simulation. Replies are built only when the worker is called.
+    /// Whether [`open`](Self::open) would refuse the documents in `folder`. It changes nothing.
+    pub fn check(folder: &Path, network: &Network) -> Result<(), ArchiveError> {
+        Disk::check(folder, network)
+    }
+
+    /// Opens it without a thread, for a simulation. Replies are built only when the worker is called.
     pub fn open_stepped(
         folder: &Path,
         network: &Network,

@@ -4,6 +4,7 @@ mod audit;
 mod browser;
 mod explain;
 mod log;
+mod look_alikes;
 mod status;
 mod votes;
 

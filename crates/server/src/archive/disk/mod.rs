@@ -36,13 +36,27 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// Also indexes the stored periods. Damaged and void files are set aside.
-    pub(super) fn open(folder: &Path, network: &Network) -> Result<(Self, Index), ArchiveError> {
-        let disk = Self {
+    fn at(folder: &Path, network: &Network) -> Self {
+        Self {
             folder: folder.into(),
             network: network.id(),
             last_base: Mutex::default(),
-        };
+        }
+    }
+
+    /// Finds a document of another network or a later release.
+    pub(super) fn check(folder: &Path, network: &Network) -> Result<(), ArchiveError> {
+        let disk = Self::at(folder, network);
+        let periods = (disk.list().into_iter().flatten()).filter_map(|path| period_of(&path));
+        let mut faults = periods.filter_map(|period| disk.read_header(&disk.path(period)).err());
+        let is_passing =
+            |it: &_| matches!(it, ArchiveError::Damaged { .. } | ArchiveError::File(_));
+        faults.find(|it| !is_passing(it)).map_or(Ok(()), Err)
+    }
+
+    /// Also indexes the stored periods. Damaged and void files are set aside.
+    pub(super) fn open(folder: &Path, network: &Network) -> Result<(Self, Index), ArchiveError> {
+        let disk = Self::at(folder, network);
         let failed = |error| FileError::new(folder, error);
         lanternway_files::create_dir(folder).map_err(failed)?;
         Draft::remove_all(folder);

@@ -1,0 +1,65 @@
+//! What a start would refuse, found without starting and beside an authority that runs.
+
+use std::path::Path;
+
+use lanternway_files::{config::FileError, keyring::Keyring};
+use lanternway_format::{Network, Period, Signer};
+use lanternway_judge::BandwidthFile;
+use lanternway_net::Clock;
+
+use crate::{
+    Config,
+    files::voids,
+    start::own_signer,
+    store::{self, Store},
+};
+
+/// Checks all of a configuration but its ports and its rights to folders, and changes nothing. Returns it with what a start would only warn of.
+pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
+    let (config, network) = read(config_file)?;
+    let keyring = Keyring::new(&config.keys);
+    let identity = own_signer(&keyring, &config)?.identity;
+    Store::check_pledges(&config.keys)?;
+    Store::check_data(&config, network.id(), identity)?;
+    store::check_runtime_dir(&store::runtime_dir(&config, &identity))?;
+
+    let schedule = network.schedule();
+    let round = schedule.round_at(Clock::system().now()).max(Period(1));
+    let signers = keyring.signers()?;
+    let can_sign = |it: &Signer| it.identity == identity && it.certificate.covers(schedule, round);
+    if !signers.iter().flatten().any(can_sign) {
+        let cause = format!(
+            "no signing key in it is good for period {round}; check the clock, or run `lanternway keys rotate`"
+        );
+        return Err(FileError::new(&config.keys, cause));
+    }
+
+    let (revocations, handovers) = (keyring.revocations()?, keyring.handovers(&network)?);
+    let is_newcomer =
+        (handovers.iter().flatten()).any(|it| it.handover.member.identity == identity);
+    let faults = (signers.into_iter().filter_map(Result::err))
+        .chain(revocations.into_iter().filter_map(Result::err))
+        .chain(handovers.into_iter().filter_map(Result::err))
+        .chain(keyring.check_names().err())
+        .chain(keyring.check_own_keys().err())
+        .chain((config.bandwidth_file.as_deref()).and_then(|it| BandwidthFile::load(it).err()));
+    let mut warnings = Vec::from_iter(faults.map(|it| it.to_string()));
+    if network.founders().seat_of(&identity).is_none() && !is_newcomer {
+        warnings.push(format!(
+            "neither the network file nor an installed hand-over gives {identity} a seat"
+        ));
+    }
+    warnings.extend(
+        (config.foreign_params()).map(|name| format!("this release reads no parameter `{name}`")),
+    );
+    Ok((config, warnings))
+}
+
+/// The configuration and its network file, if a start may use them.
+pub(crate) fn read(config_file: &Path) -> Result<(Config, Network), FileError> {
+    let config = Config::load(config_file)?;
+    (config.check_apart()).map_err(|cause| FileError::new(config_file, cause))?;
+    let network = lanternway_files::read_network(&config.network)?;
+    voids::check(&config.keys, &network, &config.network)?;
+    Ok((config, network))
+}

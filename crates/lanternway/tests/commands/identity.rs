@@ -1,0 +1,109 @@
+//! Passphrases of identity keys.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::{TempDir, tempdir};
+
+use crate::founding::{found, init};
+use crate::handover::{CURRENT, write_document};
+use crate::support::{fail, succeed};
+
+const PLAIN: &str = "a/offline/identity.key";
+
+fn with_passphrases() -> TempDir {
+    let folder = tempdir().unwrap();
+    for (name, text) in [
+        ("right", "correct horse bättery"),
+        ("windows", "\u{feff}correct horse bättery\r\n"),
+        ("wrong", "correct horse battery\n"),
+        ("short", "eleven char\n"),
+        ("lines", "correct horse\nbattery staple\n"),
+    ] {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    folder
+}
+
+fn prove(file: &str, passphrase: &str) -> String {
+    format!("keys prove --identity {file} --passphrase-file {passphrase} --keys a/keys")
+}
+
+fn read(dir: &Path, file: &str) -> String {
+    fs::read_to_string(dir.join(file)).unwrap()
+}
+
+#[test]
+fn a_passphrase_is_set_on_a_copy_that_does_all_that_the_key_did() {
+    let folder = with_passphrases();
+    let dir = folder.path();
+    found(dir);
+    write_document(dir, |_| {});
+    let plain = read(dir, PLAIN);
+    let protect = |passphrase: &str, out: &str| {
+        format!("keys passphrase --identity {PLAIN} --new-passphrase-file {passphrase} --out {out}")
+    };
+    fail(dir, &protect("right", PLAIN), 1, "is not overwritten");
+    fail(dir, &protect("short", "copy"), 1, "at least 12 characters");
+    fail(dir, &protect("lines", "copy"), 1, "one line");
+    succeed(dir, &protect("right", "copy"));
+    assert_eq!(read(dir, PLAIN), plain);
+    assert!(!read(dir, "copy").contains(plain.split('"').nth(1).unwrap()));
+    assert_eq!(
+        read(dir, "copy.newest.toml"),
+        read(dir, &format!("{PLAIN}.newest.toml"))
+    );
+
+    fail(dir, &prove("copy", "wrong"), 1, "the passphrase is wrong");
+    succeed(dir, &prove("copy", "windows"));
+    let copy = "--identity copy --passphrase-file right";
+    succeed(
+        dir,
+        &format!("handover draft {CURRENT} --replace c --vacant --from 9 --out draft"),
+    );
+    let approval = succeed(
+        dir,
+        &format!("handover approve {CURRENT} {copy} --out approval draft"),
+    );
+    assert_eq!(approval["approved_by"][0], "a");
+    succeed(dir, &format!("keys passphrase {copy} --remove --out again"));
+    assert_eq!(read(dir, "again"), plain);
+}
+
+#[test]
+fn a_new_key_is_protected_from_the_start_or_not_made() {
+    let folder = with_passphrases();
+    let dir = folder.path();
+    fail(
+        dir,
+        &format!("{} --passphrase-file short", init("a")),
+        1,
+        "nothing was written",
+    );
+    succeed(dir, &format!("{} --passphrase-file right", init("a")));
+    assert!(!read(dir, PLAIN).contains("secret"));
+    succeed(dir, &prove(PLAIN, "right"));
+}
+
+/// The file is as this release first wrote it, and every later one must open it.
+#[test]
+fn a_stored_key_opens_and_damage_to_it_is_not_blamed_on_the_passphrase() {
+    let folder = with_passphrases();
+    let dir = folder.path();
+    let stored = include_str!("../fixtures/protected-identity.key");
+    fs::write(dir.join("stored"), stored).unwrap();
+    succeed(dir, &prove("stored", "right"));
+    for (at, _) in stored.match_indices(" = \"") {
+        let other = if stored[at + 4..].starts_with('0') {
+            "1"
+        } else {
+            "0"
+        };
+        fs::write(
+            dir.join("damaged"),
+            [&stored[..at + 4], other, &stored[at + 5..]].concat(),
+        )
+        .unwrap();
+        fail(dir, &prove("damaged", "right"), 1, "it is damaged");
+    }
+}
