@@ -34,6 +34,8 @@ struct Line {
     rival_from_s: f64,
     /// The servers from this one on send no piece between these two times, as others have the turn.
     held: (u32, u128, u128),
+    /// Until this time it has only a twentieth of its speed.
+    slow_until_s: f64,
 }
 
 const FAST: Line = Line {
@@ -47,6 +49,7 @@ const FAST: Line = Line {
     late_one_in: u64::MAX,
     rival_from_s: f64::INFINITY,
     held: (0, 0, 0),
+    slow_until_s: 0.0,
 };
 
 struct Run {
@@ -174,7 +177,10 @@ impl Run {
     }
 
     fn send(&mut self, server: u32, datagrams: &[u8]) {
-        let (line, now_s) = (self.line, self.now.as_secs_f64());
+        let (mut line, now_s) = (self.line, self.now.as_secs_f64());
+        if now_s < line.slow_until_s {
+            line.bytes_per_s /= 20.0;
+        }
         for datagram in datagrams.chunks(DATAGRAM_BYTES) {
             self.sent_bytes += datagram.len();
             let takes_s = (datagram.len() + FRAMING_BYTES) as f64 / line.bytes_per_s;
@@ -264,6 +270,18 @@ fn a_slow_line_is_kept_full_and_not_flooded() {
             .iter()
             .for_each(|run| run.assert_within(1.2, 1.15));
     }
+}
+
+#[test]
+fn a_line_that_gets_quicker_is_soon_filled() {
+    let line = Line {
+        bytes_per_s: 320_000.0,
+        room_bytes: 8_000.0,
+        slow_until_s: 5.0,
+        ..FAST
+    };
+    let times = at_each_round_trip(line).map(|run| run.now);
+    assert!(times.iter().all(|it| it.as_secs() < 12), "{times:?}");
 }
 
 /// One whose burst holds all the first flights looks like a fast line, and drops the body once.
