@@ -78,3 +78,41 @@ async fn the_name_is_looked_up_only_without_a_route_and_then_once_in_ten_seconds
         assert_eq!((reached.is_ok(), lookups.get()), (count > 0, count));
     }
 }
+
+/// A network of the test's own, with no route for IPv4. Its "name server" puts the translator on the loopback.
+#[cfg(target_os = "linux")]
+const SET_UP: &str = "set -e
+    ip link set lo up
+    ip -6 route add local fd00:64::/96 dev lo
+    mount -t tmpfs none /mnt
+    echo 'fd00:64::c000:aa ipv4only.arpa' > /mnt/hosts
+    mount --bind /mnt/hosts /etc/hosts
+    exec \"$0\" --include-ignored --nocapture a_proxy_is_not";
+
+/// The name server would otherwise choose who is told the proxy's login, and the client's guards.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[ignore = "needs unshare and ip"]
+async fn a_server_is_reached_through_the_translator_and_a_proxy_is_not() {
+    use lanternway_net::{Socks5, Tcp, Transport};
+
+    const INSIDE: &str = "LANTERNWAY_TEST_NAMESPACE";
+    if std::env::var_os(INSIDE).is_none() {
+        let mut again = std::process::Command::new("unshare");
+        again.args(["--map-root-user", "--net", "--mount", "sh", "-c", SET_UP]);
+        again.arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
+        return assert!(again.status().unwrap().success());
+    }
+    let translator = tokio::net::TcpListener::bind("[::]:0").await.unwrap();
+    let address = format!("192.0.1.1:{}", translator.local_addr().unwrap().port());
+    let server: Endpoint = address.parse().unwrap();
+    Tcp.connect(&server).await.unwrap();
+    translator.accept().await.unwrap();
+
+    let proxy: Socks5 = format!("socks5h://app:secret@{address}").parse().unwrap();
+    tokio::select! {
+        biased;
+        _ = translator.accept() => panic!("the proxy's address was translated"),
+        connected = proxy.connect(&server) => assert!(connected.is_err()),
+    }
+}
