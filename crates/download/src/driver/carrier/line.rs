@@ -9,6 +9,10 @@ use lanternway_net::time::Instant;
 
 use super::race::Trial;
 
+/// How many short flows a download has at once, though each link may have one. More overflow the queue of a line
+/// of 1.6 Mbit/s, and a flow that has to repeat packets is then cut before its end.
+const SHORT_FLOWS: usize = 5;
+
 pub(in crate::driver) struct Line {
     /// That of the quickest question by datagram. Without one, links use streams.
     pub datagram_round_trip: Option<Duration>,
@@ -18,12 +22,10 @@ pub(in crate::driver) struct Line {
     pub(super) last_arrival: Instant,
     /// The path cuts no flow sooner than this.
     pub(super) longest_flow_bytes: u64,
-    /// Whether a short flow has come whole, and nothing that was silent has gone on since.
-    pub(super) is_cut_likely: bool,
-    /// Whether a silent flow has gone on after all, or most short flows have stopped too.
-    pub(super) was_misled: bool,
-    /// How many more short flows have come whole than have stopped.
-    short_flows_ahead: i32,
+    /// How often a silence has proved to be no cut.
+    pub(super) false_alarms: u32,
+    /// How many more short flows must stop before a cut is no longer likely. It is 0 until one has come whole.
+    belief: u32,
     /// What all pulls have brought, and when they began to.
     pub(super) pulled_bytes: u64,
     pub(super) first_pulled: Option<Instant>,
@@ -39,9 +41,8 @@ impl Line {
             left_bytes: 0,
             last_arrival: start,
             longest_flow_bytes: 0,
-            is_cut_likely: false,
-            was_misled: false,
-            short_flows_ahead: 0,
+            false_alarms: 0,
+            belief: 0,
             pulled_bytes: 0,
             first_pulled: None,
             trial: None,
@@ -54,19 +55,27 @@ impl Line {
         *least = round_trip.min(*least);
     }
 
+    pub(super) fn is_cut_likely(&self) -> bool {
+        self.belief > 0
+    }
+
+    /// Whether one more short flow may be opened.
+    pub(super) fn has_room(&self) -> bool {
+        Arc::strong_count(&self.short_flows) <= SHORT_FLOWS
+    }
+
     pub(super) fn handle_whole_short_flow(&mut self) {
-        self.is_cut_likely = true;
-        self.short_flows_ahead += 1;
+        self.belief = self.belief.max(1) + 1;
     }
 
     /// Returns whether more have now stopped than have come whole, which no cut explains.
     pub(super) fn handle_lost_short_flow(&mut self) -> bool {
-        self.short_flows_ahead -= 1;
-        let is_misled = self.short_flows_ahead < 0;
-        if is_misled {
-            (self.was_misled, self.short_flows_ahead) = (true, 0);
-        }
-        is_misled
+        self.belief = self.belief.saturating_sub(1);
+        !self.is_cut_likely()
+    }
+
+    pub(super) fn handle_false_alarm(&mut self) {
+        (self.false_alarms, self.belief) = (self.false_alarms + 1, 0);
     }
 
     /// Notes bytes on a flow or a pull that has now brought this many.

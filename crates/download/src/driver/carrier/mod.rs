@@ -38,9 +38,6 @@ use crate::{Offence, Policy, Server};
 
 /// What TCP sends before it first waits. So much is on its way whatever the client does.
 const FIRST_WINDOW_BYTES: u64 = 14_480;
-/// How many short flows a download has at once, though each link may have one. More overflow the queue of a line
-/// of 1.6 Mbit/s, and a flow that has to repeat packets is then cut before its end.
-const SHORT_FLOWS: usize = 5;
 
 /// The way to one server.
 #[derive(Clone)]
@@ -64,9 +61,8 @@ pub(super) struct Carrier<'a> {
     silent: Option<Silent>,
     /// The most to ask of one flow, if the path seems to cut them.
     flow_bytes: Option<u64>,
-    /// One for each of its short flows, of the download's [`SHORT_FLOWS`].
+    /// One for each of its short flows, of which the download has only so many.
     places: Vec<Arc<()>>,
-    false_alarms: u32,
 }
 
 /// What has fallen silent.
@@ -128,7 +124,6 @@ impl<'a> Carrier<'a> {
             silent: None,
             flow_bytes: None,
             places: Vec::new(),
-            false_alarms: 0,
         }
     }
 
@@ -205,13 +200,23 @@ impl<'a> Carrier<'a> {
         let most_bytes = self.flow_bytes.unwrap_or(u64::MAX);
         // These are for the flows that are being opened.
         (self.opening.iter()).for_each(|_| _ = unasked.take(most_bytes));
+        let was_opening = !self.opening.is_empty();
         while self.has_room() && unasked.take(most_bytes).is_some() {
+            self.opening.push(Flow::open(self.route.clone()));
+        }
+        // Of several handshakes one is often lost, which costs a second. So the last short flows have a spare.
+        let are_last = !was_opening && !self.opening.is_empty() && unasked.bytes() == 0;
+        if self.flow_bytes.is_some() && are_last {
             self.opening.push(Flow::open(self.route.clone()));
         }
         Ok(())
     }
 
     fn close_useless(&mut self) {
+        // Its server would go on repeating its bytes, which on a thin line starves the flow that has taken over.
+        if self.wanted.bytes() == 0 && matches!(self.silent, Some(Silent::Flow(_))) {
+            self.silent = None;
+        }
         for flow in std::mem::take(&mut self.flows) {
             // A racer's first reply tells its speed, whether or not its bytes are still wanted.
             if flow.is_worth_keeping(&self.wanted) || self.is_pulling() && !flow.is_used {
@@ -249,7 +254,7 @@ impl<'a> Carrier<'a> {
         let count = self.flows.len() + self.opening.len();
         let (is_cut, line) = (self.flow_bytes.is_some(), self.route.outbox.mailbox.line());
         (self.places).resize(count * usize::from(is_cut), line.short_flows.clone());
-        count == 0 || is_cut && Arc::strong_count(&line.short_flows) <= SHORT_FLOWS
+        count == 0 || is_cut && line.has_room()
     }
 
     /// Each wait lives as long as this one, since a socket wakes nobody for a wait that was dropped.
@@ -315,13 +320,15 @@ impl<'a> Carrier<'a> {
                 self.flows.remove(index);
                 self.route.is_file_server = true;
             }
+            Happening::Streamed(_, Ok(Step::End)) if self.flow_bytes.is_some() => {
+                self.route.outbox.mailbox.line().handle_whole_short_flow();
+            }
             Happening::Streamed(_, Ok(step)) => return Ok(self.take_from_stream(step)),
             Happening::Streamed(index, Err(offence)) => {
                 let flow = self.flows.remove(index);
                 self.handle_failure(&flow, offence)?;
             }
             Happening::Stirred(Ok(step)) => {
-                self.route.outbox.mailbox.line().was_misled = true;
                 self.go_back();
                 return Ok(self.take_from_stream(step));
             }
@@ -332,12 +339,8 @@ impl<'a> Carrier<'a> {
 
     fn take_from_stream(&mut self, step: Step) -> Option<Answer> {
         let Outbox { id, mailbox } = self.route.outbox;
-        match &step {
-            Step::Bytes { offset, bytes, .. } => {
-                (mailbox.puller()).withdraw(id, narrow(*offset..offset + bytes.len() as u64));
-            }
-            Step::End if self.flow_bytes.is_some() => mailbox.line().handle_whole_short_flow(),
-            _ => {}
+        if let Step::Bytes { offset, bytes, .. } = &step {
+            (mailbox.puller()).withdraw(id, narrow(*offset..offset + bytes.len() as u64));
         }
         self.take(step)
     }

@@ -5,8 +5,6 @@
 //! silent one is kept, and if it goes on after all then the link goes back to it. The length that a link has learnt is
 //! its own, or one server could choose the lengths that others see.
 
-use std::time::Duration;
-
 use lanternway_net::time::Instant;
 
 use super::{Carrier, Flow, Pull, Pulse, Silent};
@@ -15,9 +13,9 @@ use super::{Carrier, Flow, Pull, Pulse, Silent};
 const LEAST_FLOW_BYTES: u64 = 2048;
 /// Flows that are cut later than this bring enough for the machine to replace them itself.
 const MOST_CUT_BYTES: u64 = 80_000;
-/// Behind a policer TCP is often silent for seconds, and each new flow starves the others. So once a download has
-/// mistaken that for a cut, a flow must be silent for so many times as long.
-const MISLED_PATIENCES: u32 = 16;
+/// Behind a policer TCP is often silent for seconds, and each new flow starves the others. So with each false alarm a
+/// silence must last longer: by so many times after none, one, and more. A cut may still come, since any flow can pause.
+const PATIENCES: [u32; 3] = [1, 4, 8];
 
 impl Carrier<'_> {
     /// When the pull, or else one of the flows, next counts as silent.
@@ -28,30 +26,34 @@ impl Carrier<'_> {
         }
     }
 
-    /// One that has stopped short of a cut may be waiting behind the other links' bytes, so its time counts from those.
     fn pull_silent_from(&self, pull: &Pull<'_>) -> Option<Instant> {
-        let mut since = pull.pulse.owed_from.filter(|_| self.wanted.bytes() > 0)?;
-        if self.length_of_cut(&pull.pulse).is_none() {
-            since = since.max(self.route.outbox.mailbox.line().last_arrival);
-        }
-        Some(since + self.patience(&pull.pulse))
+        let is_at_cut = self.length_of_cut(&pull.pulse).is_some();
+        (self.silent_from(&pull.pulse, is_at_cut)).filter(|_| self.wanted.bytes() > 0)
     }
 
     /// TCP repairs any silence but a cut. Where flows are cut, what it repeats counts too, so a short one may die early.
     fn flow_silent_from(&self, flow: &Flow) -> Option<Instant> {
-        let is_short = self.flow_bytes.is_some() && self.is_cut_likely();
-        let may_be_cut = is_short || self.length_of_cut(&flow.pulse).is_some();
-        let was_misled = !is_short && self.route.outbox.mailbox.line().was_misled;
-        let patiences = if was_misled { MISLED_PATIENCES } else { 1 };
-        Some(flow.pulse.owed_from.filter(|_| may_be_cut)? + self.patience(&flow.pulse) * patiences)
+        let (is_likely, is_at_cut) = (
+            self.is_cut_likely(),
+            self.length_of_cut(&flow.pulse).is_some(),
+        );
+        let may_be_cut = is_at_cut || is_likely && self.flow_bytes.is_some();
+        (self.silent_from(&flow.pulse, is_at_cut && is_likely)).filter(|_| may_be_cut)
     }
 
-    fn patience(&self, pulse: &Pulse) -> Duration {
-        pulse.patience(self.route.policy) * (1 << self.false_alarms.min(8))
+    /// Unless a cut `is_expected` just there, it may be waiting behind the others' bytes, so its time counts from those.
+    fn silent_from(&self, pulse: &Pulse, is_expected: bool) -> Option<Instant> {
+        let (line, owed_from) = (self.route.outbox.mailbox.line(), pulse.owed_from?);
+        let since = match is_expected {
+            true => owed_from,
+            false => owed_from.max(line.last_arrival),
+        };
+        let alarms = line.false_alarms as usize * usize::from(!line.is_cut_likely());
+        Some(since + pulse.patience(self.route.policy) * PATIENCES[alarms.min(PATIENCES.len() - 1)])
     }
 
     pub(super) fn is_cut_likely(&self) -> bool {
-        self.route.outbox.mailbox.line().is_cut_likely
+        self.route.outbox.mailbox.line().is_cut_likely()
     }
 
     pub(super) fn handle_silence(&mut self) {
@@ -97,8 +99,8 @@ impl Carrier<'_> {
 
     /// The silence had another cause. A silent flow stays unless another has begun to bring its bytes.
     pub(super) fn go_back(&mut self) {
-        (self.flow_bytes, self.false_alarms) = (None, self.false_alarms + 1);
-        self.route.outbox.mailbox.line().is_cut_likely = false;
+        self.flow_bytes = None;
+        self.route.outbox.mailbox.line().handle_false_alarm();
         self.opening.clear();
         self.flows.retain(|it| it.pulse.brought_bytes > 0);
         match (self.silent.take(), &mut self.pull) {

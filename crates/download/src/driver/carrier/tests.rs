@@ -30,6 +30,8 @@ enum Conduct {
     Resets(u64),
     /// The same in silence.
     FallsSilent(u64),
+    /// The same at 16 kB, and its first connection pauses for half a second before that.
+    PausesAndFallsSilent,
     /// Its first connection pauses after 20 kB, and the others take this long to begin.
     Pauses(Duration, Duration),
     SendsOtherRange,
@@ -107,6 +109,12 @@ async fn serve(conduct: Conduct, far: DuplexStream, number: usize, asked: Asked)
             match conduct {
                 Conduct::Resets(most) if sent_bytes >= most => return Ok(()),
                 Conduct::FallsSilent(most) if sent_bytes >= most => std::future::pending().await,
+                Conduct::PausesAndFallsSilent if sent_bytes >= 16_000 => {
+                    std::future::pending().await
+                }
+                Conduct::PausesAndFallsSilent if (number, sent_bytes) == (0, 5000) => {
+                    sleep(5 * ROUND_TRIP).await
+                }
                 Conduct::Pauses(pause, _) if (number, sent_bytes) == (0, 20_000) => {
                     sleep(pause).await
                 }
@@ -330,6 +338,13 @@ async fn where_flows_are_cut_several_short_ones_bring_the_body() {
         assert!(run.took < Duration::from_millis(2500), "{:?}", run.took);
         assert!(run.asked.len() < 40, "{:?}", run.asked);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_is_still_found_soon_after_a_pause_that_was_none() {
+    let run = run(Conduct::PausesAndFallsSilent, None).await;
+    assert_eq!(run.missing_bytes, 0);
+    assert!(run.took < Duration::from_secs(5), "{:?}", run.took);
 }
 
 #[tokio::test(start_paused = true)]
