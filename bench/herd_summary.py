@@ -24,6 +24,8 @@ def summarise(report: dict[str, Any]) -> None:
     title = ", ".join([title, *report.get("set", [])])
     if not report.get("passed", True):
         print(f"{title}: FAILED", *report["problems"], sep="; ")
+    if unready := sum("yet to build" in note for note in report.get("notes", [])):
+        print(f"{title}: {unready} caches were still building replies, so the waits are those of a restart")
     for period in report["periods"]:
         waits = period["waits"]
         if not waits:

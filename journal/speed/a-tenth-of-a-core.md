@@ -34,3 +34,41 @@ Now whichever part comes first draws it. At 0.14 of a core 591 gave up in place 
 
 Four real caches served 8,000 clients, most of them several lists behind, under `perf`. That includes their start, and their building of deltas. The kernel had 31% of the time, the runtime 8%, the allocator 6%, X25519 5% and the scheduler 2%.
 No function of ours had over 1%, so nothing was cut. In a simulated `grown`, three fifths of the charged time is for sends, which carry under two datagrams each, since a slow client divides its rate among a dozen caches.
+
+## Later: the collapse was all streams
+
+Every attempt above changed how the cache shares out its time. I first asked what the clients' behaviour costs, by switching parts of it off. With no streams at all, only 2,448 gave up, where 16,707 had.
+So the processor was enough for the datagrams. Three things fed each other:
+
+1. A full receive buffer holds 1,500 questions, which a tenth of a core reads in most of a second. So *every* offer came after the client's patience, and every client opened a stream.
+2. The client closed that stream when its offer came. The cache took that for a peer that still reads, opened the question and sent the delta. A fifth of all bytes went unread.
+3. Clients that had a place went on knocking at their silent guards, and took the reads that newcomers needed.
+
+| Change, each on top of those before it | Gave up | Without it, at that point |
+|---|---|---|
+| None | 16,707 | |
+| After 30 ms of full reads, newcomers' sockets keep only a few datagrams until the port runs dry | 10,477 | |
+| While replies queue, a question whose sender has closed isn't opened | 8,860 | Alone it gives 15,820 |
+| A client with a place doesn't repeat to a server that has never answered | 5,125 | |
+| A close also gives up the place of a reply that waits | 4,324 | Without the client's change, 8,537 |
+| A crowd's connection makes way for a step whenever replies queue | 2,676 | |
+| The client repeats again from halfway to its turn, so that it still finds a guard that comes back | **3,131** | Two tests of the client fail |
+
+Narrow buffers take in as many datagrams as deep ones, since the reader is the limit. The kernel drops the rest for nothing, and the answers are fresh. A burst that is read within 30 ms still has the deep ones.
+Joins and pulls have other sockets, which stay deep.
+
+| Also tried, beside the first five | Gave up | |
+|---|---|---|
+| Half the buffer, after 10 ms | 4,671 | No gain |
+| 3 or 10 ms of rest after each connection; one connection for two or four steps | 3,439, 3,301; 3,272, 3,558 | They leave streams too little under a flood of datagrams |
+| A quarter of the time for replies, at most | 11,470 | The link stands idle |
+| A knock in place of a padded question after one silent guard | 3,575 | It costs a round trip whenever a guard is dead |
+| A second place only to save two thirds | 3,899 | Within the client's other trade-offs |
+
+I had guessed that resting between connections would do with narrow buffers alone. It made things worse (14,835 against 10,533), because the connections that were accepted late had all been left, and each still drew its delta.
+
+**A client still costs these caches 233 µs,** and 218 with a whole core, so the 160 that would keep pace with the arrivals is missed. It no longer has to be met: the line holds them, and the link is what is full.
+A reply is 77 µs. The rest is 6.5 datagrams in and 5.7 short ones out, and only a client that hears fewer guards would send fewer. That is what bounds the cost of a false line, so it stays.
+
+**With a whole core about 1,300 to 1,500 still give up,** and the links are full for all 22 s. The replies with their headers need about 20 s of those, and offers and confirmations the rest.
+Taking no second place gave 1,089, and all three of the client's savings together 908. Nobody would give up only if the six lines ended within a few tenths of a second of each other.

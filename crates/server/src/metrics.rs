@@ -29,6 +29,7 @@ pub struct Metrics {
     pub(crate) unreachable: IntGauge,
     pub(crate) backlog_bytes: IntGauge,
     pub(crate) reply_bytes: IntGauge,
+    pub(crate) unbuilt_replies: IntGauge,
     pub(crate) documents: IntGauge,
     pub(crate) newest_period: IntGauge,
     pub(crate) periods_behind: IntGauge,
@@ -90,6 +91,7 @@ impl Metrics {
             ),
             backlog_bytes: gauge("backlog_bytes", "Reply bytes that wait for the link."),
             reply_bytes: gauge("archive_reply_bytes", "Finished replies held in memory."),
+            unbuilt_replies: gauge("archive_unbuilt_replies", "Replies yet to be built."),
             documents: gauge("archive_documents", "Documents held."),
             newest_period: gauge("archive_newest_period", "The latest period held."),
             write_failed: gauge(

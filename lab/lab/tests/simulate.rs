@@ -510,6 +510,28 @@ fn give_up_in_a_lasting_overload(cpu: f64) -> f64 {
 }
 
 #[test]
+fn clients_of_a_list_that_has_just_come_wait_for_its_deltas_to_be_built() {
+    let scenario = r#"
+run = { quick = true, periods = 2, relays = 4000, caches = 4, fallbacks = 4 }
+caches.cpu = 0.002
+clients = { count = 0, cold = 0.0, behind = [{ periods = [1, 12], share = 1 }], window = "5s" }
+[[change]]
+period = 2
+clients.count = 20
+"#;
+    let late = r#"[[fault]]
+period = 2
+kind = "partition"
+authorities = [1, 3, 5, 7, 9]
+at = "cut-2s"
+until = "top-1s"
+"#;
+    let [on_time_s, late_s] =
+        ["", late].map(|fault| warm(&report(&format!("{scenario}{fault}"), &[]), 1, "max"));
+    assert!(late_s > on_time_s + 2.0, "{on_time_s} and {late_s} s");
+}
+
+#[test]
 #[ignore = "long"]
 fn caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd() {
     let gave_up = give_up_in_a_lasting_overload(0.06);
@@ -517,7 +539,6 @@ fn caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd() {
 }
 
 #[test]
-#[should_panic(expected = "too many gave up")]
 #[ignore = "long"]
 fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
     let gave_up = give_up_in_a_lasting_overload(0.1);

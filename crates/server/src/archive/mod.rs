@@ -380,6 +380,11 @@ impl Archive {
         self.shared.index().hints.clone()
     }
 
+    /// How many replies have yet to be built.
+    pub(crate) fn unbuilt_replies(&self) -> usize {
+        self.shared.index().replies.unbuilt()
+    }
+
     pub(crate) fn reply_bytes(&self) -> usize {
         self.shared.index().replies.bytes()
     }
@@ -399,6 +404,12 @@ impl Archive {
         let mut built = self.shared.index().replies.request(item);
         self.send(None);
         built.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Has those of `items` that were to be built ahead built first.
+    fn hasten(&self, items: &[Item]) {
+        let replies = &mut self.shared.index().replies;
+        items.iter().for_each(|item| replies.hasten(*item));
     }
 
     /// Builds the text of a document that isn't in memory, and doesn't keep it. Blocks.

@@ -67,8 +67,10 @@ impl Archive {
         delta: &Finished,
         bases: RangeInclusive<u64>,
     ) -> Option<(Padded, Arc<Outline>)> {
-        let mut length = 0;
-        for other in self.alike(item, bases) {
+        let (mut length, alike) = (0, self.alike(item, bases));
+        // Asked for one by one, each would wait behind a build that nobody awaits.
+        self.hasten(&alike);
+        for other in alike {
             let finished = self.finished_with(other, Reuse::Allowed).await?;
             length = length.max(split(other, &finished).0.len());
         }
@@ -151,8 +153,9 @@ fn split(item: Item, delta: &Finished) -> (Padded, Bytes) {
     match (item.form, &delta.content) {
         (Form::Steps(..), Content::Memory(unsigned)) => (unsigned.clone(), delta.bytes.clone()),
         (Form::DeltaFrom(_) | Form::MapDeltaFrom(_), _) => {
-            let (unsigned, signatures) = split_signatures(&delta.bytes, 0);
-            (unsigned.into(), signatures)
+            let (unsigned, signatures) =
+                (delta.split).get_or_init(|| split_signatures(&delta.bytes, 0));
+            (unsigned.clone().into(), signatures.clone())
         }
         _ => (delta.bytes.clone().into(), Bytes::new()),
     }

@@ -56,7 +56,9 @@ impl Past {
         let mut way = Vec::from_iter(std::iter::successors(Some(last), |it| {
             self.steps.get(&it.from)
         }));
-        let on_the_way = self.at_hand.take().and_then(|near| {
+        // The list in use is asked for before each base, and must not make the next base start from the top.
+        let is_near = way.len() == 1;
+        let on_the_way = self.at_hand.take_if(|_| !is_near).and_then(|near| {
             way.truncate(way.iter().position(|it| it.header.period == near.period)?);
             Some(near)
         });
@@ -69,7 +71,7 @@ impl Past {
             }
             body = last.header.with_entries(entries).into();
         }
-        self.at_hand = Some(body.clone());
+        self.at_hand.get_or_insert_with(|| body.clone());
         Some((body, last.digest))
     }
 

@@ -53,6 +53,8 @@ pub(crate) struct Finished {
     pub(crate) period: HeaderValue,
     file: OnceLock<File>,
     outline: OnceLock<Outline>,
+    /// A client's delta, parted where its signatures begin. Each question needs those of its whole bucket.
+    pub(super) split: OnceLock<(Bytes, Bytes)>,
     /// The last outline of a padded delta, for each length of blocks.
     pub(super) padded_outlines: Mutex<Vec<Arc<Outline>>>,
 }
@@ -110,6 +112,7 @@ impl Finished {
             period: period.0.into(),
             file: OnceLock::new(),
             outline: OnceLock::new(),
+            split: OnceLock::new(),
             padded_outlines: Mutex::default(),
         }
     }
@@ -195,6 +198,12 @@ impl Replies {
     /// Has `item` built soon. The channel closes if it can't be.
     pub(super) fn request(&mut self, item: Item) -> watch::Receiver<Option<Arc<Finished>>> {
         self.expect(item);
+        self.hasten(item);
+        self.slots[&item].subscribe()
+    }
+
+    /// The same, if it is expected.
+    pub(super) fn hasten(&mut self, item: Item) {
         if self
             .to_build
             .remove(&(Urgency::Expected, item.rarity(), item))
@@ -202,7 +211,6 @@ impl Replies {
             self.to_build
                 .insert((Urgency::Requested, item.rarity(), item));
         }
-        self.slots[&item].subscribe()
     }
 
     /// Notes that the caller builds `item`, so that requests only wait for it.
@@ -212,6 +220,10 @@ impl Replies {
 
     pub(super) fn has_work(&self) -> bool {
         !self.to_build.is_empty()
+    }
+
+    pub(super) fn unbuilt(&self) -> usize {
+        self.to_build.len()
     }
 
     pub(super) fn next_to_build(&mut self) -> Option<Item> {
@@ -285,6 +297,21 @@ mod tests {
         replies.retain(|_| false);
         assert_eq!(replies.next_to_build(), Some(awaited));
         assert_eq!(replies.next_to_build(), None);
+    }
+
+    #[test]
+    fn a_build_that_is_hastened_goes_first_and_none_is_ordered_by_that() {
+        let [usual, hastened, unexpected] = [8, 2, 1].map(|base| Item {
+            target: Period(9),
+            form: Form::DeltaFrom(Period(base)),
+        });
+        let mut replies = Replies::default();
+        replies.expect(usual);
+        replies.expect(hastened);
+        replies.hasten(hastened);
+        replies.hasten(unexpected);
+        assert_eq!(replies.unbuilt(), 2);
+        assert_eq!(replies.next_to_build(), Some(hastened));
     }
 
     #[test]

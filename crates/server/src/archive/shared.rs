@@ -84,12 +84,17 @@ pub struct Worker {
 impl Worker {
     /// Does all that has been asked for so far.
     pub fn catch_up(&self) {
-        self.shared.work_until_idle(None, &self.queue);
+        self.catch_up_while(|| true);
+    }
+
+    /// The same, but it asks before each build, and leaves the rest for later once it may not.
+    pub fn catch_up_while(&self, may_build: impl FnMut() -> bool) {
+        self.shared.work_until_idle(None, &self.queue, may_build);
     }
 
     pub(super) fn work_until_dropped(&self) {
         while let Ok(job) = self.queue.recv() {
-            self.shared.work_until_idle(job, &self.queue);
+            self.shared.work_until_idle(job, &self.queue, || true);
         }
     }
 }
@@ -101,7 +106,12 @@ impl Shared {
 
     /// Takes all waiting jobs and one build in turn, so that neither can starve the other. A job whose
     /// caller has gone costs nothing, so strangers who hang up can't put builds before the follower's.
-    fn work_until_idle(self: &Arc<Self>, first: Option<Job>, queue: &Receiver<Option<Job>>) {
+    fn work_until_idle(
+        self: &Arc<Self>,
+        first: Option<Job>,
+        queue: &Receiver<Option<Job>>,
+        mut may_build: impl FnMut() -> bool,
+    ) {
         let mut jobs = Vec::from_iter(first);
         loop {
             jobs.into_iter().for_each(|job| job());
@@ -109,14 +119,15 @@ impl Shared {
                 let files = self.texts.clone();
                 self.writer.run(STALL, move || files.close_spent());
             }
-            let item = self.index().replies.next_to_build();
-            if let Some(item) = item {
+            let is_held = self.index().replies.has_work() && !may_build();
+            let item = (!is_held).then(|| self.index().replies.next_to_build());
+            if let Some(item) = item.flatten() {
                 // Slow downloads ask for replaced snapshots, which are so built at most once a period.
                 self.drop_replies_but(Form::is_snapshot);
                 self.build(item);
             }
             jobs = queue.try_iter().flatten().collect();
-            if jobs.is_empty() && !self.index().replies.has_work() {
+            if jobs.is_empty() && (is_held || !self.index().replies.has_work()) {
                 break;
             }
         }

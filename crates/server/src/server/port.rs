@@ -7,6 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use futures_util::FutureExt as _;
 use lanternway_files::take_over;
 use lanternway_format::admission::{Prefix, Width};
 pub(super) use lanternway_net::accept::open_socket as open;
@@ -14,14 +15,17 @@ use lanternway_net::datagram::DATAGRAM_BYTES;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Socket, Type};
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use super::Carrier;
-use super::scheduler::Party;
+use super::scheduler::{MAX_SMALL_WAIT, Party};
 use crate::Meter;
 use crate::waking::Arrivals;
 
 /// The usual `net.core.rmem_max`, which only root can raise. It holds about 180 questions.
 const KERNEL_BUFFER_BYTES: usize = 212_992;
+/// That of a newcomers' socket while the port is [behind](Batch::is_behind). It holds one client's longest question.
+const NARROW_BUFFER_BYTES: usize = 6000;
 /// So the port has this many sockets, and the kernel spreads senders over them.
 const SOCKETS: usize = 16;
 /// For sending, the sockets are in groups of this many. See [`Peer::sockets`].
@@ -135,11 +139,24 @@ pub(super) struct Batch {
     count: usize,
     /// Sockets are read in turn, so that a flooded one doesn't hold up the rest.
     next_socket: usize,
+    /// Since when every read has left datagrams waiting.
+    full_since: Option<Instant>,
+    /// What the port was last told, if anything.
+    is_narrow: Option<bool>,
 }
 
 impl DatagramPort {
     /// Waits for datagrams. Cancelling it loses none.
     pub(super) async fn receive(&self, batch: &mut Batch) {
+        // A full batch may have been the last, and the wait for the next must not count as time behind.
+        if batch.was_last() || self.read(batch).now_or_never().is_none() {
+            self.adapt(batch);
+            self.read(batch).await;
+        }
+        self.adapt(batch);
+    }
+
+    async fn read(&self, batch: &mut Batch) {
         batch.count = 0;
         let read = async {
             match self {
@@ -151,6 +168,25 @@ impl DatagramPort {
         };
         // Tokio would otherwise pass a socket off as dry when the task has run for long.
         tokio::task::unconstrained(read).await;
+    }
+
+    /// Has only a few [newcomers'](super::steering) datagrams kept while the port is behind.
+    fn adapt(&self, batch: &mut Batch) {
+        let is_narrow = batch.is_behind();
+        if batch.is_narrow.replace(is_narrow) == Some(is_narrow) {
+            return;
+        }
+        let bytes = match is_narrow {
+            true => NARROW_BUFFER_BYTES,
+            false => KERNEL_BUFFER_BYTES,
+        };
+        match self {
+            Self::Kernel(sockets) => sockets.each[SOCKETS / 2..].iter().for_each(|(socket, _)| {
+                let _stays_as_it_was = socket.set_recv_buffer_size(bytes);
+            }),
+            // The kernel gives each socket twice what it asks for.
+            Self::Carried(carrier) => carrier.limit_newcomers(SOCKETS / 2 * 2 * bytes),
+        }
     }
 
     /// Sends datagrams that lie end to end. One that the kernel won't take is lost, as any may be.
@@ -229,6 +265,8 @@ impl Batch {
             slots: [RecvMeta::default(); BATCH],
             count: 0,
             next_socket: 0,
+            full_since: None,
+            is_narrow: None,
         }
     }
 
@@ -249,6 +287,15 @@ impl Batch {
     /// Whether the read left nothing waiting in the kernel.
     pub(super) fn was_last(&self) -> bool {
         self.count < BATCH
+    }
+
+    /// Whether datagrams have been coming faster than they are read, for longer than a question may wait.
+    ///
+    /// Deep buffers then take in no more than narrow ones, and only make every answer late. A client that gets a late
+    /// answer has opened a stream meanwhile, which costs the server more. See `journal/speed/a-tenth-of-a-core.md`.
+    fn is_behind(&mut self) -> bool {
+        self.full_since = (!self.was_last()).then(|| self.full_since.unwrap_or_else(Instant::now));
+        (self.full_since).is_some_and(|it| it.elapsed() > MAX_SMALL_WAIT)
     }
 
     pub(super) fn datagrams(&self) -> impl Iterator<Item = (Peer, &[u8])> {
@@ -308,6 +355,40 @@ mod tests {
                 let read = tokio::time::timeout(Duration::from_secs(10), port.receive(&mut batch));
                 assert!(read.await.is_ok(), "only {count} came to {own}");
                 count += batch.datagrams().filter(|(_, bytes)| bytes[0] != 1).count();
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_port_that_is_behind_keeps_few_questions_and_every_join_until_it_has_caught_up() {
+        const BURST: usize = 320;
+        let (stream, sockets) = bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = stream.local_addr().unwrap().as_socket().unwrap();
+        let send = |kind| {
+            for _ in 0..BURST {
+                let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+                sender.send_to(&[kind; DATAGRAM_BYTES], address).unwrap();
+            }
+        };
+        let (port, mut batch) = (DatagramPort::Kernel(sockets), Batch::new());
+        for (behind, is_narrow) in [(MAX_SMALL_WAIT * 2, true), (MAX_SMALL_WAIT / 2, false)] {
+            send(0);
+            port.receive(&mut batch).await;
+            tokio::time::advance(behind).await;
+            port.receive(&mut batch).await;
+            let (question, join) = (1, CONTINUING_KINDS[0]);
+            [question, join].into_iter().for_each(send);
+            let mut kinds = Vec::new();
+            while (tokio::time::timeout(Duration::from_secs(9), port.receive(&mut batch)).await)
+                .is_ok()
+            {
+                kinds.extend(batch.datagrams().map(|(_, bytes)| bytes[0]));
+            }
+            let count = |kind| kinds.iter().filter(|it| **it == kind).count();
+            assert_eq!(count(join), BURST);
+            match is_narrow {
+                true => assert!(count(question) < BURST / 4, "{}", count(question)),
+                false => assert_eq!(count(question), BURST),
             }
         }
     }

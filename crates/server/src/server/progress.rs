@@ -22,6 +22,7 @@ pub(super) struct Progress {
     /// From a request's head until the end of its reply.
     exchanging: AtomicBool,
     input_ended: AtomicBool,
+    is_end_a_hang_up: AtomicBool,
     snapshot: Mutex<Option<Arc<Finished>>>,
     /// The place in line that its last large reply had, and when it last wrote.
     place: Mutex<Option<(Transfer, Instant)>>,
@@ -41,6 +42,7 @@ impl Progress {
             last_exchange: AtomicBool::new(false),
             exchanging: AtomicBool::new(false),
             input_ended: AtomicBool::new(false),
+            is_end_a_hang_up: AtomicBool::new(false),
             snapshot: Mutex::default(),
             place: Mutex::default(),
         })
@@ -61,6 +63,7 @@ impl Progress {
     /// A request's head has been read.
     pub(super) fn begin_exchange(&self) {
         self.exchanging.store(true, Relaxed);
+        self.is_end_a_hang_up.store(false, Relaxed);
     }
 
     pub(super) fn is_exchanging(&self) -> bool {
@@ -74,6 +77,15 @@ impl Progress {
 
     pub(super) fn has_input_ended(&self) -> bool {
         self.input_ended.load(Relaxed)
+    }
+
+    /// Until the next request, a peer that closes its side is taken to have hung up.
+    pub(super) fn take_end_for_hang_up(&self) {
+        self.is_end_a_hang_up.store(true, Relaxed);
+    }
+
+    pub(super) fn is_end_a_hang_up(&self) -> bool {
+        self.is_end_a_hang_up.load(Relaxed)
     }
 
     /// A whole request has been read. With `last`, the peer has said that no other follows.

@@ -64,19 +64,35 @@ impl Socket {
     /// Waits for bytes, and says whether any came. Until then an idle peer costs no buffers.
     pub(super) fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
         if self.unread.is_empty() {
-            let mut buffer = [0; READ_BYTES];
-            let length = if let Some(stream) = &mut self.carried {
-                let mut buffer = ReadBuf::new(&mut buffer);
-                ready!(Pin::new(stream).poll_read(context, &mut buffer))?;
-                buffer.filled().len()
-            } else {
-                let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
-                ready!(self.poll_io(context, Interest::READABLE, read))?
-            };
-            self.meter.count_stream(length);
-            self.unread = Bytes::copy_from_slice(&buffer[..length]);
+            self.unread = ready!(self.poll_more(context))?;
         }
         Poll::Ready(Ok(!self.unread.is_empty()))
+    }
+
+    /// Whether the peer has closed its side after the bytes that have been read. It doesn't wait.
+    pub(super) fn has_ended(&mut self, context: &mut Context<'_>) -> bool {
+        match self.poll_more(context) {
+            Poll::Pending => false,
+            Poll::Ready(Ok(more)) if !more.is_empty() => {
+                self.unread = [&self.unread[..], &more].concat().into();
+                false
+            }
+            Poll::Ready(_) => true,
+        }
+    }
+
+    fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
+        let mut buffer = [0; READ_BYTES];
+        let length = if let Some(stream) = &mut self.carried {
+            let mut buffer = ReadBuf::new(&mut buffer);
+            ready!(Pin::new(stream).poll_read(context, &mut buffer))?;
+            buffer.filled().len()
+        } else {
+            let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
+            ready!(self.poll_io(context, Interest::READABLE, read))?
+        };
+        self.meter.count_stream(length);
+        Poll::Ready(Ok(Bytes::copy_from_slice(&buffer[..length])))
     }
 
     fn poll_io(
@@ -124,7 +140,10 @@ impl hyper::rt::Read for Socket {
             // Hyper is only checking for a hang-up. If the reply is delayed, it will check again.
             return Poll::Pending;
         }
-        if !ready!(self.poll_fill(context))? && (self.progress.is_exchanging() || self.is_blocked) {
+        if !ready!(self.poll_fill(context))?
+            && (self.progress.is_exchanging() || self.is_blocked)
+            && !self.progress.is_end_a_hang_up()
+        {
             // A reset that follows the end of the input doesn't fail a read.
             let reset = |socket: &socket2::Socket| socket.take_error()?.map_or(Ok(0), Err);
             if self.carried.is_none() {

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use http::StatusCode;
 use lanternway_format::{Document, Period, Role};
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
-use lanternway_net::http::post;
+use lanternway_net::http::{get, post};
 use lanternway_net::seal::{AnswerKind, Ask, Extent, Outline, Question, SealingKey};
 use lanternway_net::wire;
 use lanternway_server::Limits;
@@ -48,6 +48,34 @@ pub async fn over_a_stream(address: SocketAddr, held: u64) -> (AnswerKind, Bytes
     reader.push(reply.body()).unwrap();
     assert!(reader.is_complete());
     (reader.answer().unwrap().kind.clone(), reader.take_body())
+}
+
+#[tokio::test]
+async fn a_question_whose_sender_has_closed_its_side_is_answered_only_while_no_reply_waits() {
+    use std::io::{Read as _, Write as _};
+    let (host, _) = host(Limits {
+        capacity_kb_s: 1,
+        ..Limits::default()
+    });
+    // The server shares this thread, so it finds the question and its end together.
+    let is_answered = async || {
+        let (question, path) = (question(4), wire::SEALED_PATH);
+        let length = question.bytes().len();
+        let head = format!("POST {path} HTTP/1.1\r\nhost: a\r\ncontent-length: {length}\r\n\r\n");
+        let mut stream = std::net::TcpStream::connect(host.address).unwrap();
+        (stream.write_all(&[head.as_bytes(), question.bytes()].concat())).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        let read = move || {
+            let mut reply = Vec::new();
+            let _may_be_reset = stream.read_to_end(&mut reply);
+            reply.starts_with(b"HTTP/1.1 200")
+        };
+        tokio::task::spawn_blocking(read).await.unwrap()
+    };
+    assert!(is_answered().await);
+    let _snapshot = tokio::spawn(try_ask(host.address, get(wire::DOCUMENT_PATH)));
+    eventually("a reply waits", async || host.metric("backlog_bytes") > 0).await;
+    assert!(!is_answered().await);
 }
 
 pub async fn connect(address: SocketAddr) -> UdpSocket {

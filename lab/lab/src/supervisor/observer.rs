@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt as _;
 use lanternway_codec::{decode_lean, encode_lean, lean_part};
 use lanternway_format::{Digest, Period, Timestamp, UnverifiedDocument, UnverifiedLean};
 use lanternway_net::http::{self, StatusCode};
@@ -58,6 +59,29 @@ impl Observer {
     }
 
     pub async fn run(self) -> anyhow::Result<()> {
+        tokio::try_join!(self.follow(), self.note_unbuilt_replies().map(Ok)).map(drop)
+    }
+
+    /// The warm-up stands for hours of running. On too few cores, caches end it with the work of their start undone.
+    async fn note_unbuilt_replies(&self) {
+        let first_top = self.stage.begin(2);
+        if self.bodies.is_some() || first_top < system_time() {
+            return;
+        }
+        sleep_until(first_top).await;
+        let Ok(Some((_, metrics))) = self.port.get(wire::METRICS_PATH).await else {
+            return;
+        };
+        let metrics = String::from_utf8_lossy(&metrics);
+        let mut lines = metrics.lines();
+        let count = lines.find_map(|it| it.strip_prefix("lanternway_archive_unbuilt_replies "));
+        if let Some(count) = count.filter(|it| *it != "0") {
+            let what = format!("it had {count} replies yet to build as the first clients came");
+            self.recorder.record(Event::Note { what });
+        }
+    }
+
+    async fn follow(&self) -> anyhow::Result<()> {
         let schedule = *self.stage.schedule();
         let first = schedule.round_at(self.stage.authorities_start());
         let mut newest = Seen {
