@@ -25,9 +25,10 @@ fn run(input: &[u8]) {
 fn under_signing_key(number: u8) -> SignedDescriptor {
     let (identity, key) = (open_key("relay", number), open_key("relay signing", number));
     let expires = GENESIS + RelayCertificate::MAX_LIFE;
-    let certificate = RelayCertificate::issue(&OPEN.network, key.public(), u32::MAX, expires, |it| {
-        identity.sign(it)
-    });
+    let certificate =
+        RelayCertificate::issue(&OPEN.network, key.public(), u32::MAX, expires, |it| {
+            identity.sign(it)
+        });
     let descriptor = descriptor(&OPEN, number).descriptor().clone();
     descriptor.sign_under(&OPEN.network, Some(certificate), |it| key.sign(it))
 }
