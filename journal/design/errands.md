@@ -35,7 +35,7 @@ The guard's router has its own list, and connects only to the servers in that.
 The stored ones, in their order, as the last list that was in use shows them. None is drawn, since a cache may have picked an expired list for its guards. So a client that has never had a usable list has no errands.
 
 A cache could send another expired list, in which the first guards are down, to steer the client to a later one. So the order is fixed at the first errand, and kept until a usable list comes.
-It isn't stored: a cache that sends two expired lists, and a restart after that, can still move the errand to another of the stored 16.
+It is stored, and so are the guards that were passed over: see [the bug](../bugs/errands-forgot-at-each-start.md).
 
 A guard may take errands and carry nothing. If a download ends without a list, and servers haven't denied that there is one, the guards that it went through are passed over. After three, the first has its turn again.
 Without that limit, an outage of all servers would show each sleeper to all 16. A guard that was never reached isn't passed over, so a phone without a signal stays with its first.

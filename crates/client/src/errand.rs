@@ -7,12 +7,13 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
-use lanternway_format::{LeanEntry, Period, PublicKey};
+use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey};
 use lanternway_net::{Connecting, Endpoint, Transport};
 
 use crate::client::Shared;
-use crate::path_guards::FIRST_GUARDS;
-use crate::{Client, Directory, Reach};
+use crate::path_guards::MAX_TRIED;
+use crate::turns::Turns;
+use crate::{Client, Directory};
 
 /// Opens the client's connections through the network. Give each a circuit that carries nothing else.
 pub trait Router: Send + Sync {
@@ -67,6 +68,8 @@ pub enum ErrandError {
 
 impl Errand {
     /// The stored guards, in the order in which to try them. Go on to the next only if one isn't reached or accepted.
+    ///
+    /// The client gives a connection 30 s, so a router should remember those that were silent, and try them last.
     pub fn guards(&self) -> Result<Vec<ErrandGuard>, ErrandError> {
         let order = self.0.upgrade().ok_or(ErrandError::NotAsked)?;
         order.client.guards_towards(&order.server)
@@ -80,10 +83,7 @@ impl Errand {
         };
         let found = self.guards()?.into_iter().find(is_it);
         let name = found.ok_or(ErrandError::OtherGuard(guard))?.addresses[0];
-        let reached = &mut order.client.errands().turns().reached;
-        if !reached.contains(&name) {
-            reached.push(name);
-        }
+        order.client.turns().handle_reached(name);
         Ok(order.server.clone())
     }
 }
@@ -99,7 +99,7 @@ impl ErrandGuard {
         self.period
     }
 
-    /// Its key. Where relays prove their keys there is none, and whoever answers is taken for the guard.
+    /// Its key. Where relays prove their keys, or no list is held, there is none, and whoever answers is taken for the guard.
     pub fn onion_key(&self) -> Option<PublicKey> {
         self.onion_key
     }
@@ -109,44 +109,12 @@ impl ErrandGuard {
 pub(crate) struct Errands {
     client: OnceLock<Weak<Shared>>,
     open: Mutex<Vec<Weak<Order>>>,
-    turns: Mutex<Turns>,
-}
-
-/// Which guard goes next. Guards are named by their first addresses.
-#[derive(Default)]
-struct Turns {
-    /// The last list that guards were drawn from, and the reach, when `guards` were looked up.
-    as_of: (Option<Period>, Reach),
-    /// They are looked up once, or a cache could steer the errand by sending an expired list without the first few.
-    guards: Vec<ErrandGuard>,
-    /// In the download under way.
-    reached: Vec<SocketAddr>,
-    passed_over: Vec<SocketAddr>,
+    turns: Turns,
 }
 
 impl Errands {
     pub fn serve(&self, client: &Client) {
         let _ = self.client.set(Arc::downgrade(&client.0));
-    }
-
-    /// Notes that a download has ended. Unless servers said that there is no list, its guards may have kept it back.
-    pub fn handle_end(&self, has_list: bool, was_denied: bool) {
-        let turns = &mut *self.turns();
-        if has_list {
-            *turns = Turns::default();
-        }
-        let reached = std::mem::take(&mut turns.reached);
-        if !was_denied {
-            turns.passed_over.extend(reached);
-        }
-        // An outage of all servers would otherwise show the client to all its spares.
-        if turns.passed_over.len() >= FIRST_GUARDS {
-            turns.passed_over.clear();
-        }
-    }
-
-    fn turns(&self) -> MutexGuard<'_, Turns> {
-        self.turns.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn open(&self) -> MutexGuard<'_, Vec<Weak<Order>>> {
@@ -171,35 +139,43 @@ impl Client {
         &self.0.settings.errands
     }
 
+    pub(crate) fn turns(&self) -> &Turns {
+        &self.errands().turns
+    }
+
     fn guards_towards(&self, server: &Endpoint) -> Result<Vec<ErrandGuard>, ErrandError> {
         if self.directory().is_ok() {
             return Err(ErrandError::HasList);
         }
         let held = self.held();
-        let (guards, reach) = (&held.memory.path_guards, &held.reach);
+        let (stored, reach) = (held.memory.path_guards.clone(), held.reach.clone());
         let lists = held.shown.current.iter().chain(&held.shown.next);
-        let lists = Vec::from_iter(lists.map(|it| self.directory_of(it, guards, reach)));
-        let as_of = (held.guarded, reach.clone());
+        let lists = Vec::from_iter(lists.map(|it| self.directory_of(it, &stored, &reach)));
         drop(held);
-        // The next list, if it has expired unused, was a cache's choice.
-        let last_used = lists.first().ok_or(ErrandError::NoGuard)?;
-        if !lists.iter().any(|it| it.names_server(server)) {
+        let mut bodies = lists.iter().map(|it| Some(&**it.document.body()));
+        let is_named = |body| names_server(self.network(), body, server);
+        if !is_named(None) && !bodies.any(is_named) {
             return Err(ErrandError::UnknownServer(server.clone()));
         }
+        let mut places = Vec::from_iter(stored.addresses().into_iter().map(|it| it.1.to_vec()));
+        places.retain(|it| it.iter().any(|it| reach.allows(*it)));
+        // The next list, if it has expired unused, was a cache's choice.
+        let look_up = || match lists.first() {
+            Some(last_used) => {
+                let key_of = |it: &LeanEntry| (!last_used.proves_keys()).then_some(it.onion_key);
+                let usable = stored.usable(last_used);
+                Vec::from_iter(usable.map(|it| (it.addresses().collect(), key_of(it))))
+            }
+            // It was lost, or is a map and the program now wants whole lists.
+            None => Vec::from_iter(places.iter().take(MAX_TRIED).map(|it| (it.clone(), None))),
+        };
         let period = self.schedule().period_at(self.now());
-        let turns = &mut *self.errands().turns();
-        if turns.guards.is_empty() || turns.as_of != as_of {
-            let describe = |relay: &LeanEntry| ErrandGuard {
-                addresses: relay.addresses().collect(),
-                period,
-                onion_key: (!last_used.proves_keys()).then_some(relay.onion_key),
-            };
-            turns.guards = last_used.guards.usable(last_used).map(describe).collect();
-            turns.as_of = as_of;
-        }
-        let mut guards = turns.guards.clone();
-        guards.iter_mut().for_each(|it| it.period = period);
-        guards.sort_by_key(|it| turns.passed_over.contains(&it.addresses[0]));
+        let runners = self.turns().runners(places.concat(), look_up).into_iter();
+        let guards = Vec::from_iter(runners.map(|(addresses, onion_key)| ErrandGuard {
+            addresses,
+            period,
+            onion_key,
+        }));
         (Some(guards).filter(|it| !it.is_empty())).ok_or(ErrandError::NoGuard)
     }
 }
@@ -207,19 +183,22 @@ impl Client {
 impl Directory {
     /// Whether this is a cache, a fallback or an authority. A guard's router must run errands to no other place.
     pub fn is_server(&self, server: &Endpoint) -> bool {
-        self.document().is_ok() && self.names_server(server)
+        self.document().is_ok() && names_server(&self.network, Some(self.document.body()), server)
     }
+}
 
-    fn names_server(&self, server: &Endpoint) -> bool {
-        let body = self.document.body();
-        let successors = body.handovers.iter().map(|it| &it.member);
-        let members = self.network.founders().members().iter().chain(successors);
-        let fallbacks = self.network.fallbacks_with(Some(body));
-        let mut urls = (members.map(|it| &it.url)).chain(fallbacks.iter().map(|it| &it.0));
-        let mut listed = (body.caches().filter(|it| it.is_usable())).flat_map(|it| it.addresses());
-        urls.any(|url| url.parse::<Endpoint>().is_ok_and(|it| it == *server))
-            || listed.any(|it| Some(it) == server.socket_addr())
-    }
+fn names_server(network: &Network, list: Option<&LeanBody>, server: &Endpoint) -> bool {
+    let successors = list
+        .iter()
+        .flat_map(|it| &it.handovers)
+        .map(|it| &it.member);
+    let members = network.founders().members().iter().chain(successors);
+    let fallbacks = network.fallbacks_with(list);
+    let mut urls = (members.map(|it| &it.url)).chain(fallbacks.iter().map(|it| &it.0));
+    let caches = list.iter().flat_map(|it| it.caches());
+    let mut listed = (caches.filter(|it| it.is_usable())).flat_map(|it| it.addresses());
+    urls.any(|url| url.parse::<Endpoint>().is_ok_and(|it| it == *server))
+        || listed.any(|it| Some(it) == server.socket_addr())
 }
 
 /// The transport of a client whose connections may be errands.

@@ -43,6 +43,7 @@ mod split;
 mod store;
 mod target;
 mod time;
+mod turns;
 mod waiting;
 mod wishes;
 

@@ -26,7 +26,7 @@ use crate::{Directory, Hop};
 /// How many guards are in ordinary use. The rest are spares.
 pub(crate) const FIRST_GUARDS: usize = 3;
 /// However many fail, no more than this are tried within a guard's lifetime.
-const MAX_TRIED: usize = 16;
+pub(crate) const MAX_TRIED: usize = 16;
 /// Guards out of the program's reach are kept for when it is back, up to this many in all.
 const MAX_KEPT: usize = 4 * MAX_TRIED;
 /// A guard is kept for this many periods, or up to twice as many: three to six months of hours. After

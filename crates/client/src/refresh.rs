@@ -11,6 +11,7 @@ use lanternway_net::time::{Instant, sleep};
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
 use crate::mirrors::Lease;
+use crate::path_guards::FIRST_GUARDS;
 use crate::saving::extent_of;
 use crate::time::Moment;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
@@ -51,12 +52,24 @@ impl Client {
     ///
     /// It succeeds whenever a usable list is held afterwards, even a stale one.
     pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
-        self.driven(self.refresh_once()).await
+        let refresh = async {
+            let mut guards_left = FIRST_GUARDS;
+            loop {
+                let refresh = self.refresh_once().await;
+                guards_left -= 1;
+                // A guard that runs no errands would otherwise fail the first refresh after each sleep.
+                if refresh.is_ok() || guards_left == 0 || !self.turns().has_moved_on() {
+                    return refresh;
+                }
+            }
+        };
+        self.driven(refresh).await
     }
 
     async fn refresh_once(&self) -> Result<Refresh, RefreshError> {
         self.reconsider_time().await;
         let _downloading = self.0.downloading.lock().await;
+        let _turn = self.turns().begin();
         let present = || Try {
             wanted: self.schedule().period_at(self.now()),
             witnesses: Witnesses::ALL,
@@ -93,6 +106,7 @@ impl Client {
         watches: &Watches,
     ) -> (Result<Refresh, RefreshError>, Miss) {
         let _downloading = self.0.downloading.lock().await;
+        let _turn = self.turns().begin();
         let began = self.0.settings.clock.moment();
         let (via, report) = self.download_from_any(attempt, Some(watches)).await;
         let miss = Miss::of(&report);
@@ -194,6 +208,7 @@ impl Client {
                     && self.would_displace_list(prefix.map(|it| &it.bytes[..])))
             {
                 self.held().prefix = prefix.cloned();
+                self.turns().handle_progress();
                 self.start_save();
             }
             let progress = download
@@ -301,7 +316,11 @@ impl Client {
         self.retry_unheard_guards(&report).await;
         let (directory, unsaved) = self.directory_soon().await;
         self.tell_of_splits();
-        (self.errands()).handle_end(directory.is_ok(), self.is_denied_by_enough(&report));
+        (self.turns()).handle_end(directory.is_err() && !self.is_denied_by_enough(&report));
+        if self.turns().has_moved_on() {
+            // The next save reports any failure.
+            let _ = self.save().await;
+        }
         match directory {
             Ok(directory) => Ok(Refresh {
                 directory,

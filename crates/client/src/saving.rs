@@ -43,6 +43,7 @@ pub(crate) fn extent_of(prefix: Option<&Prefix>) -> Option<(Digest, usize)> {
 impl Client {
     /// Stores what is held, on this thread, and then brings it into use.
     pub(crate) fn save_here(&self, saved: &mut Saved) -> Result<(), FileError> {
+        self.save_turns();
         if let Some(store) = &self.0.settings.store {
             // The rest of the save meets any failure again.
             let _ = self.save_without_lock(saved, store);

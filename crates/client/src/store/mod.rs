@@ -3,6 +3,7 @@
 //! | Other file | Has |
 //! |---|---|
 //! | `guards`, `guard-addresses`, `guard-periods`, `guard-pins` | The [guards] |
+//! | `guard-turns` | Which of them runs the next errand |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The [start of a download](partial) that was cut short |
 //! | `bucket` | What mirrors have been told of the list held |
@@ -17,6 +18,7 @@ mod names;
 mod partial;
 mod records;
 mod splits;
+mod turns;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -3,9 +3,10 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use lanternway_client::{
-    Client, Connecting, Endpoint, Errand, ErrandError, ErrandGuard, Router, Transport,
+    Builder, Client, Connecting, Endpoint, Errand, ErrandError, ErrandGuard, Router, Transport,
 };
 use lanternway_format::testing::{self, entry};
 use lanternway_format::{Document, Entry, Flags, Period, PublicKey};
@@ -26,6 +27,8 @@ struct Relays {
 struct Log {
     dead: Vec<SocketAddr>,
     withholding: Vec<SocketAddr>,
+    /// They never say whether they have connected.
+    stalling: Vec<SocketAddr>,
     reached: Vec<ErrandGuard>,
     errands: Vec<Errand>,
     refusals: Vec<ErrandError>,
@@ -46,6 +49,11 @@ impl Relays {
         let server = errand.accept(at, &guard.onion_key().unwrap_or(wrong))?;
         log.reached.push(guard);
         Ok(Some(server).filter(|_| !log.withholding.contains(&at)))
+    }
+
+    fn is_stalling(&self) -> bool {
+        let log = self.log.lock().unwrap();
+        (log.reached.last()).is_some_and(|it| log.stalling.contains(&it.addresses()[0]))
     }
 
     /// Since the last call, each once.
@@ -72,6 +80,9 @@ impl Router for Relays {
     fn by_guard(&self, errand: Errand) -> Connecting<'_> {
         Box::pin(async move {
             let server = self.enter(&errand).map_err(io::Error::other)?;
+            if self.is_stalling() {
+                std::future::pending::<()>().await;
+            }
             (self
                 .links
                 .connect(&server.ok_or(io::ErrorKind::ConnectionReset)?))
@@ -132,6 +143,17 @@ impl Sleeper {
             guards,
             folder,
         }
+    }
+
+    /// For a restart. Its first save stays on this thread, since no other has the paused clock.
+    fn builder(&self) -> Builder {
+        let here = |job: Box<dyn FnOnce() + Send>| {
+            job();
+            Ok(())
+        };
+        (self.world.client().state_dir(self.folder.path()))
+            .router(self.relays.clone())
+            .threads(here)
     }
 
     fn publish(&self, period: u64, proves_keys: bool, down: &[SocketAddr]) {
@@ -229,15 +251,15 @@ async fn servers_that_send_expired_lists_without_the_guard_do_not_drive_the_clie
 async fn a_guard_that_withholds_is_passed_over_and_one_that_was_not_reached_is_not() {
     let it = Sleeper::new(true).await;
     it.relays.log.lock().unwrap().dead = it.guards[..1].into();
-    it.relays.log.lock().unwrap().withholding = it.guards[..2].into();
+    it.relays.log.lock().unwrap().withholding = it.guards[..1].into();
+    it.relays.log.lock().unwrap().stalling = it.guards[1..2].into();
     it.publish(300, true, &[]);
-    it.client.refresh().await.unwrap_err();
+    let refresh = tokio::time::timeout(Duration::from_secs(20), it.client.refresh());
+    refresh.await.unwrap_err();
     assert_eq!(it.relays.reached(), [it.guards[1]]);
     it.relays.log.lock().unwrap().dead.clear();
-    it.client.refresh().await.unwrap_err();
-    assert_eq!(it.relays.reached(), [it.guards[0]]);
     it.client.refresh().await.unwrap();
-    assert_eq!(it.relays.reached(), [it.guards[2]]);
+    assert_eq!(it.relays.reached(), [it.guards[0], it.guards[2]]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -245,6 +267,66 @@ async fn an_outage_of_all_servers_shows_the_client_to_three_guards() {
     let it = Sleeper::new(false).await;
     for _ in 0..6 {
         it.client.refresh().await.unwrap_err();
+        assert_eq!(it.relays.reached(), it.guards);
     }
-    assert_eq!(it.relays.reached(), [it.guards.clone(), it.guards].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_lets_no_expired_list_drive_the_client_from_its_guard() {
+    for proves_keys in [false, true] {
+        let mut it = Sleeper::new(proves_keys).await;
+        for period in 200..204 {
+            it.publish(period, proves_keys, &it.guards[..2]);
+            it.client.refresh().await.unwrap_err();
+            assert_eq!(it.relays.reached(), it.guards[..1], "period {period}");
+            it.client = it.builder().build().unwrap();
+        }
+        it.publish(300, proves_keys, &it.guards[..1]);
+        it.client.refresh().await.unwrap();
+        it.client.flush().await.unwrap();
+        assert!(!it.folder.path().join("guard-turns").exists());
+
+        // The next sleep goes by the list that was last in use.
+        it.world.sleep_until(it.world.top_of(400)).await;
+        it.client = it.builder().build().unwrap();
+        it.publish(400, proves_keys, &[]);
+        it.relays.reached();
+        it.client.refresh().await.unwrap();
+        assert_eq!(it.relays.reached(), [it.guards[1]]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_refresh_gets_past_guards_that_run_no_errands() {
+    let it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().withholding = it.guards[..2].into();
+    it.publish(300, true, &[]);
+    it.client.refresh().await.unwrap();
+    assert_eq!(it.relays.reached(), it.guards);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_app_that_runs_for_seconds_at_a_time_gets_past_a_guard_that_stalls() {
+    let mut it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().stalling = it.guards[..1].into();
+    it.publish(300, true, &[]);
+    // A download that is cut off at once says nothing of the guard.
+    for (seconds, guard) in [(2, 0), (2, 0), (20, 0), (20, 1)] {
+        let refresh = tokio::time::timeout(Duration::from_secs(seconds), it.client.refresh());
+        assert_eq!(refresh.await.is_ok(), guard == 1);
+        assert_eq!(it.relays.reached(), [it.guards[guard]]);
+        it.client.flush().await.unwrap();
+        it.client = it.builder().build().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_guards_run_errands_for_a_client_that_has_no_list_at_all() {
+    let it = Sleeper::new(true).await;
+    // It has no use for the stored map.
+    let client = it.builder().whole_lists().build().unwrap();
+    assert_eq!(client.newest_period(), None);
+    it.publish(300, true, &[]);
+    client.refresh().await.unwrap();
+    assert_eq!(it.relays.reached(), it.guards[..1]);
 }
