@@ -25,7 +25,12 @@ With wishes they needn't: if all relays are in two ASes, each of 12,000 exits wo
 Now middles are drawn for an exit, and only if 512 draws find none are they all listed, once and by AS. At first the middle was then drawn again, which cost a path without wishes 3 µs. The draw that proved the exit is now its middle.
 
 `time_proofs 50000` gave 13.1 to 16.2 µs for a path with its targets before, and 16.5 to 17.4 µs after, in three alternating runs of the dev build. The manual has the times with wishes.
-A rare country costs 24 ms, since draws miss it and each exit is looked up. A table of places for each list would save that, and was left out because a circuit takes far longer.
+
+## A rare country
+
+Draws missed it, and each path then looked all exits up. Now the first miss files the list's relays by country, and later paths make no more draws than that country has relays, before they list those.
+In three alternating runs of the dev build, a thousandth of the relays took 20.1, 20.8 and 206 ms before (the last on a busy core), and 71 to 102 µs after. A country with none went from 42 to 47 ms to 1.6 µs.
+A plain path stayed at 6 to 8 µs, and a common country at 26 to 38. The rest of the gap is a draw of a middle for each of the country's exits. A kept lot would save that, but depends on the port, the guard and every other wish.
 
 **A wrong guess:** the benchmark's first rare country took 30 µs. Its relays were the heaviest, by a shared modulus.
 

@@ -17,6 +17,11 @@ fn is_ranked(relay: &LeanEntry) -> bool {
     relay.lacks_keys() && relay.ipv4.is_none()
 }
 
+/// They come first in a map.
+pub(crate) fn ranked(directory: &Directory) -> Result<impl Iterator<Item = &LeanEntry>> {
+    Ok(directory.relays()?.take_while(|it| is_ranked(it)))
+}
+
 pub(crate) fn id_of(relay: &LeanEntry) -> Fingerprint {
     let mut id = relay.id;
     if let Some(address) = relay.ipv6.filter(|_| is_ranked(relay)) {
@@ -33,9 +38,8 @@ pub(crate) fn translate<'a>(
 ) -> Result<()> {
     let mut ids = ids.into_iter().peekable();
     if ids.peek().is_some() {
-        // They come first in a map.
         let mut listed = BTreeMap::new();
-        for relay in directory.relays()?.take_while(|it| is_ranked(it)) {
+        for relay in ranked(directory)? {
             listed.entry(id_of(relay)).or_insert(relay.id);
         }
         ids.for_each(|id| *id = *listed.get(id).unwrap_or(id));

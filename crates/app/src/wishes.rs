@@ -1,11 +1,12 @@
 //! What a user asks of a path's relays, and the files that say where those are.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternway_client::{self as client, Directory, Exclusion, Geography, Position};
 
 use crate::app::lock;
-use crate::names::translate;
+use crate::names::{id_of, ranked};
 use crate::requests::parse_each;
 use crate::{App, Failure, Result, Wishes};
 
@@ -42,12 +43,17 @@ impl App {
             return Ok(client::Wishes::default());
         };
         let named = |names: &[String]| {
-            let mut relays: Vec<Exclusion> = parse_each(names)?;
-            let ids = relays.iter_mut().filter_map(|it| match it {
-                Exclusion::Relay(id) => Some(id),
+            let relays: Vec<Exclusion> = parse_each(names)?;
+            let has_ids = relays.iter().any(|it| matches!(it, Exclusion::Relay(_)));
+            // Several entries can have one address, and so one id.
+            let ranked = ranked(directory)?.take_while(|_| has_ids);
+            let addresses = BTreeMap::from_iter(ranked.map(|it| (id_of(it), it.address())));
+            let by_address = |name| match name {
+                Exclusion::Relay(id) => addresses.get(&id)?.map(Exclusion::Address),
                 _ => None,
-            });
-            translate(directory, ids).map(|()| relays)
+            };
+            let relays = relays.into_iter().map(|it| by_address(it).unwrap_or(it));
+            Ok::<_, Failure>(Vec::from_iter(relays))
         };
         let mut wishes = client::Wishes::new(lock(&self.geography).clone())
             .excluding(named(&asked.excluding)?)

@@ -6,14 +6,14 @@ use lanternway_app::{App, Options, Route, Wishes};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Flags, Period, Timestamp};
 
-/// It holds a map whose relays have only IPv6. Nothing connects to them.
-fn app_with(relays: std::ops::Range<u32>) -> App {
+/// It holds a map whose relays have only IPv6, and relay 105 has the address of 5. Nothing connects to them.
+fn app_with(relays: impl Iterator<Item = u32>) -> App {
     let test = TestNetwork::new(Timestamp::from_secs(60), Duration::from_secs(60));
     let relay = |number| {
         let mut relay = testing::entry(number);
         relay.flags |= Flags::GUARD | Flags::FAST;
         relay.profile.ipv4 = None;
-        relay.profile.ipv6 = format!("[fd00:{number}::1]:9001").parse().ok();
+        relay.profile.ipv6 = format!("[fd00:{}::1]:9001", number % 100).parse().ok();
         relay.profile.policy = "accept:443".parse().unwrap();
         relay
     };
@@ -63,7 +63,7 @@ fn an_id_names_the_same_relay_after_others_have_joined_and_none_after_it_has_lef
 
 #[test]
 fn an_id_from_an_earlier_map_excludes_the_same_relay() {
-    let (earlier, later) = (app_with(5..20), app_with(1..20));
+    let (earlier, later) = (app_with(5..20), app_with((1..20).chain(105..120)));
     let wishes = Wishes {
         exit_excluding: earlier
             .relays()

@@ -1,11 +1,14 @@
 //! Where relays are, by MMDB files that the app supplies.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use lanternway_format::{FieldError, LeanEntry};
+use lanternway_format::{DocumentId, FieldError, LeanEntry};
+
+use crate::Directory;
 
 /// A country's code in ISO 3166, such as `de`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +22,15 @@ pub struct Country([u8; 2]);
 pub struct Geography {
     pub(crate) countries: Table<Country>,
     pub(crate) systems: Table<u32>,
+    /// For the last list in which draws have missed a country. Making it takes a lookup for each relay.
+    pub(crate) census: Arc<Mutex<Option<Census>>>,
 }
+
+/// Places in a list's [choices](Directory::choices).
+pub(crate) type Indices = Arc<[u32]>;
+
+/// Each relay of a list, under the first country that is known of it.
+pub(crate) type Census = (DocumentId, BTreeMap<Country, Indices>);
 
 pub(crate) type Table<T> = Option<Arc<dyn Fn(IpAddr) -> Option<T> + Send + Sync>>;
 
@@ -39,6 +50,33 @@ impl Geography {
 
     pub(crate) fn countries_of(&self, relay: &LeanEntry) -> Known<Country> {
         known(relay, |it| self.country(it))
+    }
+
+    /// The relays that may be wholly in this country, if this list's have been looked up.
+    pub(crate) fn known_relays_in(&self, country: Country, list: &Directory) -> Option<Indices> {
+        let census = self.census();
+        let (_, relays) = census.as_ref().filter(|it| it.0 == list.document.id())?;
+        Some(relays.get(&country).cloned().unwrap_or_default())
+    }
+
+    /// The same, after looking them up.
+    pub(crate) fn relays_in(&self, country: Country, list: &Directory) -> Indices {
+        self.known_relays_in(country, list).unwrap_or_else(|| {
+            let mut relays = BTreeMap::<_, Vec<_>>::new();
+            for (relay, index) in list.choices().read_all().zip(0..) {
+                if let Some(own) = relay.addresses().find_map(|it| self.country(it.ip())) {
+                    relays.entry(own).or_default().push(index);
+                }
+            }
+            let relays = BTreeMap::from_iter(relays.into_iter().map(|it| (it.0, it.1.into())));
+            let found = relays.get(&country).cloned().unwrap_or_default();
+            *self.census() = Some((list.document.id(), relays));
+            found
+        })
+    }
+
+    fn census(&self) -> MutexGuard<'_, Option<Census>> {
+        self.census.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn systems_of(&self, relay: &LeanEntry) -> Known<u32> {

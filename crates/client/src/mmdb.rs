@@ -27,7 +27,11 @@ impl Geography {
                 .parse()
                 .ok()
         })?;
-        Ok(Self { countries, ..self })
+        Ok(Self {
+            countries,
+            census: Arc::default(),
+            ..self
+        })
     }
 
     /// The same for autonomous systems.

@@ -36,7 +36,7 @@ pub enum Hop {
 }
 
 impl Hop {
-    fn position(self) -> Position {
+    pub(crate) fn position(self) -> Position {
         match self {
             Self::Guard => Position::Guard,
             Self::Middle => Position::Middle,
@@ -231,7 +231,9 @@ impl Directory {
                 };
                 // Each guard costs a search of the whole list, and none helps if nothing can be that hop.
                 if let ChoiceError::NoRelay(hop) = error
-                    && !(self.choices().read_all()).any(|it| self.suits(hop, &it, route, wishes))
+                    && !(wishes.candidates(hop, self).iter()).any(|it| {
+                        self.suits(hop, &self.choices().read(*it as usize), route, wishes)
+                    })
                 {
                     break;
                 }
@@ -277,7 +279,7 @@ impl Directory {
                     && wishes.allow(hop.position(), relay)
                     && is_apart(wishes.systems_of(relay))
             };
-            self.pick(hop, fits, &mut crate::random::rng())
+            self.pick(hop, wishes, fits, &mut crate::random::rng())
         })
     }
 
@@ -338,6 +340,7 @@ impl Directory {
             let draw_middle = || {
                 let index = self.draw(
                     Hop::Middle,
+                    list.len(),
                     |it| leads_to(exit, of_exit, it),
                     &mut crate::random::rng(),
                 );
@@ -354,11 +357,16 @@ impl Directory {
         let is_exit =
             |relay: &LeanEntry| follows(last, relay).is_some_and(|it| is_reached(relay, it));
         let lacking = |_| ChoiceError::NoRelay(middles.get().map_or(last, |_| Hop::Middle));
-        let exit = self.pick(last, is_exit, rng).map_err(lacking)?;
+        let exit = self.pick(last, wishes, is_exit, rng).map_err(lacking)?;
         let of_exit = wishes.systems_of(exit);
         let middle = match last_drawn.get() {
             Some((drawn_for, index)) if drawn_for == exit.id => list.lend(index),
-            _ => self.pick(Hop::Middle, |relay| leads_to(exit, of_exit, relay), rng)?,
+            _ => self.pick(
+                Hop::Middle,
+                wishes,
+                |relay| leads_to(exit, of_exit, relay),
+                rng,
+            )?,
         };
         Ok(Path {
             guard,
@@ -371,25 +379,30 @@ impl Directory {
     fn pick(
         &self,
         hop: Hop,
+        wishes: &Wishes,
         fits: impl Fn(&LeanEntry) -> bool,
         rng: &mut impl RngExt,
     ) -> Result<&LeanEntry, ChoiceError> {
-        match self.draw(hop, &fits, rng) {
-            Some(index) => Ok(self.choices().lend(index)),
-            None => (self.lot(hop, fits).draw(rng)).ok_or(ChoiceError::NoRelay(hop)),
+        let count = (wishes.count_candidates(hop, self)).unwrap_or(self.choices().len());
+        if let Some(index) = self.draw(hop, count, &fits, rng) {
+            return Ok(self.choices().lend(index));
         }
+        let lot = self.lot_among(hop, wishes.candidates(hop, self).iter().copied(), fits);
+        lot.draw(rng).ok_or(ChoiceError::NoRelay(hop))
     }
 
-    /// The index of the first relay that fits among some that are drawn from all.
+    /// The index of the first relay that fits among some that are drawn from all. More draws than there are
+    /// `candidates` would cost more than a list of those.
     fn draw(
         &self,
         hop: Hop,
+        candidates: usize,
         fits: impl Fn(&LeanEntry) -> bool,
         rng: &mut impl RngExt,
     ) -> Option<usize> {
         let list = self.choices();
         let lottery = self.derived.lottery.get_or_init(|| Lottery::new(self));
-        let mut draws = (0..MAX_DRAWS.min(list.len())).map_while(|_| lottery.draw(self, hop, rng));
+        let mut draws = (0..MAX_DRAWS.min(candidates)).map_while(|_| lottery.draw(self, hop, rng));
         draws.find(|index| fits(&list.read(*index)))
     }
 
@@ -419,8 +432,16 @@ impl Directory {
 
     /// The relays that fit. One that isn't `Fast` would slow the whole path down, so it is drawn only where there is no other.
     pub(crate) fn lot(&self, hop: Hop, fits: impl Fn(&LeanEntry) -> bool) -> Lot<'_> {
+        self.lot_among(hop, 0..self.choices().len() as u32, fits)
+    }
+
+    fn lot_among(
+        &self,
+        hop: Hop,
+        all: impl Iterator<Item = u32>,
+        fits: impl Fn(&LeanEntry) -> bool,
+    ) -> Lot<'_> {
         let list = self.choices();
-        let all = 0..list.len() as u32;
         let mut relays = Vec::from_iter(all.filter(|index| fits(&list.read(*index as usize))));
         let view = |index: &u32| list.view(*index as usize);
         let is_fast = |index: &u32| view(index).flags.contains(Flags::FAST);

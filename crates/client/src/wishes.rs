@@ -8,8 +8,8 @@ use std::str::FromStr;
 
 use lanternway_format::{FieldError, Fingerprint, LeanEntry, Position, PublicKey};
 
-use crate::geography::{Known, system_named};
-use crate::{ChoiceError, Country, Directory, Geography};
+use crate::geography::{Indices, Known, system_named};
+use crate::{ChoiceError, Country, Directory, Geography, Hop};
 
 /// Relays to exclude, an exit's country, and whether hops must be in different autonomous systems.
 ///
@@ -37,7 +37,7 @@ pub struct Wishes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Exclusion {
-    /// The relay with this id. Where relays prove their keys, only a stand-in will do.
+    /// The relay with this id. Where relays prove their keys, only a stand-in will do, which names all at its address.
     Relay(Fingerprint),
     /// Any that listens there.
     Address(SocketAddr),
@@ -111,7 +111,7 @@ impl Wishes {
     /// Whether a relay may have this position, whatever the other hops are.
     pub(crate) fn allow(&self, position: Position, relay: &LeanEntry) -> bool {
         let (excluded, geography) = (&self.excluded[position as usize], &self.geography);
-        let wanted = self.exit_country.filter(|_| position == Position::Exit);
+        let wanted = self.country_at(position);
         let is_country_good =
             |it| !excluded.countries.contains(&it) && wanted.is_none_or(|wanted| wanted == it);
         !excluded.names(relay)
@@ -121,6 +121,28 @@ impl Wishes {
                 || all(geography.systems_of(relay), |it| {
                     !excluded.systems.contains(&it)
                 }))
+    }
+
+    /// How many relays an exit's country leaves for this hop, if that is known without a search.
+    pub(crate) fn count_candidates(&self, hop: Hop, list: &Directory) -> Option<usize> {
+        Some(
+            (self
+                .geography
+                .known_relays_in(self.country_at(hop.position())?, list)?)
+            .len(),
+        )
+    }
+
+    /// The indices of all relays that may meet the wishes for this hop, and of some others.
+    pub(crate) fn candidates(&self, hop: Hop, list: &Directory) -> Indices {
+        match self.country_at(hop.position()) {
+            Some(country) => self.geography.relays_in(country, list),
+            None => (0..list.choices().len() as u32).collect(),
+        }
+    }
+
+    fn country_at(&self, position: Position) -> Option<Country> {
+        self.exit_country.filter(|_| position == Position::Exit)
     }
 
     /// What a relay must not share with another hop.
@@ -161,7 +183,7 @@ impl Wishes {
     }
 
     fn need_countries(&self, position: Position) -> bool {
-        position == Position::Exit && self.exit_country.is_some()
+        self.country_at(position).is_some()
             || !self.excluded[position as usize].countries.is_empty()
     }
 }
@@ -192,6 +214,8 @@ impl Excluded {
             Exclusion::Relay(id) => {
                 self.has_stand_ins |= id.is_stand_in();
                 self.has_true_ids |= !id.is_stand_in();
+                // Whoever else claims the address can change its rank in the next list.
+                (self.addresses).extend(id.stand_in_address().map(SocketAddr::V4));
                 self.ids.insert(id)
             }
             Exclusion::Address(address) => self.addresses.insert(address),

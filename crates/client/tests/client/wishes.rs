@@ -175,6 +175,28 @@ fn a_wish_that_cannot_be_met_names_its_cause() {
     }
 }
 
+/// Draws seldom find it, so its relays are looked up once for each list and file.
+#[test]
+fn a_rare_country_is_found_again_in_another_list_and_by_another_file() {
+    let only = |rare: [u8; 2]| {
+        let placed = (10..110).map(|it| {
+            let country = if rare.contains(&it) { "IS" } else { "US" };
+            (IpAddr::from([127, it, 0, 0]), 16, (country, 1))
+        });
+        testing::mmdb(placed)
+    };
+    let mut geography = Geography::default();
+    for (rare, forms) in [([40, 41], [false, true]), ([70, 90], [true, false])] {
+        geography = geography.with_countries(only(rare)).unwrap();
+        let wishes = Wishes::new(geography.clone()).exit_in("is".parse().unwrap());
+        for directory in forms.map(directory) {
+            let drawn = (0..1_000).map(|_| directory.choose_wishing(EXIT, &[], &wishes));
+            let drawn = BTreeSet::from_iter(drawn.map(|it| number(it.unwrap())));
+            assert_eq!(drawn, rare.into());
+        }
+    }
+}
+
 #[test]
 fn an_id_that_the_list_cannot_have_is_refused_and_not_ignored() {
     let [whole, map] = [false, true].map(directory);
@@ -234,4 +256,28 @@ fn bad_names_and_files_are_refused_and_no_damage_panics() {
             .and_then(|it| it.with_systems(damaged));
         let _ = read.map(|it| (it.country(address), it.system(address)));
     }
+}
+
+/// Anyone can claim an address, and a stand-in counts the entries before it at its own.
+#[test]
+fn a_stand_in_excludes_its_relay_whoever_else_claims_the_address() {
+    let relay = |number: u32, host: u32| {
+        let mut relay: Entry = entry(number);
+        relay.flags |= Flags::GUARD | Flags::FAST;
+        relay.profile.ipv4 = format!("127.{host}.0.1:9001").parse().ok();
+        relay
+    };
+    let map = |twin: Option<Entry>| {
+        let relays = (10..14).map(|it| relay(it, it)).chain(twin).collect();
+        let client = holding(&list(1, relays, true)).build().unwrap();
+        client.directory().unwrap()
+    };
+    let (earlier, later) = (map(None), map(Some(relay(99, 10))));
+    let shunned = earlier.relays().unwrap().find(|it| number(it) == 10);
+    let wishes = Wishes::default().excluding([Exclusion::Relay(shunned.unwrap().id)]);
+    let drawn = (0..1_000).map(|_| later.choose_wishing(Hop::Middle, &[], &wishes));
+    assert_eq!(
+        BTreeSet::from_iter(drawn.map(|it| number(it.unwrap()))),
+        (11..14).collect()
+    );
 }

@@ -224,6 +224,13 @@ impl Fingerprint {
     pub fn is_stand_in(self) -> bool {
         self.0.starts_with(&STAND_IN)
     }
+
+    /// The IPv4 address that a stand-in is made of. Unlike its rank, that means the same in every map.
+    pub fn stand_in_address(self) -> Option<SocketAddrV4> {
+        let number = (u128::from_be_bytes(self.0) >> RANK_BITS) as u64;
+        let ip = std::net::Ipv4Addr::from_bits((number >> 16) as u32);
+        (self.is_stand_in() && number >> 48 & 1 == 1).then(|| SocketAddrV4::new(ip, number as u16))
+    }
 }
 
 /// `rank` counts the earlier entries with the same IPv4 address and port, or with none.
