@@ -106,7 +106,11 @@ impl FromStr for Country {
         let letters = letters.filter(|it| it.iter().all(u8::is_ascii_alphabetic));
         let letters =
             letters.ok_or_else(|| FieldError::new("a country's two letters, such as de", text))?;
-        Ok(Self(letters.map(|it| it.to_ascii_lowercase())))
+        Ok(Self(match &letters.map(|it| it.to_ascii_lowercase()) {
+            // Users write that, and it would exclude nothing.
+            b"uk" => *b"gb",
+            code => *code,
+        }))
     }
 }
 

@@ -262,9 +262,13 @@ impl FromStr for Exclusion {
             let address: IpAddr = address.unwrap_or(text).parse().ok()?;
             let most = bits_of(address);
             let length = length.map_or(Some(most), |it| it.parse().ok())?;
-            (length <= most).then_some(Self::Range(address, length))
+            let own = address.to_canonical();
+            let length = length.checked_sub(most - bits_of(own))?;
+            (length <= bits_of(own)).then_some(Self::Range(own, length))
         };
-        (text.parse().ok().map(Self::Address))
+        // A socket of both families reports an IPv4 peer as `::ffff:192.0.2.1`, and no list has that.
+        let address = |it: SocketAddr| Self::Address((it.ip().to_canonical(), it.port()).into());
+        (text.parse().ok().map(address))
             .or_else(range)
             .or_else(|| text.parse().ok().map(Self::Relay))
             .or_else(|| Some(Self::Relay(text.parse::<PublicKey>().ok()?.id())))

@@ -227,6 +227,19 @@ fn one_hop_meets_the_wishes_too() {
 }
 
 #[test]
+fn other_spellings_of_a_country_or_an_address_exclude_the_same_relays() {
+    let (directory, britain) = (directory(false), geography(|_| Some(("GB", 1))));
+    for name in ["uk", "::ffff:127.0.0.0/104"] {
+        let wishes = Wishes::new(britain.clone()).excluding(names([name]));
+        assert_eq!(failure(&directory, &wishes), Some(ChoiceError::NoGuard));
+    }
+    assert_eq!(
+        names(["[::ffff:127.0.0.1]:1", "::ffff:127.0.0.1"]),
+        names(["127.0.0.1:1", "127.0.0.1"])
+    );
+}
+
+#[test]
 fn bad_names_and_files_are_refused_and_no_damage_panics() {
     for text in [
         "",
