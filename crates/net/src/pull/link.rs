@@ -193,7 +193,8 @@ impl Link {
         }
         let is_new = self.pieces.handle_arrival(now, number);
         if is_new && piece.given_up.is_some() {
-            self.withdraw(piece.bytes);
+            self.withdraw(piece.bytes.clone());
+            self.pieces.forget_withdrawn(&piece.bytes);
         }
         is_new.then_some(News::Bytes { offset, bytes })
     }

@@ -30,6 +30,8 @@ pub(super) struct Pieces {
     pub asked_bytes: u32,
     /// The latest that count as lost.
     given_up: BTreeMap<u32, Piece>,
+    /// Those that were taken back. Any that come have had their time on the line, so they are still taken.
+    withdrawn: BTreeMap<u32, Piece>,
     pub lost: Lost,
     next_number: u32,
     /// The server has sent every piece below this.
@@ -61,9 +63,20 @@ impl Pieces {
             self.want(old.start.max(range.end)..old.end);
         }
         let gone = (self.asked).extract_if(.., |_, piece| covers(&range, &piece.bytes));
-        let gone_bytes: u32 = gone.map(|(_, piece)| piece.bytes.len() as u32).sum();
-        self.asked_bytes -= gone_bytes;
-        gone_bytes > 0
+        let asked_bytes = self.asked_bytes;
+        for (number, piece) in gone {
+            self.asked_bytes -= piece.bytes.len() as u32;
+            self.withdrawn.insert(number, Piece { due: None, ..piece });
+        }
+        while self.withdrawn.len() > MAX_GIVEN_UP {
+            self.withdrawn.pop_first();
+        }
+        self.asked_bytes < asked_bytes
+    }
+
+    /// These bytes have come, so no other piece of them is taken.
+    pub fn forget_withdrawn(&mut self, bytes: &Range<u32>) {
+        (self.withdrawn).retain(|_, it| it.bytes.end <= bytes.start || bytes.end <= it.bytes.start);
     }
 
     /// Asks for the next wanted bytes, up to this length, if they then fit in `ahead_bytes`.
@@ -124,7 +137,9 @@ impl Pieces {
 
     /// The piece with this number, if it may still come.
     pub fn get(&self, number: u32) -> Option<&Piece> {
-        self.asked.get(&number).or(self.given_up.get(&number))
+        [&self.asked, &self.given_up, &self.withdrawn]
+            .into_iter()
+            .find_map(|it| it.get(&number))
     }
 
     /// Says whether its bytes were still missing. The caller must then [withdraw](Self::withdraw) a late one's.
@@ -134,6 +149,7 @@ impl Pieces {
                 || self.asked.values().any(|it| it.bytes == late.bytes);
         }
         self.handle_sent_below(now, number + 1);
+        self.withdrawn.remove(&number);
         self.asked_bytes -= (self.asked.remove(&number)).map_or(0, |it| it.bytes.len() as u32);
         true
     }
