@@ -48,10 +48,9 @@ impl Meter {
         is_told.then(|| self.bytes.max(1.0) / self.seconds)
     }
 
-    /// The rate that it has shown, with the round trip of the request.
-    pub fn least_bytes_per_s(self, early_bytes: f64, round_trip: Duration) -> Option<f64> {
-        let seconds = self.seconds + round_trip.max(GRACE).as_secs_f64();
-        (self.bytes > SLOWEST_BYTES_PER_S).then(|| (self.bytes + early_bytes) / seconds)
+    /// The rate, if it has been taken over at least this time.
+    pub fn over(self, least: Duration) -> Option<f64> {
+        (self.age_s > least.as_secs_f64()).then(|| self.bytes / self.seconds)
     }
 }
 
@@ -66,8 +65,6 @@ pub(super) struct Inflow {
     pub busy_since: Duration,
     /// The highest rate at which a full packet has followed another.
     pub peak_bytes_per_s: f64,
-    /// Whether the flow has ever stopped, and gone on.
-    pub has_paused: bool,
 }
 
 impl Inflow {
@@ -90,15 +87,13 @@ impl Inflow {
         }
     }
 
-    /// A gap longer than `patience` says nothing of the link, and counts as no longer.
-    pub fn add(&mut self, length: u64, now: Duration, patience: Duration) {
-        let pause = 2 * patience.max(self.time_for(PACKET_BYTES));
+    /// Returns the time that the bytes took. A gap longer than `patience` says nothing of the link, and counts as no longer.
+    pub fn add(&mut self, length: u64, now: Duration, patience: Duration) -> Duration {
         let patience =
             (patience + self.queue_time()).max(2 * self.time_for(length.min(PACKET_BYTES)));
         // The time that the first bytes took on the link can't be seen, so they don't count.
-        if let Some(heard) = self.heard.replace(now) {
-            self.has_paused |= now - heard > pause;
-            let gap = (now - heard).min(patience);
+        let gap = self.heard.replace(now).map(|it| (now - it).min(patience));
+        if let Some(gap) = gap {
             if length > 1000 {
                 let bytes_per_s = length as f64 / gap.max(GRACE / 25).as_secs_f64();
                 self.peak_bytes_per_s = self.peak_bytes_per_s.max(bytes_per_s);
@@ -110,6 +105,12 @@ impl Inflow {
         }
         let earned = 2 * self.time_for(length);
         self.busy_until = (self.busy_until.max(now) + earned).min(now + patience);
+        gap.unwrap_or_default()
+    }
+
+    /// Nothing is owed, so the time until the next bytes isn't the link's.
+    pub fn handle_idle(&mut self) {
+        self.heard = None;
     }
 
     /// How long a reply may wait behind others in the link's queue, or behind a packet that the queue

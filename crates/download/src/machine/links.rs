@@ -26,6 +26,8 @@ pub(super) struct Links {
     handshake: Option<Duration>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
+    /// Whether a server's answer has come by datagram.
+    has_long_datagram: bool,
 }
 
 struct Link {
@@ -111,6 +113,11 @@ impl Links {
         self.measured_round_trip.is_some()
     }
 
+    /// Whether long bodies come by datagram. A short one, such as an offer, doesn't show that they can.
+    pub fn pulls(&self) -> bool {
+        self.has_long_datagram
+    }
+
     pub fn has_connected_request(&self) -> bool {
         (self.open.iter())
             .any(|it| it.is_connected && matches!(it.way, Some(Way::Stream | Way::Plain)))
@@ -146,6 +153,8 @@ impl Links {
         };
         let least = |so_far: Option<Duration>| Some(so_far.map_or(took, |it| it.min(took)));
         let by_datagram = link.way == Some(Way::Datagram);
+        let is_short = matches!(event, Event::Answer(Answer::Busy(_)));
+        self.has_long_datagram |= by_datagram && matches!(event, Event::Answer(_)) && !is_short;
         match event {
             Event::Connected if !link.is_connected => {
                 (link.is_connected, link.since) = (true, now);

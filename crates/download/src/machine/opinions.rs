@@ -23,8 +23,8 @@ pub(super) fn ask(
         && stage == Stage::Slow
         && left <= 2 * session.patience();
     if is_nearly_done
-        || leader.is_settled()
-        || is_link_full && !leader.is_measured(session) && session.now >= leader.full_until
+        || is_link_full && leader.is_resumed && leader.describers.len() > 1 && left < 2 * VERY_SLOW
+        || is_link_full && !leader.is_measured(session)
     {
         return;
     }

@@ -181,7 +181,7 @@ impl<'a> Session<'a> {
         let lag = *lags(self.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
         // The few clients that have lost seconds to silent guards are the slowest, and risk no round trip.
         let periods = lag + usize::from(self.roster.silent() > 1);
-        SURPLUS_BYTES + PERIOD_BYTES * periods * usize::from(held > 0 && !self.has_start)
+        SURPLUS_BYTES + PERIOD_BYTES * periods * usize::from(held > 0)
     }
 
     /// How to ask `source` for the update on a stream. A known key is never done without.

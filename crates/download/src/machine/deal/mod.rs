@@ -8,6 +8,7 @@
 
 mod finish;
 mod ration;
+mod seats;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use super::blocks::{BlockSet, first, last};
 use super::lane::Lane;
 use super::links::GRACE;
 use super::offer::Offer;
+use super::room::PAUSE;
 use super::session::{SLOW, Session};
 
 /// A lane, and the blocks that it is to have. Times are seconds from now.
@@ -31,6 +33,9 @@ struct Hand<'a> {
     has_turn: bool,
     /// Whether its bytes are coming, or are about to come again.
     is_sending: bool,
+    /// Whether it is late. On a full link it is likelier to be waiting for a lost packet, and gets longer.
+    is_stuck: bool,
+    is_on_trial: bool,
 }
 
 struct Table<'a> {
@@ -38,81 +43,81 @@ struct Table<'a> {
     session: &'a Session<'a>,
     hands: Vec<Hand<'a>>,
     round_trip: f64,
+    /// What a source is to send within this time may be on the link already.
+    flight: f64,
     /// A request is then late by the client's own doing, and only deeds move blocks.
     is_link_full: bool,
+    is_thin: bool,
     /// A stream can't be stopped within its window, nor be told to send less.
     by_streams: bool,
+}
+
+impl Hand<'_> {
+    fn is_idle(&self) -> bool {
+        self.blocks == 0 && !self.has_turn
+    }
+
+    fn start_ms(&self) -> u64 {
+        (1000.0 * self.start) as u64
+    }
 }
 
 impl Offer {
     /// Makes the requests that are due, and takes back those that others will serve better.
     pub fn deal(&mut self, session: &mut Session) {
-        self.compare_senders(session);
-        if self.deal_in_order(session) || !session.is_past(self.deals_at) {
+        if !session.is_past(self.deals_at) {
             return;
         }
-
-        self.judge_link(session);
         let mut table = Table::new(self, session);
+        let main = table.seat();
         table.drop_doubles();
-        if table.by_streams {
-            table.limit_streams();
-        }
-        let main = self.narrowed.and_then(|it| self.place_of(it.main));
-        main.inspect(|main| table.gather(*main));
-        match self.is_snapshot() && table.by_streams
-            || main.is_some()
-            || !self.narrows_from.is_zero() && !self.has_lines(session)
-        {
-            true => table.top_up(main),
-            false => table.share_out(),
-        }
+        table.top_up();
         table.take(false);
         table.take(true);
         table.find_places();
-        let hands = Vec::from_iter(table.hands.iter().map(|it| it.blocks));
-        let is_trial = |it: &Hand| table.is_link_full && it.blocks != 0 && it.lane.asked.is_none();
-        if table.hands.iter().any(is_trial) {
-            self.tries_at = session.now * 3 / 2;
+        let hands = Vec::from_iter(table.hands.iter().map(|it| (it.blocks, it.is_on_trial)));
+        self.room.main = main;
+        // Withdrawals go first, so that a block isn't counted as asked for twice.
+        for (index, (blocks, _)) in hands.iter().enumerate() {
+            self.withdraw(index, !blocks, session);
         }
-        self.hand_out(&hands, session);
+        for (index, (blocks, is_on_trial)) in hands.into_iter().enumerate() {
+            let lane = &mut self.lanes[index];
+            lane.is_on_trial = is_on_trial || lane.is_on_trial && lane.blocks != 0;
+            lane.is_news = false;
+            self.ask(index, blocks, session);
+        }
         // Lateness grows by the moment.
         let next = self.lanes.iter().map(|it| it.start(session)).min();
         let pause = (next.unwrap_or_default() / 8).clamp(2 * GRACE, session.patience());
         self.deals_at = session.now + pause;
         session.is_past(self.deals_at);
     }
-
-    /// Has each lane asked for just these blocks.
-    pub fn hand_out(&mut self, hands: &[BlockSet], session: &mut Session) {
-        // Withdrawals go first, so that a block isn't counted as asked for twice.
-        for (index, blocks) in hands.iter().enumerate() {
-            self.withdraw(index, !blocks, session);
-        }
-        for (index, blocks) in hands.iter().enumerate() {
-            self.ask(index, *blocks, session);
-        }
-    }
 }
 
 impl<'a> Table<'a> {
     fn new(offer: &'a Offer, session: &'a Session<'a>) -> Self {
-        let permitted = offer.permitted(session);
+        let (permitted, is_link_full) = (offer.permitted(session), offer.is_link_full(session));
         // A source that hasn't told its line is taken to have a usual one.
-        let told = offer.lanes.iter().filter(|it| it.told.is_some());
+        let told = offer.lanes.iter().filter(|it| it.has_told);
         let usual_wait = told.clone().map(|it| it.wait).sum::<Duration>();
         let usual_wait = (usual_wait / told.count().max(1) as u32).min(SLOW / 3);
         let hand = |lane: &'a Lane| {
-            let start = lane.start(session) + usual_wait * u32::from(lane.told.is_none());
+            let start = lane.start(session) + usual_wait * u32::from(!lane.has_told);
+            // An offer that yields still has its new sources tried, and keeps its places in lines.
+            let is_barred = offer.yields && (!lane.vouches || lane.measured(session).is_some());
             Hand {
                 lane,
-                blocks: lane.blocks,
+                blocks: lane.blocks * u64::from(!(is_barred && lane.has_begun())),
                 start: start.as_secs_f64(),
                 measured: lane.measured(session),
                 begun_bytes: offer.begun_bytes(lane),
-                is_open: !lane.is_resting(session) && permitted(lane),
+                is_open: !is_barred && !lane.is_resting(session) && permitted(lane),
                 has_turn: lane.has_turn(session),
                 is_sending: lane.has_turn(session) || lane.is_sending(session),
+                is_stuck: lane.is_late(session)
+                    && lane.lateness(session) >= PAUSE * u32::from(is_link_full),
+                is_on_trial: false,
             }
         };
         Self {
@@ -120,20 +125,22 @@ impl<'a> Table<'a> {
             session,
             hands: offer.lanes.iter().map(hand).collect(),
             round_trip: session.round_trip().as_secs_f64(),
-            is_link_full: offer.is_link_full(session),
-            by_streams: !session.links.datagram_answered,
+            flight: (2 * session.round_trip() + session.inflow.queue_time()).as_secs_f64(),
+            is_link_full,
+            is_thin: offer.is_thin(session),
+            by_streams: !session.links.pulls(),
         }
     }
 
     /// A block that is in two places is left to the better source, once that is sending. If both have begun on it,
-    /// they race until their rates are known.
+    /// they race until their rates are known. One that has paused costs nothing, and may be mending a cut.
     fn drop_doubles(&mut self) {
         let (mut sent, mut measured) = (0, 0);
         for index in self.givers().into_iter().rev() {
             let hand = &mut self.hands[index];
             let is_measured = u64::from(hand.measured.is_some());
             let raced = first(hand.blocks, (hand.lane.has_begun() || hand.has_turn).into())
-                & !(measured * is_measured);
+                & !(measured * is_measured * u64::from(hand.is_sending));
             hand.blocks &= !sent | raced;
             sent |= hand.blocks * u64::from(hand.is_sending);
             measured |= hand.blocks * u64::from(hand.is_sending) * is_measured;
@@ -142,23 +149,6 @@ impl<'a> Table<'a> {
 
     fn unasked(&self) -> BlockSet {
         (self.hands.iter()).fold(self.offer.missing(), |set, it| set & !it.blocks)
-    }
-
-    /// Deals the blocks that nobody has: at first in equal runs, and later to the best hand.
-    fn share_out(&mut self) {
-        let mut unasked = self.unasked();
-        let is_first = self.hands.iter().all(|it| it.blocks == 0 && !it.has_turn);
-        let mut shares = match is_first {
-            true => self.hands.iter().filter(|it| it.is_open).count() as u32,
-            false => 1,
-        };
-        while unasked != 0
-            && let Some(taker) = self.best(|it| !is_first || it.blocks == 0, |it| self.finish(it))
-        {
-            let share = first(unasked, unasked.count_ones().div_ceil(shares));
-            self.hands[taker].blocks |= share;
-            (unasked, shares) = (unasked & !share, shares - 1);
-        }
     }
 
     /// Moves the last blocks of each hand to one that would send them sooner, until both would finish together.
@@ -170,22 +160,23 @@ impl<'a> Table<'a> {
             let place = first(hand.blocks, 1);
             let is_stuck = hand.lane.is_late(session);
             let is_in_line = hand.lane.wait > GRACE && !hand.is_sending;
-            if (self.unasked() != 0 || self.is_link_full && !is_in_line) && !is_stuck
-                || self.by_streams && !takes_places && !hand.is_sending
-            {
+            let is_slowed = self.is_link_full && !is_in_line && !is_stuck;
+            if self.unasked() != 0 || self.by_streams && !takes_places && !hand.is_sending {
                 continue;
             }
             let is_dry =
                 |it: &Hand| it.has_turn && self.finish(it) < 2.0 * self.round_trip + MARGIN_S / 2.0;
             // Promises move blocks only as they are made. So when every source is late, none moves.
-            let is_news = |it: &Hand| {
-                it.lane.told.is_some() && it.lane.told.max(hand.lane.told) == Some(session.now)
-            };
+            let is_news = |it: &Hand| it.lane.has_told && (it.lane.is_news || hand.lane.is_news);
             let waits = !(takes_places || self.is_link_full || hand.is_sending);
             let waits_less =
                 |it: &Hand| waits && !it.is_sending && !it.lane.is_late(session) && is_news(it);
-            let may_take =
-                |it: &Hand| it.blocks & hand.blocks == 0 && (is_dry(it) || waits_less(it));
+            let rate = (hand.measured).unwrap_or(self.offer.room.inflow.bytes_per_s() / 2.0);
+            let may_take = |it: &Hand| {
+                it.blocks & hand.blocks == 0
+                    && (is_dry(it) || waits_less(it))
+                    && (!is_slowed || it.lane.outruns(rate, session))
+            };
             let races = |it: &Hand| {
                 it.lane.source != hand.lane.source && it.is_sending && it.blocks & place != 0
             };
@@ -199,8 +190,7 @@ impl<'a> Table<'a> {
                 self.give(giver, hand.blocks, taker);
             }
             // A place that has only been offered costs nothing to leave, for a cache that has no line at all.
-            let is_offered =
-                hand.lane.told == Some(session.now) && self.hands[taker].lane.wait <= GRACE;
+            let is_offered = hand.lane.is_news && self.hands[taker].lane.wait <= GRACE;
             let kept = place * u64::from(!takes_places && !is_offered);
             while let block @ 1.. = last(self.hands[giver].blocks & !kept)
                 && self.finish_for(&self.hands[taker], &self.hands[giver])
@@ -218,14 +208,14 @@ impl<'a> Table<'a> {
     fn find_places(&mut self) {
         for taker in 0..self.hands.len() {
             let hand = self.hands[taker];
-            if !hand.is_open || hand.blocks != 0 || hand.has_turn {
+            if !hand.is_open || !hand.is_idle() {
                 continue;
             }
             // On a full link one more source is tried at a time, and only if much is left.
             let is_on_trial = |it: &Hand| {
                 it.blocks != 0 && it.measured.is_none() && !it.lane.is_late(self.session)
             };
-            let is_far = self.offer.inflow.time_for(self.offer.left_bytes()) > SLOW;
+            let is_far = self.offer.room.inflow.time_for(self.offer.left_bytes()) > SLOW;
             if self.is_link_full && (!is_far || self.hands.iter().any(is_on_trial)) {
                 continue;
             }

@@ -1,0 +1,89 @@
+//! Whether the client's own link is what an update waits for.
+//!
+//! A slow link and slow sources look alike, and only a trial tells them apart: on a full link a second sender adds nothing.
+//! So a steady flow counts as a full link until several senders have brought more than one did.
+
+use std::time::Duration;
+
+use super::blocks::BlockSet;
+use super::inflow::{Inflow, Meter, THIN_BYTES_PER_S};
+use super::offer::Offer;
+use super::roster::SourceId;
+use super::session::{SLOW, Session};
+
+/// How long a thin link may bring nothing. A policer silences all of a client's streams together.
+pub(super) const PAUSE: Duration = Duration::from_secs(3);
+/// Two slow sources bring twice what one does, and rates are rough.
+const GAIN: f64 = 1.6;
+
+/// What has come of an update since it was last taken up.
+#[derive(Default)]
+pub(super) struct Room {
+    pub inflow: Inflow,
+    /// The same, apart for the times when one source was sending and when several were.
+    alone: Meter,
+    together: Meter,
+    /// The source that sends all, while the link is thin.
+    pub main: Option<SourceId>,
+}
+
+impl Offer {
+    pub fn measure(&mut self, length: u64, session: &Session) {
+        let gap = (self.room.inflow).add(length, session.now, session.patience());
+        match self.lanes.iter().filter(|it| it.has_begun()).count() {
+            0 => {}
+            1 => self.room.alone.add(length, gap),
+            _ => self.room.together.add(length, gap),
+        }
+    }
+
+    /// Whether the client's own link may be what the rest of this update waits for.
+    pub fn is_link_full(&self, session: &Session) -> bool {
+        let inflow = &self.room.inflow;
+        // At first the flow may be thin only because the caches are at different distances.
+        let is_steady = session.now < inflow.busy_until
+            && inflow.time_for(self.left_bytes()) > session.patience()
+            && (!inflow.has_burst() || self.is_measured(session));
+        let is_pausing = inflow.is_thin_within(
+            PAUSE,
+            session.now,
+            2 * session.patience() * u32::from(inflow.has_burst()),
+        );
+        let fills = match self.has_lines(session) {
+            true => is_steady && 2.0 * inflow.bytes_per_s() > inflow.peak_bytes_per_s,
+            false => is_steady || is_pausing,
+        };
+        fills && inflow.is_link_like() && !self.has_slow_sources(session)
+    }
+
+    /// Whether one source should send all. It is then as quick as several, and brings the blocks in order, so that a
+    /// download which is cut short keeps them. One that was cut short before starts so. On a long path it is one flow
+    /// that is thin, and not the link.
+    pub fn is_thin(&self, session: &Session) -> bool {
+        self.room.inflow.bytes_per_s() < THIN_BYTES_PER_S
+            && self.room.inflow.time_for(self.bytes_of(BlockSet::MAX)) > SLOW
+            && !self.has_lines(session)
+            && session.round_trip() <= 2 * session.job.policy.patience
+            && (self.is_link_full(session) || self.is_resumed && !self.is_measured(session))
+    }
+
+    /// Whether several sources have brought far more than one.
+    pub fn has_slow_sources(&self, session: &Session) -> bool {
+        let together = self.room.together.over(2 * session.patience());
+        (self.alone(session).zip(together)).is_some_and(|(one, all)| all > GAIN * one)
+    }
+
+    /// What one source brings by itself, once that can be told.
+    pub fn alone(&self, session: &Session) -> Option<f64> {
+        self.room.alone.over(2 * session.patience())
+    }
+
+    /// Whether a cache has told of a line, which would explain a thin flow.
+    pub fn has_lines(&self, session: &Session) -> bool {
+        self.lanes.iter().any(|it| it.wait > session.patience())
+    }
+
+    pub fn is_measured(&self, session: &Session) -> bool {
+        (self.room.inflow).is_measured(session.now, session.patience(), session.round_trip())
+    }
+}
