@@ -17,8 +17,8 @@ use crate::folder::{FAMILY_CERTIFICATE, IDENTITY_KEY, SIGNING_KEY};
 use crate::keys;
 
 const TOR_IDENTITY_KEY: &str = "ed25519_master_id_secret_key";
-/// Beside an offline identity key: the last revision of the latest key that it has certified.
-const CERTIFIED: &str = "certified-revision";
+/// Beside an offline identity key: the [`Certified`] revisions of its latest key.
+const CERTIFIED: &str = "certified.toml";
 const MAX_FILE_BYTES: u64 = 4096;
 const FORMAT: u32 = 1;
 
@@ -26,6 +26,14 @@ const FORMAT: u32 = 1;
 pub struct Master {
     dir: PathBuf,
     key: Arc<dyn Identity>,
+    certified: Certified,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Certified {
+    /// Above all that revoked keys may sign. Later keys begin there too, since the revoking one may never have been used.
+    first_revision: u32,
     last_revision: u32,
 }
 
@@ -48,15 +56,16 @@ impl Master {
         let missing = format!("not a folder with {IDENTITY_KEY} or {TOR_IDENTITY_KEY}");
         let key_file = Self::key_file(dir).ok_or_else(|| FileError::new(dir, missing))?;
         let file = dir.join(CERTIFIED);
-        let last_revision = match file.exists() {
-            true => (config::read_text(&file, MAX_FILE_BYTES)?.trim().parse())
-                .map_err(|_| FileError::new(&file, "not a revision; delete it"))?,
-            false => 0,
+        let damaged = "it is damaged; delete it, and repeat any revocation";
+        let certified = match file.exists() {
+            true => toml::from_str(&config::read_text(&file, MAX_FILE_BYTES)?)
+                .map_err(|_| FileError::new(&file, damaged))?,
+            false => Certified::default(),
         };
         Ok(Self {
             dir: dir.into(),
             key: keys::read_identity(&key_file)?,
-            last_revision,
+            certified,
         })
     }
 
@@ -65,7 +74,7 @@ impl Master {
         self.key.public().id()
     }
 
-    /// Writes a new signing key to the folder `out`. If it `revokes`, its first upload shuts out all earlier ones.
+    /// Writes a new signing key to the folder `out`. If it `revokes`, the first upload by it or a later key shuts out all earlier ones.
     pub fn renew(
         &mut self,
         network: &Network,
@@ -74,10 +83,24 @@ impl Master {
         revokes: bool,
         out: &Path,
     ) -> Result<RelayCertificate, FileError> {
+        let earlier = self.certified;
         let (first, last) =
-            RelayCertificate::revisions_after(network, now, self.last_revision).into_inner();
-        config::write_atomically(&self.dir.join(CERTIFIED), format!("{last}\n").as_bytes())?;
-        self.last_revision = last;
+            RelayCertificate::revisions_after(network, now, earlier.last_revision).into_inner();
+        // Nothing could outrank this key or any later one.
+        if last == u32::MAX {
+            let cause = format!("no revisions are left at {now}; check the clock");
+            return Err(FileError::new(&self.dir, cause));
+        }
+        let first_revision = if revokes {
+            first
+        } else {
+            earlier.first_revision
+        };
+        self.certified = Certified {
+            first_revision,
+            last_revision: last,
+        };
+        write(&self.dir, CERTIFIED, &self.certified)?;
         let (secret, issued) = (SecretKey::generate(), Timestamp::from_secs(now.as_secs()));
         let sign = |statement: &_| self.key.sign(statement);
         let certificate =
@@ -86,7 +109,7 @@ impl Master {
             format: FORMAT,
             network: network.id(),
             identity: self.key.public(),
-            first_revision: if revokes { first } else { 0 },
+            first_revision,
             last_revision: last,
             issued,
             expires: certificate.expires,
@@ -141,7 +164,7 @@ pub(crate) struct SigningKey {
     certificate: RelayCertificate,
     /// When the last third of its life begins.
     pub renew_from: Timestamp,
-    /// Above all that earlier keys may sign, or else 0.
+    /// Above all that revoked keys may sign, or 0 if there are none.
     pub first_revision: u32,
 }
 

@@ -1,8 +1,11 @@
 //! `lanternway relay --config`: one agent for all the relays of a host.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
 use anyhow::{Context as _, ensure};
 use lanternway_net::accept::listen_address;
-use lanternway_relay::{Host, HostConfig};
+use lanternway_relay::{Host, HostConfig, RelayConfig};
 use lanternway_server::PrivatePort;
 use serde_json::json;
 
@@ -32,10 +35,16 @@ pub async fn run(config: HostConfig, output: &Output) -> anyhow::Result<()> {
 
 pub fn check(config: &HostConfig, output: &Output) -> anyhow::Result<()> {
     let (mut relays, mut lines, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+    let mut holders = BTreeMap::new();
     for (name, relay) in &config.relays {
         let Ok(relay) = relay.as_ref().inspect_err(|it| faults.push(it.to_string())) else {
             continue;
         };
+        for own in unshareable(relay)? {
+            if let Some(other) = holders.insert(own.clone(), name) {
+                faults.push(format!("relays {other} and {name} both have the {own}"));
+            }
+        }
         let (settings, dir) = (&relay.settings, relay.dir.display().to_string());
         let addresses = Vec::from_iter(settings.addresses.iter().map(|it| it.to_string()));
         let place = addresses.first().unwrap_or(&settings.listen);
@@ -59,4 +68,22 @@ pub fn check(config: &HostConfig, output: &Output) -> anyhow::Result<()> {
     lanternway_files::read_network(&config.network)?;
     lines.push(format!("{} is well formed", config.file.display()));
     output.report(&json!({ "relays": relays }), lines.join("\n"))
+}
+
+/// What no other relay of the host may have, as far as the file shows it.
+fn unshareable(relay: &RelayConfig) -> anyhow::Result<Vec<String>> {
+    let mut all = Vec::new();
+    for (what, path) in [
+        ("folder", Some(&relay.dir)),
+        ("identity key", relay.identity_key.as_ref()),
+    ] {
+        let Some(path) = path else { continue };
+        let path = PathBuf::from_iter(std::path::absolute(path)?.components());
+        all.push(format!("{what} {}", path.display()));
+    }
+    let settings = &relay.settings;
+    let first = (settings.addresses.first()).map_or(settings.listen.clone(), |it| it.to_string());
+    // The system picks another port for each.
+    all.extend((!first.ends_with(":0")).then(|| format!("address {first}")));
+    Ok(all)
 }

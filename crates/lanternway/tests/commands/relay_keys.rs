@@ -80,6 +80,65 @@ fn renewing_never_harms_an_identity_and_each_key_outranks_the_last() {
     assert_eq!(fs::read_dir(dir.join("host/a")).unwrap().count(), 1);
 }
 
+/// The first and last revision of relay `a`'s signing key.
+fn revisions(dir: &Path) -> [i64; 2] {
+    let text = fs::read_to_string(dir.join("host/a/signing.key")).unwrap();
+    let file: toml::Table = text.parse().unwrap();
+    ["first_revision", "last_revision"].map(|name| file[name].as_integer().unwrap())
+}
+
+#[test]
+fn a_renewal_keeps_up_an_earlier_revocation() {
+    let (folder, _port) = folder();
+    let dir = folder.path();
+    succeed(dir, "relay-keys init a");
+    let [stolen, revoking, later] = ["", " --revoke", ""].map(|option| {
+        succeed(dir, &format!("{RENEW} a{option}"));
+        revisions(dir)
+    });
+    assert_eq!(stolen[0], 0);
+    assert!(revoking[0] > stolen[1]);
+    assert_eq!(later[0], revoking[0]);
+}
+
+#[test]
+fn a_clock_beyond_the_last_revision_makes_no_key_and_spoils_no_later_one() {
+    let (folder, _port) = folder();
+    let dir = folder.path();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let (clock, day) = ("2165-01-01T00:00:00Z".parse(), Duration::from_secs(86_400));
+    let mut master = Master::create(&dir.join("a")).unwrap();
+    let refused = master.renew(&network, clock.unwrap(), day, false, &dir.join("host/a"));
+    assert!(refused.unwrap_err().to_string().contains("check the clock"));
+    succeed(dir, &format!("{RENEW} a --revoke"));
+    let [first, last] = revisions(dir);
+    assert!(first < last && last < u32::MAX.into());
+}
+
+#[test]
+fn a_check_of_a_hosts_file_names_what_two_relays_cannot_share() {
+    let (folder, _port) = folder();
+    let (dir, check) = (folder.path(), "relay --config relays.toml --check");
+    let write = |second: &str| {
+        let text = format!(
+            "network = 'network.toml'\ndata_dir = 'host'\n[defaults]\nlisten = '127.0.0.1:2'\n\
+             [relay.a]\naddress = '127.0.0.1:1'\nidentity_key = 'key'\n[relay.b]\n{second}"
+        );
+        fs::write(dir.join("relays.toml"), text).unwrap();
+    };
+    write("");
+    succeed(dir, check);
+    for (second, shared) in [
+        ("dir = './host/a/'", "folder"),
+        ("identity_key = 'key'", "identity key"),
+        ("address = '127.0.0.1:1'", "address 127.0.0.1:1"),
+        ("listen = '127.0.0.1:1'", "address 127.0.0.1:1"),
+    ] {
+        write(second);
+        fail(dir, check, 1, &format!("a and b both have the {shared}"));
+    }
+}
+
 #[test]
 fn an_unfit_signing_key_or_family_certificate_is_refused_by_name() {
     let (folder, _port) = folder();

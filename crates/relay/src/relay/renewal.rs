@@ -102,7 +102,7 @@ impl Relay {
                 }
                 Err(error) => Some(error),
             };
-            own.check(system_time(), 0)?;
+            (own.check(system_time(), 0)).inspect_err(|_| self.condition.notes().keys = None)?;
             if fault.is_none() {
                 good_at = Instant::now();
             }
