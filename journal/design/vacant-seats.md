@@ -34,7 +34,7 @@ No threshold changes. A rule may leave out a vacant seat only if its reason is "
 | Grace for the ninth vote and signature; an early refund of a share | More may come; a peer may still have to fetch | Nothing comes from it, and it fetches nothing |
 | Seven votes clear a relay's hits | Only liars can still want a sanction | Unchanged. It only keeps a record longer |
 
-Two traps are in the merge. Release 0.5.1 merges the same votes and waits for nine, so vacancies are left out only for version 7 and later: all members offer that only once no honest one runs 0.5.1.
+Two traps are in the merge. Release 0.5.1 merges the same votes and waits for nine, so vacancies are left out only for version 7 and later: all members offer that only once no honest one runs 0.5.1. Its [audits remain](../bugs/a-vacancy-changed-merge-version-6.md), so that move is made at once.
 And the parent doesn't show whether the hand-over that it names has started, so a seat that is about to be filled counts as held. Otherwise a newcomer with an older release would be shut out as it came.
 
 A vacant leader still costs its view. Skipping it would change the leaders' order, on which two releases must agree. Leaving the view at once would lose the first view's wait for more votes, and so leave honest votes out.

@@ -117,13 +117,20 @@ impl Merges {
             };
             (plan.next, plan.ordered_from) = (order.version, order.from);
         }
+        // Only a version above all earlier ones is taken up unasked. Otherwise the authorities would
+        // return at once to a faulty one that they had been ordered to leave.
+        let higher =
+            offered_by_all(&committee, ballots).filter(|all| *all > plan.highest.max(plan.next));
+        // Releases of earlier versions wait for vacant seats, and their audits would call a list false that plans
+        // a move past one. So that move is made at once, which every member can do.
+        let is_sudden = plan.next < Version::V7 as u32 && ballots.len() < committee.members().len();
+        if let Some(higher) = higher.filter(|_| is_sudden) {
+            (plan.next, plan.before) = (higher, Some(plan.next));
+        }
         let version = plan.next;
         let rules = self.0.get(&version).ok_or(UnknownVersion(version))?;
         plan.highest = plan.highest.max(version);
-        // Only a version above all earlier ones is taken up unasked. Otherwise the authorities would
-        // return at once to a faulty one that they had been ordered to leave.
-        if let Some(higher) = offered_by_all(&committee, ballots).filter(|all| *all > plan.highest)
-        {
+        if let Some(higher) = higher.filter(|_| !is_sudden) {
             (plan.next, plan.highest, plan.before) = (higher, higher, Some(version));
         }
         // A network that skipped versions still needs a way back, and all who can run version 7 can run 6.

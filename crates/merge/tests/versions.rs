@@ -337,11 +337,26 @@ fn hand_over(chain: &mut Chain, member: Member, is_recorded: bool) {
     chain.newest = Some(UnverifiedDocument::new(body, Vec::new()));
 }
 
+/// Whether the next document makes a move up or plans one.
 fn plans_to_move(mut chain: Chain, offers: &[u32]) -> bool {
+    let used = chain
+        .newest
+        .as_ref()
+        .unwrap()
+        .unverified_body()
+        .merge_version;
     chain.next(offers, &[]).unwrap();
     let body = chain.newest.as_ref().unwrap().unverified_body();
-    body.merge_plan
-        .is_some_and(|it| it.next > body.merge_version)
+    body.merge_plan.is_some_and(|it| it.next > used)
+}
+
+/// An audit by release 0.5.1 repeats each merge of version 6, and waits for nine offers.
+#[test]
+fn no_list_of_version_6_plans_a_move_past_a_vacant_seat() {
+    let mut chain = with_vacancies(1);
+    assert_eq!(chain.next(&[7; 8], &[]), Ok(7));
+    assert_eq!(chain.next(&[7; 8], &[&order(6, 1, 6)]), Ok(6));
+    assert_eq!(chain.next(&[7; 8], &[]), Ok(6));
 }
 
 #[test]
