@@ -170,6 +170,14 @@ pub struct Certified {
     certificate: Certificate,
 }
 
+/// What to do with a descriptor whose format this release doesn't know.
+#[derive(Clone, Copy)]
+pub(crate) enum LaterFormats {
+    Refuse,
+    /// It stays in the certificate, where its digest proves it, and isn't among the descriptors.
+    Carry,
+}
+
 impl Certified {
     /// Checks a certificate's acceptances, against every revocation that `trust` knows of.
     pub fn check(certificate: &Certificate, trust: &Trust) -> Result<Self, CertificateError> {
@@ -282,6 +290,15 @@ impl Certified {
         certificate: &Certificate,
         quorum: usize,
     ) -> Result<Self, CertificateError> {
+        Self::read(certificate, quorum, LaterFormats::Refuse)
+    }
+
+    /// The same, with a choice for descriptors that only a later release can read.
+    pub(crate) fn read(
+        certificate: &Certificate,
+        quorum: usize,
+        later: LaterFormats,
+    ) -> Result<Self, CertificateError> {
         let Certificate { batch, acceptances } = certificate;
         let (given, handovers) = batch.split()?;
         check_slots(&batch.header, given)?;
@@ -293,10 +310,16 @@ impl Certified {
             if !slot.is_empty() {
                 let digest = batch.header.descriptors[bit];
                 slots[bit] = covered_part(slot, digest)?;
-                descriptors.push(SignedDescriptor::from_certificate(&slots[bit], digest)?);
+                match (
+                    SignedDescriptor::from_certificate(&slots[bit], digest),
+                    later,
+                ) {
+                    (Err(DescriptorError::Version(_)), LaterFormats::Carry) => {}
+                    (descriptor, _) => descriptors.push(descriptor?),
+                }
             }
         }
-        if descriptors.is_empty() {
+        if slots.iter().all(Bytes::is_empty) {
             return Err(CertificateError::Empty);
         }
         let (header, digest) = (batch.header.clone(), batch.header.digest());

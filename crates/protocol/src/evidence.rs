@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CertificateError, Certified, Topic,
-    certified::Basis,
+    certified::{Basis, LaterFormats},
     message::{Certificate, Date, MessageKind, SignedVote},
 };
 
@@ -86,11 +86,12 @@ impl Evidence {
         parent: Option<&UnverifiedDocument>,
     ) -> Result<Vec<Certified>, EvidenceError> {
         self.check_votes(trust, parent)?;
-        self.certified(trust, parent).collect()
+        self.certified(trust, parent, LaterFormats::Refuse)
+            .collect()
     }
 
     /// Checks every signature, and that each of the `named` uploads has a certificate that [a merge](Self::recompute)
-    /// would take. It holds one certificate at a time.
+    /// would take. It holds one certificate at a time, and takes uploads of any format, so that an archive can keep them.
     pub fn check_uploads(
         &self,
         trust: &Trust,
@@ -98,11 +99,14 @@ impl Evidence {
         mut named: BTreeSet<Digest>,
     ) -> Result<(), EvidenceError> {
         self.check_votes(trust, parent)?;
-        for certified in self.certified(trust, parent) {
+        for certified in self.certified(trust, parent, LaterFormats::Carry) {
             let certified = certified?;
             if self.is_young(&certified, parent) {
-                for descriptor in &certified.descriptors {
-                    named.remove(&descriptor.digest());
+                let batch = &certified.certificate().batch;
+                for (slot, upload) in batch.descriptors.iter().zip(&batch.header.descriptors) {
+                    if !slot.is_empty() {
+                        named.remove(upload);
+                    }
                 }
             }
         }
@@ -120,10 +124,11 @@ impl Evidence {
         &self,
         trust: &Trust,
         parent: Option<&UnverifiedDocument>,
+        later: LaterFormats,
     ) -> impl Iterator<Item = Result<Certified, EvidenceError>> {
         let basis = Basis::of(parent.map(|parent| &**parent.unverified_body()));
         let check = move |certificate| {
-            let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
+            let certified = Certified::read(certificate, trust.committee().quorum(), later)?;
             certified.verify_on(trust, &basis)?;
             Ok(certified)
         };

@@ -113,7 +113,7 @@ pub fn check_votes(
     } else {
         let mut seen = BTreeSet::new();
         keep_uploads(&mut evidence, |upload| seen.insert(upload));
-        evidence.check_signatures(&trust, parent)?;
+        evidence.check_uploads(&trust, parent, BTreeSet::new())?;
         ensure!(
             named.is_subset(&seen),
             "an upload that they name is missing"

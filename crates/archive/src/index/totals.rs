@@ -74,7 +74,10 @@ pub(super) fn read(
     most: usize,
 ) -> anyhow::Result<Vec<(Period, Totals)>> {
     let (table, mut found) = (view.tables.open_table(TOTALS)?, Vec::new());
-    for row in table.range(periods.start().0..=periods.end().0)?.take(most) {
+    for row in table.range(periods.start().0..=periods.end().0)? {
+        if found.len() == most {
+            break;
+        }
         let (period, totals) = row?;
         let period = Period(period.value());
         // A shelf whose lists have all been passed over is never made again.

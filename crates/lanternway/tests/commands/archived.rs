@@ -1,7 +1,9 @@
 //! Audits of an archive's folder.
 
+use bytes::Bytes;
 use lanternway_archive::{Store, check_votes};
-use lanternway_format::{BatchHeader, Epoch, Flags, Period, Seat, binary, testing};
+use lanternway_format::{BatchHeader, Digest, Epoch, Flags, Period, Seat, binary, testing};
+use lanternway_protocol::Evidence;
 use lanternway_protocol::message::{Acceptance, Batch, Certificate};
 
 use crate::checks::{failed, not_checked};
@@ -120,32 +122,64 @@ fn a_saved_chain_has_the_votes_that_its_lists_name() {
     }
 }
 
-#[test]
-fn votes_are_kept_without_the_true_certificates_that_a_liar_pads_them_with() {
-    let saved = Saved::round(Flags::VALID, |_| {});
+/// A true certificate for an upload with this content.
+fn certified(saved: &Saved, digest: Digest, content: Bytes) -> Certificate {
     let (net, parent) = (&saved.net, saved.parent.body());
-    let upload =
-        testing::descriptor(1, parent.valid_after).sign(&net.network, &testing::key("relay", 1));
     let header = BatchHeader {
         epoch: Epoch(0),
         origin: Seat(0),
         period: parent.period,
         height: parent.height,
-        descriptors: vec![upload.digest()],
+        descriptors: vec![digest],
     };
     let statement = Acceptance::statement(&net.network, header.period, header.digest(), 1);
     let accept = |seat: u8| Acceptance {
         mask: 1,
         endorsement: net.signers[usize::from(seat)].endorse(Seat(seat), &statement),
     };
-    let descriptors = vec![upload.bytes().clone()];
-    let certificate = Certificate {
+    Certificate {
         batch: Batch {
             header,
-            descriptors,
+            descriptors: vec![content],
         },
         acceptances: (0..6).map(accept).collect(),
-    };
+    }
+}
+
+#[test]
+fn votes_are_kept_with_an_upload_of_a_later_format_if_a_quorum_accepted_it() {
+    let saved = Saved::round(Flags::VALID, |_| {});
+    let (net, content) = (&saved.net, Bytes::from_static(b"\x7f a later format"));
+    let certificate = certified(&saved, Digest::of(&content), content.clone());
+    // The list after an order back has a known version, and may have such an upload too.
+    for merge_version in [saved.child.body().merge_version, u32::MAX] {
+        let mut evidence = saved.naming(Digest::of(&content));
+        let list = saved.doctored(&saved.child, |body| {
+            (body.votes, body.merge_version) = (evidence.votes_digest(), merge_version);
+        });
+        let list = net.trust().verify(list).unwrap();
+        let check = |evidence: &Evidence| {
+            let votes = binary::seal(evidence);
+            check_votes(&net.network, &votes, &list, Some(&saved.parent))
+        };
+        evidence.certificates = vec![certificate.clone()];
+        assert!(check(&evidence).unwrap() == binary::seal(&evidence));
+
+        let mut altered = evidence.clone();
+        altered.certificates[0].batch.descriptors[0] = Bytes::from_static(b"\x7f another");
+        assert!(check(&altered).is_err());
+        evidence.certificates[0].acceptances[0].endorsement.seat = Seat(8);
+        assert!(check(&evidence).is_err());
+    }
+}
+
+#[test]
+fn votes_are_kept_without_the_true_certificates_that_a_liar_pads_them_with() {
+    let saved = Saved::round(Flags::VALID, |_| {});
+    let (net, parent) = (&saved.net, saved.parent.body());
+    let upload =
+        testing::descriptor(1, parent.valid_after).sign(&net.network, &testing::key("relay", 1));
+    let certificate = certified(&saved, upload.digest(), upload.bytes().clone());
     let mut padded = saved.evidence.clone();
     padded.certificates = vec![certificate; 3];
     let kept = check_votes(

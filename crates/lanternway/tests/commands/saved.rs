@@ -5,7 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_format::testing::{TestNetwork, expiring_signer};
-use lanternway_format::{Body, Document, Epoch, Flags, Height, Period, UnverifiedDocument, binary};
+use lanternway_format::{
+    Body, Digest, Document, Epoch, Flags, Height, Period, UnverifiedDocument, binary,
+};
 use lanternway_merge::{Opinion, Settings, Vote};
 use lanternway_net::system_time;
 use lanternway_protocol::message::SignedVote;
@@ -51,7 +53,7 @@ impl Saved {
         edit_parent(&mut body);
         body.entries.sort_by_key(|entry| entry.profile.identity);
         let parent = net.sign(body);
-        let evidence = unanimous(&net, &parent, flags);
+        let evidence = unanimous(&net, &parent, flags, &[]);
         let merged = evidence.recompute(&net.trust(), Some(&parent)).unwrap();
         let saved = Self {
             child: net.sign(Body::clone(merged.document.unverified_body())),
@@ -65,6 +67,11 @@ impl Saved {
         saved.put(&saved.child);
         saved.put_evidence(&binary::seal(&saved.evidence));
         saved
+    }
+
+    /// Other votes on the parent, which name this upload. They lack its certificate.
+    pub fn naming(&self, upload: Digest) -> Evidence {
+        unanimous(&self.net, &self.parent, Flags::VALID, &[upload])
     }
 
     pub fn dir(&self) -> &Path {
@@ -98,7 +105,7 @@ impl Saved {
     }
 }
 
-fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
+fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags, uploads: &[Digest]) -> Evidence {
     let (period, entries) = (parent.period().next(), &parent.body().entries);
     let opinion = Opinion {
         known: Flags::all(),
@@ -112,7 +119,7 @@ fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
             handover: None,
             next_handover: None,
             revocations: Vec::new(),
-            uploads: Vec::new(),
+            uploads: uploads.into(),
             listed: vec![opinion; entries.len()],
             newcomers: Vec::new(),
             settings: Settings::default(),
