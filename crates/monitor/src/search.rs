@@ -5,6 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use lanternway_format::{Body, Entry, Fingerprint, PublicKey};
 
+/// Each costs a pass over the list, at the expense of the page's other visitors. An entry has only five things to name.
+const MAX_WORDS: usize = 8;
+
 /// How well an entry answers a query, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Match {
@@ -59,7 +62,11 @@ impl Query {
             )
         };
         let words = text.split(|it: char| it.is_whitespace() || it == ',');
-        let words: Vec<(String, _)> = words.filter(|word| !word.is_empty()).map(spell).collect();
+        let mut words: Vec<(String, _)> =
+            words.filter(|word| !word.is_empty()).map(spell).collect();
+        if words.len() > MAX_WORDS {
+            words.clear();
+        }
         let is_of_address = |it: char| it.is_ascii_hexdigit() || ".:[]".contains(it);
         Self {
             may_be_address: words.iter().any(|it| it.0.chars().all(is_of_address)),
@@ -157,6 +164,12 @@ mod tests {
         assert_eq!(found("heron 192.0.2.10"), ["heron2"]);
         assert_eq!(found("grey, heron"), ["greyHeron"]);
         assert!(found("heron egret").is_empty() && found("egret heron").is_empty());
+    }
+
+    #[test]
+    fn only_so_many_words_are_held_against_each_entry() {
+        assert_eq!(found(&"grey ".repeat(8)), ["greyHeron"]);
+        assert!(found(&"grey ".repeat(9)).is_empty());
     }
 
     #[test]
