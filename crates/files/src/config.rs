@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use crate::fs::File;
 #[cfg(feature = "operator")]
 pub use crate::secrets::{
-    create_key, create_own_secret, create_secret, read_key, read_or_create_key,
+    create_key, create_own_secret, create_secret, key_of, read_key, read_or_create_key,
     set_aside_damaged_key,
 };
 

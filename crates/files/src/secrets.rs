@@ -92,7 +92,8 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     key_of(path, read_bytes(path, MAX_TOML_BYTES)?)
 }
 
-fn key_of(path: &Path, bytes: Vec<u8>) -> Result<SecretKey, FileError> {
+/// The key in these bytes, which were read from `path`.
+pub fn key_of(path: &Path, bytes: Vec<u8>) -> Result<SecretKey, FileError> {
     let file = toml::from_str::<KeyFile>(&text_of(path, bytes)?).ok();
     let file = file.filter(|file| file.format == 1);
     let seed = |file: &KeyFile| hex::decode(&file.secret).ok()?.try_into().ok();

@@ -38,8 +38,10 @@ impl Identity {
     /// Reads the key, and asks for its passphrase if it has one.
     pub fn open(&self) -> anyhow::Result<SecretKey> {
         let text = config::read_text(&self.path, config::MAX_TOML_BYTES)?;
-        if !text.contains("sealed") {
-            return Ok(config::read_key(&self.path)?);
+        // It may be a pipe, which can be read only once.
+        let plain = config::key_of(&self.path, text.clone().into());
+        if plain.is_ok() || !text.contains("sealed") {
+            return Ok(plain?);
         }
         let file = Sealed::parse(&text).map_err(|cause| FileError::new(&self.path, cause))?;
         let passphrase = match &self.passphrase_file {

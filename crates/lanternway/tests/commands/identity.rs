@@ -1,13 +1,15 @@
 //! Passphrases of identity keys.
 
 use std::fs;
+use std::io::Write as _;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{found, init};
 use crate::handover::{CURRENT, write_document};
-use crate::support::{fail, succeed};
+use crate::support::{command, fail, succeed};
 
 const PLAIN: &str = "a/offline/identity.key";
 
@@ -106,4 +108,22 @@ fn a_stored_key_opens_and_damage_to_it_is_not_blamed_on_the_passphrase() {
         .unwrap();
         fail(dir, &prove("damaged", "right"), 1, "it is damaged");
     }
+}
+
+#[test]
+fn a_key_without_a_passphrase_may_have_any_comment_and_come_from_a_pipe() {
+    let folder = tempdir().unwrap();
+    let dir = folder.path();
+    found(dir);
+    let key = read(dir, PLAIN);
+    fs::write(dir.join("copy"), format!("# In a sealed envelope\n{key}")).unwrap();
+    succeed(dir, "keys rotate --identity copy --keys a/keys");
+
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(key.as_bytes()).unwrap();
+    drop(writer);
+    symlink("/dev/stdin", dir.join("piped")).unwrap();
+    let mut rotate = command(dir, "keys rotate --identity piped --keys a/keys");
+    let output = rotate.stdin(reader).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
