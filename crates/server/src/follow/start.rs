@@ -2,7 +2,7 @@
 //!
 //! It asks for a [feed](crate::archive::Feed), follows referrals to a server that has room, and offers the bytes to
 //! other empty caches as they come. Only they are ever sent unchecked bytes, and they blame nobody for false ones.
-//! Anyone can take the authorities' places, and so have every empty cache referred to itself. So after [`STRANGERS_TIME`]
+//! Whoever it is referred to may be a stranger, who sends nothing true. So after [`STRANGERS_TIME`]
 //! a cache also asks the authorities for a bare snapshot, and after [`REFERRAL_TIME`] it is referred no more.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -197,6 +197,7 @@ impl Follower {
         lanternway_fetch::open(&transport, source, request, patience).await
     }
 
+    /// The one to ask first comes last.
     fn referred_by(&self, referral: &HeaderMap) -> Vec<Endpoint> {
         let network = self.trust().network().clone();
         let admitted = wire::hints(referral).filter(|it| may_dial(*it, &network));
@@ -204,7 +205,7 @@ impl Follower {
         caches.retain(|it| {
             Some(it) != self.own_address.as_ref() && !self.start().failed.contains(it)
         });
-        caches.shuffle(&mut rand::rng());
+        caches.reverse();
         caches
     }
 

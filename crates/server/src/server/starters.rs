@@ -2,6 +2,9 @@
 //!
 //! Each of them does the same with the bytes that it is receiving. So a crowd of empty caches forms a tree under each
 //! authority, and all download at once.
+//!
+//! Anyone can take those places. So a referral begins with caches that are drawn from the list, and a cache that serves
+//! clients is full only when its link is. That is shared among ranges of addresses, and a reply that nobody reads takes none of it.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
@@ -12,6 +15,7 @@ use http::request::Parts;
 use http::{Method, Response};
 use lanternway_format::Period;
 use lanternway_net::wire;
+use rand::seq::SliceRandom as _;
 use tokio::time::Instant;
 
 use super::NO_STORE;
@@ -25,6 +29,8 @@ use crate::archive::{Content, Feed, Form, Item};
 const FEED_TIME: Duration = Duration::from_secs(3);
 /// With more, nine authorities would send over a twentieth of what 2,000 caches need.
 const MAX_PLACES: usize = 8;
+/// One may be down. Each costs a crowd of empty caches two round trips, so with more that wouldn't serve within 15 s.
+const LISTED_REFERRALS: usize = 2;
 
 /// The caches that a server is feeding.
 #[derive(Default)]
@@ -54,19 +60,23 @@ impl Downloads {
         let is_sent = |place: &Place| self.archive.is_a_caches() && place.reply.strong_count() == 0;
         let is_own = |place: &Place| address.is_some() && place.address == address;
         places.retain(|it| it.since.elapsed() < wire::REFERRAL_TIME && !is_own(it) && !is_sent(it));
+        let item = Item {
+            target: period,
+            form: Form::WholeFrom(None),
+        };
+        let (party, class) = precedence::of_body(item, length, request, party, &self.roll);
         let room = FEED_TIME.div_duration_f64(self.uplink.time_for(length)) as usize;
-        if places.len() >= room.clamp(1, MAX_PLACES) {
+        let is_full = match self.archive.is_a_caches() && self.gate.is_open() {
+            true => !(self.uplink.expected_wait(party, class)).is_ok_and(|it| it < FEED_TIME),
+            false => places.len() >= room.clamp(1, MAX_PLACES),
+        };
+        if is_full && !places.is_empty() {
             if places.iter().any(|it| it.address.is_some()) {
                 return Some(self.refer(&feed, &places));
             }
             // There is nobody to refer to, as behind a proxy.
             places.remove(0);
         }
-        let item = Item {
-            target: period,
-            form: Form::WholeFrom(None),
-        };
-        let (party, class) = precedence::of_body(item, length, request, party, &self.roll);
         let Ok(transfer) = self.uplink.admit(party, class) else {
             return Some(self.refer(&feed, &places));
         };
@@ -92,8 +102,11 @@ impl Downloads {
         feed.head.write(headers);
         let oldest = places.iter().map(|it| it.period).min();
         headers.extend(oldest.map(|it| (wire::PERIOD, it.0.into())));
-        let fed = wire::format_hints(places.iter().filter_map(|it| it.address));
-        headers.insert(wire::CACHES, fed.try_into().expect("printable ASCII"));
+        let listed = self.hints().into_iter().take(LISTED_REFERRALS);
+        let mut fed = Vec::from_iter(places.iter().filter_map(|it| it.address));
+        fed.shuffle(&mut *self.rng.lock().expect("no panic under the lock"));
+        let caches = wire::format_hints(listed.map(|it| it.address).chain(fed));
+        headers.insert(wire::CACHES, caches.try_into().expect("printable ASCII"));
         reply
     }
 }

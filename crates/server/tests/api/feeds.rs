@@ -1,11 +1,11 @@
 //! What a server gives an empty cache, and what that passes on.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
-use lanternway_format::Period;
+use lanternway_format::{Flags, Period, Role};
 use lanternway_net::http::{get, send};
 use lanternway_net::{Tcp, wire};
 use lanternway_server::Limits;
@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::time::timeout;
 
 use crate::following::{authorities_at, follow, listener};
+use crate::limits::stall;
 use crate::support::*;
 
 fn as_starter(claim: &str) -> Request<Bytes> {
@@ -129,6 +130,50 @@ async fn a_stranger_with_every_place_neither_keeps_a_cache_closed_nor_gives_it_a
         .await;
         assert_eq!(*first.unwrap().unwrap(), Some(Period(3)));
         following.abort();
+    }
+}
+
+#[tokio::test]
+async fn a_listed_cache_is_asked_before_a_stranger_with_every_place() {
+    let [upstream, listed] = [(); 2].map(|()| free_address());
+    let test = network_at(3, |file| authorities_at(upstream, file));
+    let mut entries = relays(10);
+    (entries[0].profile.role, entries[0].flags) = (Role::Cache, Flags::RUNNING | Flags::VALID);
+    entries[0].profile.ipv4 = Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, listed.port()));
+    let documents = chain(&test, 1..=3, entries);
+    let servers =
+        [upstream, listed].map(|it| Host::closed(it, &test, &documents, Limits::default()));
+    servers[1].archive.build_ahead();
+    servers.iter().for_each(|it| it.gate.open());
+    let (_stranger, address) = listener().await;
+    for claim in std::iter::repeat_n("none".into(), 7).chain([address.to_string()]) {
+        assert_eq!(ask(upstream, as_starter(&claim)).await.status(), 200);
+    }
+    let referral = ask(upstream, as_starter("none")).await;
+    assert!(wire::hints(referral.headers()).eq([listed, address]));
+
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it serves", async || cache.gate.is_open()).await;
+    assert_ne!(servers[1].metric("download_bytes_total"), 0);
+    following.abort();
+}
+
+#[tokio::test]
+async fn feeds_that_nobody_reads_do_not_fill_a_cache_that_serves() {
+    let test = network_at(1, |_| {});
+    let cache = Host::open(&test, &chain(&test, [1], relays(8000)), Limits::default());
+    cache.archive.build_ahead();
+    let mut unread = Vec::new();
+    for port in 1..=9 {
+        let request = format!(
+            "GET /v1/next/0?now HTTP/1.1\r\n{}: 127.0.0.1:{port}\r\n\r\n",
+            wire::STARTER
+        );
+        let (mut stream, mut status) = (stall(cache.address, request.as_bytes()).await, [0; 12]);
+        stream.read_exact(&mut status).await.unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200", "{port}");
+        unread.push(stream);
     }
 }
 

@@ -24,7 +24,7 @@ fn host(limits: Limits) -> (Host, Vec<Document>) {
 }
 
 /// Sends `bytes` and reads nothing, with as little room for a reply as the kernel allows.
-async fn stall(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+pub async fn stall(address: SocketAddr, bytes: &[u8]) -> TcpStream {
     stall_from([127, 0, 0, 1], address, bytes).await
 }
 
