@@ -62,7 +62,7 @@ impl Follower {
 
     async fn fetch_again(&self, period: Period, reach: impl Fn(Period)) -> Option<Document> {
         let (held, link) = (self.learn_newest(), &self.link());
-        let (held, order) = (held.as_ref(), self.sources().search(&mut rand::rng()));
+        let (held, order) = (held.as_ref(), self.sources().search(&mut self.rng()));
         // Keys that have expired could make another document for the period.
         let is_sure = |it: &Document| !self.archive.trust().may_be_forged(it, self.current());
         let mut search = Search::new(move |source| {

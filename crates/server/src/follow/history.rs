@@ -9,6 +9,7 @@ use lanternway_fetch::{ANSWER_TIMEOUT, Search, SourceError};
 use lanternway_format::{Document, Network};
 use lanternway_net::wire::BEFORE_PREFIX;
 use lanternway_net::{Backoff, Endpoint};
+use rand::Rng as _;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{FIRST_RETRY, Follower};
@@ -40,6 +41,7 @@ impl Follower {
         let mut has_heard = self.has_heard.subscribe();
         while !self.is_caught_up() {
             tokio::select! {
+                biased;
                 _ = newest.changed() => {}
                 _ = confirmed.changed() => {}
                 _ = has_heard.changed() => {}
@@ -49,7 +51,7 @@ impl Follower {
         let give_up = Instant::now() + self.archive.schedule().length;
         let mut retry = Backoff::new(FIRST_RETRY, self.longest_retry());
         while self.fill(COMMON_LAG).await == Filled::Failed && Instant::now() < give_up {
-            sleep(retry.pause(rand::random())).await;
+            sleep(retry.pause(self.rng().random())).await;
         }
         self.fetch_document_in_use().await;
         self.gate.open();
@@ -80,6 +82,7 @@ impl Follower {
                     while newest.changed().await.is_ok() && !self.archive.lacks_document_in_use() {}
                 };
                 tokio::select! {
+                    biased;
                     _ = self.fill(LONG_HISTORY_DOCUMENTS) => {}
                     () = lacks_it => continue,
                 }
@@ -87,7 +90,7 @@ impl Follower {
                 if std::mem::replace(&mut tried, left) != left {
                     retry.reset();
                 }
-                due = Instant::now() + tried.map_or(longest, |_| retry.pause(rand::random()));
+                due = Instant::now() + tried.map_or(longest, |_| retry.pause(self.rng().random()));
             }
             let _either = timeout(due - Instant::now(), newest.changed()).await;
         }

@@ -21,6 +21,8 @@ use lanternway_fetch::{ANSWER_TIMEOUT, Link, Rank, Search, SourceError};
 use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust};
 use lanternway_net::wire::NOW_QUERY;
 use lanternway_net::{Backoff, Endpoint, Tcp, Transport, http, wire};
+use rand::rngs::StdRng;
+use rand::{Rng as _, SeedableRng as _};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -44,6 +46,7 @@ pub struct Follower {
     gate: Gate,
     own_address: Option<Endpoint>,
     transport: Arc<dyn Transport>,
+    rng: Mutex<StdRng>,
     trust: Mutex<Trust>,
     start: Mutex<Start>,
     /// Held while a body is checked. Several sources send the same one at once, and the first good copy ends the rest.
@@ -91,6 +94,7 @@ impl Follower {
             gate,
             own_address: own_address.map(Endpoint::from),
             transport: Arc::new(Tcp),
+            rng: StdRng::from_rng(&mut rand::rng()).into(),
             trust: Mutex::new(Trust::new(network)),
             start: Mutex::default(),
             checking: tokio::sync::Mutex::default(),
@@ -104,6 +108,13 @@ impl Follower {
     #[must_use]
     pub fn over(self, transport: Arc<dyn Transport>) -> Self {
         Self { transport, ..self }
+    }
+
+    /// Draws its lots by `seed`, for a simulation.
+    #[must_use]
+    pub fn seeded(self, seed: u64) -> Self {
+        let rng = StdRng::seed_from_u64(seed).into();
+        Self { rng, ..self }
     }
 
     /// Follows new documents, and fetches the history behind them.
@@ -123,6 +134,7 @@ impl Follower {
             (self.archive.subscribe(), self.has_searched.subscribe());
         if self.archive.now() >= self.archive.schedule().cut(Period(1)) {
             tokio::select! {
+                biased;
                 _ = newest.wait_for(Option::is_some) => {}
                 _ = has_searched.wait_for(|it| *it) => {}
                 () = sleep(2 * wire::REFERRAL_TIME) => {}
@@ -137,12 +149,13 @@ impl Follower {
                 .as_ref()
                 .map_or_else(|| Link::new(FEED_PATIENCE), |_| self.link());
             let sources = self.sources();
-            let kinds = sources.waits(held.is_some(), &mut rand::rng());
+            let kinds = sources.waits(held.is_some(), &mut self.rng());
             let waits_on_authority = kinds.contains(&Kind::Authority);
             let waits = kinds
                 .into_iter()
                 .map(|kind| Box::pin(self.wait_on(&link, kind, &sources, held.as_ref())));
             let document = tokio::select! {
+                biased;
                 (document, ..) = select_all(waits) => document,
                 Some(document) = self.glance(&link, &sources, held.as_ref()) => document,
                 document = self.wait_when_overdue(&link, &sources, held.as_ref()), if !waits_on_authority => document,
@@ -176,7 +189,7 @@ impl Follower {
     ) -> Document {
         let mut retry = Backoff::new(FIRST_RETRY, self.longest_retry());
         loop {
-            let Some(source) = sources.pick(kind, &mut rand::rng()) else {
+            let Some(source) = sources.pick(kind, &mut self.rng()) else {
                 return pending().await;
             };
             let asked = Instant::now();
@@ -185,7 +198,7 @@ impl Follower {
                 return document;
             }
             // Counted from the request, so a poll that ran its course is renewed at once.
-            let pause = retry.pause(rand::random());
+            let pause = retry.pause(self.rng().random());
             sleep_until(asked + pause).await;
             if asked.elapsed() > wire::LONG_POLL / 2 + pause {
                 retry.reset();
@@ -225,7 +238,7 @@ impl Follower {
         let times = glances(self.step(), schedule.deadline(period).since(cut));
         let ask = |time: Timestamp| async move {
             sleep(time.since(now)).await;
-            let source = sources.pick(Kind::Cache, &mut rand::rng())?;
+            let source = sources.pick(Kind::Cache, &mut self.rng())?;
             (self.ask_next(link, source, held, Patience::None).await).ok()?
         };
         let coming = times.map(|time| cut + time).filter(|time| *time > now);
@@ -255,7 +268,7 @@ impl Follower {
             async move { (self.ask_next(link, &source, held, Patience::None)).await }.boxed()
         });
         loop {
-            let order = sources.search(&mut rand::rng());
+            let order = sources.search(&mut self.rng());
             if let Some((_, document)) = search.pass(order, step, !self.is_caught_up()).await {
                 return document;
             }
@@ -446,6 +459,11 @@ impl Follower {
         members
             .filter_map(|member| member.url.parse().ok())
             .collect()
+    }
+
+    /// A generator for one choice. It holds no lock, so it may outlast a wait.
+    fn rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.rng.lock().expect("no panic under the lock"))
     }
 
     fn trust(&self) -> MutexGuard<'_, Trust> {

@@ -77,7 +77,7 @@ impl Follower {
         });
         loop {
             let mut order = self.authorities();
-            order.shuffle(&mut rand::rng());
+            order.shuffle(&mut self.rng());
             let found = match search.pass(order, FEED_PATIENCE, true).await {
                 None => search.rest(FEED_PATIENCE).await,
                 found => found,
@@ -229,7 +229,7 @@ impl Follower {
 
     /// Whom to ask for older documents. `are_urgent` says that clients are waiting for them.
     pub(super) fn history_sources(&self, are_urgent: bool) -> Vec<Endpoint> {
-        let mut order = self.sources().search(&mut rand::rng());
+        let mut order = self.sources().search(&mut self.rng());
         let feeder = self.start().feeder.clone();
         if let Some((feeder, _)) = feeder.filter(|it| !are_urgent && it.1.elapsed() < HISTORY_TIME)
         {

@@ -101,7 +101,7 @@ impl Transport for Way {
             tokio::spawn(async move {
                 let asking = carry(requests, to_far, [&own, &server], Conduct::Honest, scale);
                 let answering = carry(replies, to_near, [&server, &own], server.conduct, scale);
-                tokio::select! { Err(_) = asking => {}, _ = answering => {} }
+                tokio::select! { biased; Err(_) = asking => {}, _ = answering => {} }
             });
             Ok(Box::new(near) as _)
         })

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Flags, Period, Role};
+use lanternway_format::{Document, Flags, Period, Role, Timestamp};
 use lanternway_net::Clock;
 use lanternway_server::{Archive, Follower, Limits, Server, Worker, text_reply};
 use rand::rngs::StdRng;
@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep};
 use super::net::{Conduct, Host, Way};
 
 const AUTHORITIES: usize = 9;
+/// Any fixed time would do. The documents' bytes depend on it.
+const START: Timestamp = Timestamp(1_800_000_000_000);
 const PERIOD: Duration = Duration::from_secs(3600);
 /// From 16 to 400 Mbit/s, in kB/s, with a mean of 100 Mbit/s. An authority has the default.
 const CACHE_LINKS: [u32; 8] = [2000, 3000, 5000, 8000, 10_000, 10_000, 12_000, 50_000];
@@ -74,7 +76,7 @@ impl Crowd {
         let (test, documents) = self.publish();
         let snapshot_bytes = lanternway_codec::encode(None, &documents[0]).len();
         let (scale, clock) = (SNAPSHOT_BYTES / snapshot_bytes, Clock::system());
-        clock.run_from(clock.now());
+        clock.run_from(START);
         let nodes = self.nodes(scale);
         let hosts = nodes.iter().map(|(host, _)| (host.address, host.clone()));
         let hosts = Arc::new(HashMap::<SocketAddr, _>::from_iter(hosts));
@@ -84,8 +86,8 @@ impl Crowd {
             let (folder, network) = (folder.path().join(node.to_string()), test.network.clone());
             let (archive, worker) =
                 Archive::open_stepped(&folder, &network, clock.clone()).unwrap();
-            let server =
-                Server::carried(own.clone(), own.address, archive.clone(), limits, self.seed);
+            let seed = self.seed << 32 | node as u64;
+            let server = Server::carried(own.clone(), own.address, archive.clone(), limits, seed);
             let (gate, metrics) = (server.gate(), server.metrics());
             let serve = server.serve(async |_| text_reply(StatusCode::NOT_FOUND, "no such path"));
             if node < AUTHORITIES {
@@ -103,12 +105,14 @@ impl Crowd {
             archive.build_ahead();
             let follower = Follower::new(network, archive.clone(), gate.clone(), Some(own.address));
             let (hosts, is_honest) = (hosts.clone(), own.conduct == Conduct::Honest);
-            let follower = follower.over(Arc::new(Way { own, hosts, scale }));
+            let follower = follower
+                .over(Arc::new(Way { own, hosts, scale }))
+                .seeded(seed);
             let delay = self.spread * (node - AUTHORITIES) as u32 / self.caches as u32;
             tasks.spawn(work(archive.clone(), worker, Duration::ZERO));
             tasks.spawn(async move {
                 sleep(delay).await;
-                match tokio::select! { never = serve => never, never = follower.run() => never } {}
+                match tokio::select! { biased; never = serve => never, never = follower.run() => never } {}
             });
             let newest = documents.last().unwrap().id();
             let watch = async move {
@@ -170,7 +174,7 @@ impl Crowd {
     /// Each delta has about a hundredth of a snapshot's bytes. One cache in fifty is a fallback.
     fn publish(self) -> (TestNetwork, Vec<Document>) {
         let url = |node| format!("http://{}", address(node));
-        let genesis = Clock::system().now() - PERIOD * (self.lists as u32 - 1) - PERIOD / 6;
+        let genesis = START - PERIOD * (self.lists as u32 - 1) - PERIOD / 6;
         let test = TestNetwork::with(genesis, PERIOD, |file| {
             for (node, member) in file.authorities.iter_mut().enumerate() {
                 member.url = url(node);
