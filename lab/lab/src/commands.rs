@@ -67,7 +67,7 @@ pub enum Command {
         /// A line for each host: its address, then its roles
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
-        /// Hosts listen on this port and the next 512, and two more for each role
+        /// Hosts listen on this port and the next 4,096, and two more for each role
         #[arg(long, value_name = "PORT", default_value_t = 7000)]
         first_port: u16,
         /// The new folder

@@ -6,8 +6,10 @@ use clap::Args;
 
 use crate::scenario::Scenario;
 
-/// One host answers nine authorities' probes of so many relays in each period.
-const RELAYS_A_HOST: usize = 25_000;
+/// Few of so many share one of their host's [ports](crate::layout::RELAY_PORTS_ON_A_HOST).
+const RELAYS_A_HOST: usize = 5000;
+/// Each has a core, and the kernel the fourth.
+const CACHES_A_HOST: usize = 3;
 /// With the kernel's work on their packets, they fill a host of four cores.
 const GENERATORS_A_HOST: usize = 2;
 
@@ -38,7 +40,10 @@ impl Shape {
         let mut shared = Vec::<(usize, u32)>::new();
         for uplink in (0..run.caches).map(uplink) {
             match shared.last_mut() {
-                Some((count, sum)) if sum.saturating_add(uplink) <= self.uplinks.get() => {
+                Some((count, sum))
+                    if *count < CACHES_A_HOST
+                        && sum.saturating_add(uplink) <= self.uplinks.get() =>
+                {
                     (*count, *sum) = (*count + 1, *sum + uplink);
                 }
                 _ => shared.push((1, uplink)),
@@ -56,7 +61,7 @@ impl Shape {
 
 #[test]
 fn no_host_gets_more_than_it_can_carry_but_for_one_large_cache() {
-    let text = "run = { authorities = 1, caches = 3, relays = 30000 }\nclients.count = 11\n";
+    let text = "run = { authorities = 1, caches = 3, relays = 6000 }\nclients.count = 11\n";
     let lines = |uplink| {
         let scenario = Scenario::parse(&format!("{text}caches.uplinks = [{uplink}]")).unwrap();
         let shape = Shape {
@@ -77,5 +82,6 @@ fn no_host_gets_more_than_it_can_carry_but_for_one_large_cache() {
         "h7 clients*2",
     ];
     assert_eq!(lines(50), expected);
+    assert_eq!(lines(1)[3], "h4 cache*3 # 3 kB/s");
     assert_eq!(lines(101)[5], "h6 cache*1 # 101 kB/s");
 }

@@ -16,10 +16,12 @@ use crate::scenario::{self, Run, Scenario};
 const FORMAT: u32 = 1;
 pub const SCENARIO_FILE: &str = "scenario.toml";
 const LAYOUT_FILE: &str = "layout.json";
-/// Relays on one host share its address, so more ports make up some of the list's lost variety.
-const RELAY_PORTS_ON_A_HOST: u16 = 512;
+/// Relays on one host share its address, so only its ports tell them apart.
+pub const RELAY_PORTS_ON_A_HOST: u16 = 4096;
 /// Simulated nodes bind nothing. Their ports are only names, of the usual length.
 const SIMULATED_FIRST_PORT: u16 = 20_000;
+/// Servers' ports follow this one. Their seeds are drawn from them.
+const SIMULATED_SERVERS_PORT: u16 = 20_640;
 /// The most roles of one kind that one word of a list of hosts may ask for.
 const MAX_REPEAT: usize = 4000;
 
@@ -169,16 +171,16 @@ impl Layout {
             bandwidth_files: false,
         };
         for host in &hosts {
-            let mut taken = RELAY_PORTS_ON_A_HOST;
+            let mut taken = 0;
             let mut listener = || match &mut deployment {
                 Deployment::Loopback(ports) => ports.free().map(Listener::from),
                 Deployment::Simulated => {
                     taken += 1;
-                    let port = SIMULATED_FIRST_PORT + Addressing::PORTS as u16 + taken;
+                    let port = SIMULATED_SERVERS_PORT + taken;
                     Ok(SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
                 }
                 Deployment::Hosts { first_port, .. } => {
-                    let port = *first_port + taken;
+                    let port = *first_port + RELAY_PORTS_ON_A_HOST + taken;
                     taken += 1;
                     Ok(Listener {
                         listen: (Ipv4Addr::UNSPECIFIED, port).into(),

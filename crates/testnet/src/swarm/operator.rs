@@ -47,7 +47,7 @@ const POPULAR_POLICIES: u64 = 12;
 pub struct Addressing {
     /// The machines that run them. With none, they are spread over 127.0.0.0/9.
     pub hosts: Vec<Ipv4Addr>,
-    /// The ports that each machine listens on, the most used first. Not empty.
+    /// The ports that each machine listens on. On loopback the first are the most used. Not empty.
     pub ports: Vec<u16>,
 }
 
@@ -65,13 +65,14 @@ impl Addressing {
 
     /// One of the addresses. Those with one `site` share a /24, or a host.
     pub fn draw(&self, site: u32, rng: &mut impl Rng) -> SocketAddrV4 {
-        let ip = match self.hosts.len() {
-            // The upper half of the loopback range is left to simulated clients.
-            0 => Ipv4Addr::from_bits(
-                0x7f00_0000 | (site % 0x7fff + 1) << 8 | rng.random_range(1..255),
-            ),
-            hosts => self.hosts[site as usize % hosts],
-        };
+        if let Some(host) = (site as usize).checked_rem(self.hosts.len()) {
+            // A map knows a relay by its address, so thousands at one port would swell its deltas.
+            let port = self.ports[rng.random_range(0..self.ports.len())];
+            return SocketAddrV4::new(self.hosts[host], port);
+        }
+        // The upper half of the loopback range is left to simulated clients.
+        let ip =
+            Ipv4Addr::from_bits(0x7f00_0000 | (site % 0x7fff + 1) << 8 | rng.random_range(1..255));
         let ranks = Zipf::new(self.ports.len() as f64, 1.1).expect("there are ports");
         SocketAddrV4::new(ip, self.ports[rng.sample(ranks) as usize - 1])
     }
