@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use lanternway_format::{Digest, Document, Network, Trust, binary};
-use lanternway_merge::Merges;
+use lanternway_merge::{MERGE_VERSION, Merges};
 use lanternway_net::{Endpoint, system_time};
 use lanternway_protocol::{Evidence, message::Certificate};
 use tokio::task::{JoinSet, block_in_place};
@@ -94,10 +94,10 @@ pub fn check_votes(
     let (trust, parent) = (trust_behind(network, list, parent)?, parent.map(|it| &**it));
     // Only what an authority has signed is worth the memory that opening it takes.
     evidence.check_votes(&trust, parent)?;
-    let (is_known, mut named) = (
-        Merges::default().can_run(body.merge_version),
-        BTreeSet::new(),
-    );
+    // Votes have the format of their parent's version, which is the later one after an order back.
+    let is_known = Merges::default().can_run(body.merge_version)
+        && parent.is_none_or(|it| it.unverified_body().merge_version <= MERGE_VERSION);
+    let mut named = BTreeSet::new();
     for vote in &evidence.votes {
         match vote.open(&trust, parent) {
             Ok(vote) => named.extend(vote.uploads),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternway_archive::{Store, check_votes};
 use lanternway_format::{BatchHeader, Digest, Epoch, Flags, Period, Seat, binary, testing};
 use lanternway_protocol::Evidence;
-use lanternway_protocol::message::{Acceptance, Batch, Certificate};
+use lanternway_protocol::message::{Acceptance, Batch, Certificate, SignedVote};
 
 use crate::checks::{failed, not_checked};
 use crate::saved::{PARENT, SAVED, Saved};
@@ -170,6 +170,29 @@ fn votes_are_kept_with_an_upload_of_a_later_format_if_a_quorum_accepted_it() {
         assert!(check(&altered).is_err());
         evidence.certificates[0].acceptances[0].endorsement.seat = Seat(8);
         assert!(check(&evidence).is_err());
+    }
+}
+
+#[test]
+fn votes_of_a_later_format_are_kept_for_the_list_after_an_order_back() {
+    let saved = Saved::round(Flags::VALID, |_| {});
+    let net = &saved.net;
+    for (parents_version, is_kept) in [(u32::MAX, true), (saved.child.body().merge_version, false)]
+    {
+        let parent = saved.doctored(&saved.parent, |body| body.merge_version = parents_version);
+        let (parent, mut evidence) = (net.trust().verify(parent).unwrap(), saved.evidence.clone());
+        for (vote, signer) in evidence.votes.iter_mut().zip(&net.signers) {
+            let (seat, mut claim) = (vote.signed.seat(), vote.signed.claim);
+            (vote.parent, vote.content) = (Some(parent.id()), "a later format".into());
+            claim.subject = SignedVote::subject(seat, claim.period, vote.parent, &vote.content);
+            vote.signed = claim.sign(&net.network, signer, seat);
+        }
+        let list = saved.doctored(&saved.child, |body| {
+            (body.parent, body.votes) = (Some(parent.id()), evidence.votes_digest());
+        });
+        let (list, votes) = (net.trust().verify(list).unwrap(), binary::seal(&evidence));
+        let kept = check_votes(&net.network, &votes, &list, Some(&parent));
+        assert_eq!(kept.ok(), is_kept.then_some(votes));
     }
 }
 
