@@ -29,7 +29,15 @@ fun main() = runBlocking {
     Client(options.copy(acceptsUndrawnRandom = true)).use { client ->
         fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
         check(withTimeoutOrNull(10) { client.listAfter(0u) } == null)
+        protectSockets(object : SocketProtector { override fun protect(socket: Int) = false })
+        check("could not protect" in client.refreshWithin(60_000u).error!!)
+        val sockets = java.util.concurrent.ConcurrentLinkedQueue<java.nio.file.Path>()
+        protectSockets(object : SocketProtector {
+            override fun protect(socket: Int) = sockets.add(java.nio.file.Files.readSymbolicLink(kotlin.io.path.Path("/proc/self/fd/$socket")))
+        })
         check(client.refresh().via == "snapshot")
+        protectSockets(null)
+        check(sockets.isNotEmpty() && sockets.all { "$it".startsWith("socket:") })
         val period = client.listAfter(0u).period!!
         val path = client.path(Route(443u))
         check(client.guards().first().addresses == path.guard.addresses)

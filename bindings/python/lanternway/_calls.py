@@ -26,7 +26,7 @@ _ARGUMENTS: dict[str, list[Any]] = {
     "set_geography": [c_char_p, c_size_t, c_char_p, c_size_t],
     "open_with": [c_void_p],
     "wait": [c_uint64, c_uint32],
-    "task_wait": [c_uint32],
+    "task_wait refresh_within": [c_uint32],
     "keys": [c_char_p, c_char_p, c_size_t],
     "set_dormant": [c_bool],
     "set_clock_offset": [c_int64],

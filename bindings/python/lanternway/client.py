@@ -110,6 +110,14 @@ class Client:
         """
         return Refresh(**self._finish(library.lanternway_refresh(self._open), timeout))
 
+    def refresh_within(self, limit: float) -> Status:
+        """Refreshes and stores the result, all within `limit` seconds, and leaves the client dormant.
+
+        If the time runs out, the next call goes on from what has come.
+        """
+        limit_ms = whole(int(min(1000 * limit, 2**32 - 1)))
+        return _status(self._finish(library.lanternway_refresh_within(self._open, limit_ms), None))
+
     def list_after(self, period: int = 0, timeout: float | None = None) -> Status:
         """Waits until a list of a later period is in use."""
         return _status(self._finish(library.lanternway_list_after(self._open, whole(period)), timeout))

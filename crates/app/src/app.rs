@@ -112,6 +112,19 @@ impl App {
         })
     }
 
+    /// Refreshes and stores the result, all within this time, and leaves the client dormant. If the time runs out, the next
+    /// call goes on from what has come. Unless it fails, the state folder isn't locked afterwards.
+    pub async fn refresh_within(&self, limit_ms: u32) -> Result<Status> {
+        let limit = std::time::Duration::from_millis(limit_ms.into());
+        let rested = self.client.refresh_within(limit).await;
+        match &rested.refresh {
+            Some(outcome) => self.note(outcome),
+            None => self.news().error = Some("the time ran out".into()),
+        }
+        rested.saved.map_err(Failure::storage)?;
+        Ok(self.status())
+    }
+
     /// Waits until a list of a later period is in use. With 0, any list will do.
     pub async fn list_after(&self, period: u64) -> Status {
         self.client.directory_after(Some(Period(period))).await;
@@ -178,10 +191,12 @@ impl App {
             return Err(Failure::input("the clock's offset is more than a century"));
         }
         self.clock_offset_ms.store(offset_ms, Relaxed);
+        // The reading wakes whatever sleeps by the old time.
+        self.client.now();
         Ok(())
     }
 
-    /// Stores what is held, and fails if that takes over 20 s. It is needed only if the status has `unsaved`.
+    /// Stores what is held, and fails if that takes over 20 s. A dormant client holds no lock afterwards.
     pub async fn flush(&self) -> Result<()> {
         self.client.flush().await.map_err(Failure::storage)
     }

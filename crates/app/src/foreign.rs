@@ -29,6 +29,13 @@ impl Client {
         self.run(|app| async move { app.refresh().await }).await
     }
 
+    /// Refreshes and stores the result, all within this time, and leaves the client dormant. If the time runs out, the next
+    /// call goes on from what has come. Unless it fails, the state folder isn't locked afterwards.
+    async fn refresh_within(self: Arc<Self>, limit_ms: u32) -> Result<Status, Failure> {
+        self.run(|app| async move { app.refresh_within(limit_ms).await })
+            .await
+    }
+
     /// Waits until a list of a later period is in use. With 0, any list will do.
     async fn list_after(self: Arc<Self>, period: u64) -> Result<Status, Failure> {
         self.run(|app| async move { Ok(app.list_after(period).await) })
@@ -155,10 +162,25 @@ impl Client {
         self.0.app()?.set_clock_offset(offset_ms)
     }
 
-    /// Stores what is held. It is needed only if the status has `unsaved`.
+    /// Stores what is held. A dormant client holds no lock afterwards.
     async fn flush(self: Arc<Self>) -> Result<(), Failure> {
         self.run(|app| async move { app.flush().await }).await
     }
+}
+
+/// Keeps sockets out of a VPN's own tunnel.
+#[uniffi::export(callback_interface)]
+trait SocketProtector: Send + Sync {
+    /// Returns whether the socket with this descriptor may be used, as `VpnService.protect` does. It must not block.
+    fn protect(&self, socket: i32) -> bool;
+}
+
+/// Shows each new socket of every client in this process to `protector`, before it connects.
+#[uniffi::export]
+fn protect_sockets(protector: Option<Box<dyn SocketProtector>>) {
+    crate::protect_sockets(
+        protector.map(|it| Arc::new(move |socket: u64| it.protect(socket as i32)) as _),
+    );
 }
 
 impl Client {

@@ -22,6 +22,8 @@ mod wishes;
 
 pub use app::App;
 pub use error::{Failure, Result};
+#[cfg(not(target_family = "wasm"))]
+pub use lanternway_client::protect_sockets;
 pub use records::*;
 pub use requests::*;
 #[cfg(feature = "thread")]

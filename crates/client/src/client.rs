@@ -33,7 +33,11 @@ pub(crate) struct Shared {
     pub gained: Notify,
     /// Told when the program gives the client something new to try.
     pub new_sources: Notify,
+    /// Told when the program asks for the list, and there is none.
+    pub missed: Notify,
     pub dormant: watch::Sender<bool>,
+    /// Held for reading by whoever follows the list and may still ask for a save.
+    pub following: tokio::sync::RwLock<()>,
 }
 
 pub(crate) struct Held {
@@ -141,7 +145,9 @@ impl Client {
             downloading: tokio::sync::Mutex::new(()),
             gained: Notify::new(),
             new_sources: Notify::new(),
+            missed: Notify::new(),
             dormant: watch::Sender::new(false),
+            following: tokio::sync::RwLock::new(()),
         }));
         client.note_mirrors(&mut client.held_as_it_is());
         given.into_iter().for_each(|given| client.adopt(given));
@@ -153,6 +159,11 @@ impl Client {
     /// The list in use at this instant. It is cheap, so call it for each path. The first call after
     /// a switch may wait for the state folder, for up to half a second.
     pub fn directory(&self) -> Result<Directory, Unusable> {
+        (self.in_use()).inspect_err(|_| self.0.missed.notify_waiters())
+    }
+
+    /// The same, where it isn't the program that asks.
+    pub(crate) fn in_use(&self) -> Result<Directory, Unusable> {
         let mut held = self.held();
         while held.shown.current_period() != held.saved_in_use {
             let in_use = held.shown.current_period();

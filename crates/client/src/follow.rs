@@ -4,14 +4,15 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use lanternway_format::{DocumentId, LeanDocument, Period, Timestamp};
-use lanternway_net::time::{Instant, sleep, timeout};
+use lanternway_net::time::{Instant, timeout};
 
 use crate::{Client, Directory, Refresh, RefreshError, Via};
 use lanternway_download::pace::{self, Miss, Retries};
 use lanternway_download::{Offence, Watches};
 
-/// Timers stand still while a machine sleeps and ignore a clock that is set, so look this often.
-const MAX_SLEEP: Duration = Duration::from_secs(5);
+/// Without a list, and while nobody answers, a pause may be this part of the time that that has lasted. So a dead link
+/// costs ever less, and the wait after it stays small beside the outage.
+const QUIET_PART: u32 = 10;
 /// How often the same trouble is logged again.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
 /// A relay that must prove its key takes this share of a client's waits for a list.
@@ -46,16 +47,24 @@ impl Client {
         self,
         observe: impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
-        (self.clone().driven(self.follow_unless_dormant(observe))).await
+        let follow = async {
+            tokio::select! {
+                biased;
+                never = self.follow_unless_dormant(observe) => never,
+                never = self.heed_the_system() => never,
+            }
+        };
+        self.driven(follow).await
     }
 
     async fn follow_unless_dormant(
-        self,
+        &self,
         mut observe: impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
         let mut dormant = self.0.dormant.subscribe();
         loop {
             let _ = dormant.wait_for(|dormant| !dormant).await;
+            let _following = self.0.following.read().await;
             tokio::select! {
                 biased;
                 _ = dormant.wait_for(|dormant| *dormant) => {}
@@ -70,6 +79,7 @@ impl Client {
     /// lets it catch up. The list that is held stays in use for as long as it may.
     pub fn set_dormant(&self, dormant: bool) {
         self.0.dormant.send_replace(dormant);
+        self.0.missed.notify_waiters();
     }
 
     /// See [`set_dormant`](Self::set_dormant).
@@ -84,6 +94,7 @@ impl Client {
         let schedule = *self.schedule();
         let clock = self.0.settings.clock.clone();
         let (mut retries, mut watches) = (None, Watches::new(move || clock.machine_time()));
+        let mut cut_off_since = None;
         loop {
             self.reconsider_time().await;
             if retries.is_none() {
@@ -99,17 +110,17 @@ impl Client {
             let is_split = (result.as_ref()).is_ok_and(|it| it.report.other_base.is_some());
             observe(result);
             if self.period_reached() >= Some(attempt.wanted) {
-                retries = None;
+                (retries, cut_off_since) = (None, None);
                 continue;
             }
             let top = schedule.valid_after(attempt.wanted);
             if is_split && self.now() < top {
                 // Only then has every server the wanted list as a snapshot.
-                self.sleep_until(top + schedule.skew()).await;
+                self.sleep_unless_in_doubt(top + schedule.skew()).await;
                 retries = None;
                 continue;
             }
-            let (now, in_use) = (self.now(), self.directory().ok().map(|it| it.period()));
+            let (now, in_use) = (self.now(), self.in_use().ok().map(|it| it.period()));
             let retry = pacer.handle_miss(
                 &schedule,
                 attempt,
@@ -133,12 +144,26 @@ impl Client {
                     crate::random::random(),
                 ))
             });
-            // A clock that was far ahead and is then set right must not put the retry off.
+            // A relay's users are waiting for it, though they never ask.
+            let is_cut_off =
+                miss == Miss::Unanswered && in_use.is_none() && !self.0.settings.is_relay;
+            cut_off_since = is_cut_off.then(|| cut_off_since.unwrap_or_else(Instant::now));
+            let quiet = cut_off_since.map_or(Duration::ZERO, |since| {
+                let most = (since.elapsed() / QUIET_PART).min(schedule.length / 2);
+                most.mul_f64(1.0 - crate::random::random::<f64>() / 2.0)
+            });
+            let unmissed = async {
+                tokio::select! {
+                    biased;
+                    () = self.0.missed.notified() => {}
+                    () = self.pause(now, now + quiet) => {}
+                }
+            };
             tokio::select! {
                 biased;
                 () = watches.call() => {}
                 () = self.0.new_sources.notified() => {}
-                _ = timeout(retry.since(now), self.sleep_until(retry)) => {}
+                _ = async { tokio::join!(biased; self.pause(now, retry), unmissed) } => {}
             }
         }
     }
@@ -148,24 +173,20 @@ impl Client {
     /// If a list of `period` or a later one has been given up, an earlier list does too.
     /// It fetches nothing, so something else must [`follow`](Self::follow).
     pub async fn directory_after(&self, period: Option<Period>) -> Directory {
+        let succeeds = |in_use: &Directory| self.held().succeeds(in_use.period(), period);
+        let mut found = self.directory().ok().filter(succeeds);
         loop {
-            let gained = self.0.gained.notified();
-            let now = self.now();
-            if let Some(directory) = self
-                .directory()
-                .ok()
-                .filter(|in_use| self.held().succeeds(in_use.period(), period))
-            {
+            if let Some(directory) = found.take() {
                 return directory;
             }
-            let switch = self
-                .newest_period()
-                .map(|newest| self.schedule().valid_after(newest));
-            let switch = switch
-                .filter(|switch| *switch > now)
-                .unwrap_or(now + MAX_SLEEP);
-            let limit = switch.since(now).min(MAX_SLEEP);
-            let _ = self.driven(async { timeout(limit, gained).await }).await;
+            let switch = |now| {
+                found = self.in_use().ok().filter(succeeds);
+                let switch =
+                    (self.newest_period()).map(|newest| self.schedule().valid_after(newest));
+                let switch = switch.filter(|switch| *switch > now);
+                (found.is_none()).then(|| switch.unwrap_or(now + self.schedule().length))
+            };
+            self.driven(self.sleep_while(switch)).await;
         }
     }
 
@@ -203,12 +224,13 @@ impl Client {
             return;
         };
         if self.now() < schedule.valid_after(newest) {
-            self.sleep_until(schedule.valid_after(newest)).await;
+            self.sleep_unless_in_doubt(schedule.valid_after(newest))
+                .await;
         }
         self.tidy_or_log().await;
         let share = crate::random::random::<f64>() * self.haste();
         let time = pace::fetch_ahead_at(schedule, newest.next(), share) - self.held().mirrors.lag;
-        self.sleep_until(time).await;
+        self.sleep_unless_in_doubt(time).await;
     }
 
     /// The next refresh warns, if the fault lasts.
@@ -218,11 +240,13 @@ impl Client {
         }
     }
 
-    /// It ends early if the time itself is in doubt.
-    async fn sleep_until(&self, time: Timestamp) {
-        while self.now() < time && !self.doubts_time() {
-            sleep(time.since(self.now()).min(MAX_SLEEP)).await;
-        }
+    /// A clock that was far ahead and is then set right must not put a retry off.
+    async fn pause(&self, now: Timestamp, end: Timestamp) {
+        let _ = timeout(end.since(now), self.sleep_unless_in_doubt(end)).await;
+    }
+
+    async fn sleep_unless_in_doubt(&self, time: Timestamp) {
+        (self.sleep_while(|now| (now < time && !self.doubts_time()).then_some(time))).await;
     }
 }
 

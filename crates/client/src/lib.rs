@@ -36,9 +36,11 @@ mod pins;
 mod reach;
 mod refresh;
 mod responsible;
+mod resting;
 mod retrial;
 mod runtime;
 mod saving;
+mod sleeping;
 mod split;
 mod store;
 mod target;
@@ -64,7 +66,7 @@ pub use lanternway_format::{
     self as format, Capabilities, Fingerprint, LeanEntry, MirrorUrl as Mirror, Period, Position,
 };
 #[cfg(not(target_family = "wasm"))]
-pub use lanternway_net::{Binding, ProxyError, Socks5, Tcp};
+pub use lanternway_net::{Binding, Protector, ProxyError, Socks5, Tcp, protect_sockets};
 pub use lanternway_net::{Connecting, Endpoint, EndpointError, Host, Roots, Stream, Transport};
 pub use mirrors::{Source, SourceError};
 #[cfg(feature = "mmdb")]
@@ -73,6 +75,7 @@ pub use network::Network;
 pub use path::{ChoiceError, Hop, Path, Route};
 pub use reach::{Family, Reach};
 pub use refresh::{Progress, Refresh};
+pub use resting::Rested;
 pub use split::Split;
 pub use target::{ProofError, Target};
 pub use time::WrongClock;

@@ -90,12 +90,15 @@ impl Client {
     }
 
     /// Stores what is held. If that takes over 20 s the call fails, and the save goes on. A program that is about to
-    /// end needs it only if something is [`unsaved`](Self::unsaved).
+    /// end needs it only if something is [`unsaved`](Self::unsaved). A dormant client holds no lock afterwards.
     pub async fn flush(&self) -> Result<(), FileError> {
         let save = async {
-            let ticket = self.ask_to_save(on_runtime);
+            let mut saved = std::pin::pin!(async {
+                self.come_to_rest().await;
+                self.result_of(&self.ask_to_save(on_runtime)).await
+            });
             for wait in waits_to_the_limit() {
-                if let Ok(result) = timeout(wait, self.result_of(&ticket)).await {
+                if let Ok(result) = timeout(wait, &mut saved).await {
                     return result;
                 }
             }
@@ -213,7 +216,7 @@ impl Client {
         Err(stall_of(store.folder(), PATIENCE))
     }
 
-    fn folder(&self) -> &Path {
+    pub(crate) fn folder(&self) -> &Path {
         (self.0.settings.store.as_ref()).map_or("the state".as_ref(), |it| it.folder())
     }
 }
@@ -224,7 +227,7 @@ fn on_thread(job: Arc<Job>) -> bool {
 }
 
 pub(crate) fn stall_of(folder: &Path, waited: Duration) -> FileError {
-    let cause = format!("its disk has taken over {} s", waited.as_secs());
+    let cause = format!("its disk has taken over {} s", waited.as_secs_f32());
     FileError::new(folder, cause)
 }
 

@@ -150,6 +150,10 @@ void lanternway_set_dormant(const lanternway_client *client, bool dormant);
 char *lanternway_set_geography(const lanternway_client *client, const uint8_t *countries, size_t countries_length,
                                const uint8_t *systems, size_t systems_length);
 
+/* Shows each new socket of every client in this process to protect, before it connects, as a VPN must. It is
+ * called on a client's thread, must not block, and returns whether the socket may be used. NULL ends that. */
+void lanternway_protect_sockets(bool (*protect)(uint64_t socket));
+
 /* Replaces the mirrors that the option `mirrors` named. urls is a list in JSON. Gives an ANSWER. */
 char *lanternway_set_mirrors(const lanternway_client *client, const char *urls);
 
@@ -159,12 +163,15 @@ char *lanternway_set_clock_offset(const lanternway_client *client, int64_t offse
 
 /* Each of these starts a task on the client's thread, and returns at once. The task's ANSWER has:
  *   refresh     period, via, source, wire_bytes and faults. It fetches now, even in a dormant client
+ *   refresh_within  the status, within limit_ms. It refreshes, stores what has come, and leaves the client dormant.
+ *               If the time ran out, the next call goes on from there. Unless it fails, state_dir isn't locked afterwards
  *   list_after  the status, once a list of a later period is in use
  *   details     each relay's id, nickname, identity_key, contact and bandwidth, from the annex, which it
  *               fetches. Where relays prove their keys, it needs whole_lists
  *   import_list whether the list, which was shipped or carried in, is newer than the one held. It is copied
- *   flush       null, once all is stored, which may take 20 s at most. It is needed only if the status has unsaved */
+ *   flush       null, once all is stored, which may take 20 s at most. A dormant client holds no lock afterwards */
 lanternway_task *lanternway_refresh(const lanternway_client *client);
+lanternway_task *lanternway_refresh_within(const lanternway_client *client, uint32_t limit_ms);
 lanternway_task *lanternway_list_after(const lanternway_client *client, uint64_t period);
 lanternway_task *lanternway_details(const lanternway_client *client);
 lanternway_task *lanternway_import_list(const lanternway_client *client, const uint8_t *text, size_t length);

@@ -238,6 +238,13 @@ pub extern "C" fn lanternway_set_dormant(client: &Session, dormant: bool) {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn lanternway_protect_sockets(protect: Option<extern "C" fn(u64) -> bool>) {
+    lanternway_app::protect_sockets(
+        protect.map(|it| std::sync::Arc::new(move |socket| it(socket)) as _),
+    );
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn lanternway_close(client: Option<Box<Session>>) {
     let _ = catch_unwind(AssertUnwindSafe(|| drop(client)));
 }

@@ -19,6 +19,14 @@ pub extern "C" fn lanternway_refresh(client: &Session) -> Box<Task> {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn lanternway_refresh_within(client: &Session, limit_ms: u32) -> Box<Task> {
+    start(
+        client,
+        |app| async move { app.refresh_within(limit_ms).await },
+    )
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn lanternway_list_after(client: &Session, period: u64) -> Box<Task> {
     start(
         client,

@@ -1,6 +1,7 @@
 /* Calls every function of the header. Its argument is a running network's file, as text. */
 
 #include <assert.h>
+#include <fcntl.h>
 #include <lanternway.h>
 #include <stddef.h>
 #include <stdio.h>
@@ -42,6 +43,11 @@ static void check_fork(lanternway_client *client, const char *network) {
     lanternway_task_free(task);
 }
 
+static bool refuse(uint64_t socket) {
+    assert(fcntl(socket, F_GETFD) >= 0);
+    return false;
+}
+
 static void check_answers(const char *network) {
     static char options[1 << 16] = "{\"dormant\":true,\"network\":\"";
     char *end = options + strlen(options);
@@ -52,6 +58,9 @@ static void check_answers(const char *network) {
     assert(has(lanternway_open_with(options, NULL), "\"kind\":\"input\""));
     assert(has(lanternway_open_with(options, &client), "{\"ok\":null}"));
     assert(has(lanternway_relays(client), "\"kind\":\"no_list\""));
+    lanternway_protect_sockets(refuse);
+    assert(has(outcome(lanternway_refresh_within(client, 50000)), "could not protect"));
+    lanternway_protect_sockets(NULL);
     assert(has(outcome(lanternway_refresh(client)), "\"via\":\"snapshot\""));
     assert(has(lanternway_relays(client), "accept:80,443") && has(lanternway_guards(client), "\"Guard\""));
     assert(has(lanternway_relay(client, "127.0.0.1:1"), "{\"ok\":null}"));

@@ -149,7 +149,7 @@ impl ExitPolicy {
     /// Whether the relay connects to this port.
     pub fn allows(&self, port: u16) -> bool {
         let (verb, ports) = self.0.split_once(':').expect("checked when parsed");
-        let mut ranges = ports.split(',').filter_map(port_range);
+        let mut ranges = port_ranges(ports).flatten();
         let named =
             (ranges.find(|range| port <= *range.end())).is_some_and(|it| it.contains(&port));
         port != 0 && named == (verb == "accept")
@@ -160,7 +160,7 @@ impl ExitPolicy {
         let Some(ports) = self.0.strip_prefix("reject:") else {
             return true;
         };
-        let ranges = ports.split(',').filter_map(port_range);
+        let ranges = port_ranges(ports).flatten();
         ranges.map(|range| range.len()).sum::<usize>() < u16::MAX.into()
     }
 
@@ -189,18 +189,29 @@ impl FromStr for ExitPolicy {
             return Err(error());
         }
         let mut previous = 0;
-        for range in ports.split(',') {
-            let range = port_range(range).filter(|range| *range.start() > previous);
+        for range in port_ranges(ports) {
+            let range = range.filter(|range| *range.start() > previous);
             previous = *range.ok_or_else(error)?.end();
         }
         Ok(Self(text.into()))
     }
 }
 
-fn port_range(text: &str) -> Option<RangeInclusive<u16>> {
-    let port = |text: &str| text.parse().ok().filter(|_| !text.starts_with(['+', '0']));
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    Some(port(first)?..=port(last)?).filter(|range| !range.is_empty())
+/// It goes by bytes, since a client's start reads thousands of policies, and searching such short texts is slow.
+fn port_ranges(text: &str) -> impl Iterator<Item = Option<RangeInclusive<u16>>> {
+    let port = |digits: &[u8]| {
+        let add = |sum: u16, digit: &u8| {
+            let digit = char::from(*digit).to_digit(10)?;
+            sum.checked_mul(10)?.checked_add(digit as u16)
+        };
+        digits.first().filter(|first| **first != b'0')?;
+        digits.iter().try_fold(0, add)
+    };
+    (text.as_bytes().split(|it| *it == b',')).map(move |range| {
+        let mut ends = range.splitn(2, |it| *it == b'-').map(port);
+        let first = ends.next()??;
+        Some(first..=ends.next().unwrap_or(Some(first))?).filter(|range| !range.is_empty())
+    })
 }
 
 macro_rules! textual {

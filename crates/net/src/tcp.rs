@@ -7,6 +7,7 @@ use std::time::Duration;
 use lanternway_format::admission::is_public;
 use tokio::net::{TcpSocket, UdpSocket};
 
+use crate::protect::protect;
 use crate::{
     Binding, Connecting, Datagrams, Endpoint, Moving, Nat64, Opening, Preparing, Stream, Transport,
     race,
@@ -37,6 +38,7 @@ impl Tcp {
             SocketAddr::V4(_) => TcpSocket::new_v4()?,
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
+        protect((&socket).into())?;
         if let Some(own) = own {
             socket.bind(SocketAddr::new(own, 0))?;
         }
@@ -65,6 +67,7 @@ impl Tcp {
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         let socket = UdpSocket::bind(SocketAddr::new(own.unwrap_or(any), 0)).await?;
+        protect((&socket).into())?;
         socket.connect(server).await?;
         Ok(socket)
     }

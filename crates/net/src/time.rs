@@ -2,7 +2,22 @@
 //!
 //! They are Tokio's, whose clock a simulation can pause. In WebAssembly they are JavaScript's.
 
+#[cfg(any(target_os = "android", target_os = "linux"))]
+#[allow(
+    unsafe_code,
+    reason = "the standard library has no timer on the time of day"
+)]
+mod jump;
+
+#[cfg(any(target_os = "android", target_os = "linux"))]
+pub use jump::clock_jump;
 pub use system::*;
+
+/// Never ready, since only Linux and Android are asked when their clocks jump.
+#[cfg(not(any(target_os = "android", target_os = "linux")))]
+pub fn clock_jump() -> impl Future<Output = ()> {
+    std::future::pending()
+}
 
 #[cfg(not(target_family = "wasm"))]
 mod system {

@@ -3,12 +3,12 @@
 //! The head is the text without its entries. A record is a key, and then the fields in postcard. A whole list's
 //! are in order of id, which is their key. A map's are in map order, and their key is made of their addresses.
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::io::{self, BufRead};
 use std::net::{SocketAddrV4, SocketAddrV6};
 use std::str::FromStr;
 
+use foldhash::HashMap;
 use lanternway_format::parts::{HeldMap, MapBuilder, Midstate};
 use lanternway_format::{
     ExitPolicy, FieldError, Fingerprint, Flags, Hash256, LeanEntry, LeanFields, MAX_ENTRIES,
@@ -118,7 +118,7 @@ pub(super) fn read(
     let mut map = head.map.map(|ties| (MapBuilder::new(count), ties));
     let mut entries = Vec::with_capacity(map.as_ref().map_or(count, |_| 0));
     let mut record = Vec::new();
-    let (mut versions, mut policies) = (HashMap::new(), HashMap::new());
+    let (mut versions, mut policies) = (HashMap::default(), HashMap::default());
     let others = like.map_or(&[][..], |like| &like.unverified_body().entries);
     let mut others = others.iter().peekable();
     for _ in 0..count {

@@ -5,6 +5,11 @@ use std::time::Duration;
 
 use lanternway_format::{Period, Schedule, Timestamp};
 use lanternway_net::time::Instant;
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
+
+/// Between two readings, the machine's two clocks differ by more than this only if one was set or stood still.
+const MIN_JUMP: Duration = Duration::from_secs(1);
 
 /// The machine's clock, but never earlier than signed documents prove the time to be.
 #[derive(Clone)]
@@ -12,6 +17,13 @@ pub(crate) struct Clock {
     machine: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// A time that had been reached at an instant. It advances with the monotonic clock.
     proven: Arc<Mutex<(Timestamp, Instant)>>,
+    jumps: Arc<Jumps>,
+}
+
+#[derive(Default)]
+struct Jumps {
+    last_reading: Mutex<Option<Moment>>,
+    seen: Notify,
 }
 
 /// A reading of both of the machine's clocks.
@@ -24,7 +36,11 @@ pub(crate) struct Moment {
 impl Clock {
     pub fn new(machine: Arc<dyn Fn() -> Timestamp + Send + Sync>) -> Self {
         let proven = Arc::new(Mutex::new((Timestamp(0), Instant::now())));
-        Self { machine, proven }
+        Self {
+            machine,
+            proven,
+            jumps: Arc::default(),
+        }
     }
 
     pub fn now(&self) -> Timestamp {
@@ -32,7 +48,7 @@ impl Clock {
     }
 
     pub fn machine_time(&self) -> Timestamp {
-        (self.machine)()
+        self.moment().machine
     }
 
     pub fn proven(&self) -> Timestamp {
@@ -41,8 +57,21 @@ impl Clock {
     }
 
     pub fn moment(&self) -> Moment {
-        let (instant, machine) = (Instant::now(), self.machine_time());
-        Moment { instant, machine }
+        let (instant, machine) = (Instant::now(), (self.machine)());
+        let now = Moment { instant, machine };
+        let last = (self.jumps.last_reading.lock())
+            .unwrap_or_else(PoisonError::into_inner)
+            .replace(now);
+        let expected = last.map(|it| it.machine + instant.saturating_duration_since(it.instant));
+        if expected.is_some_and(|it| it.since(machine).max(machine.since(it)) > MIN_JUMP) {
+            self.jumps.seen.notify_waiters();
+        }
+        now
+    }
+
+    /// Ready once any reading from now on finds that the machine has slept, or its clock has been set.
+    pub fn jumped(&self) -> Notified<'_> {
+        self.jumps.seen.notified()
     }
 
     /// The monotonic clock stands still while the machine sleeps.

@@ -18,8 +18,10 @@ use super::out::{Held, Out};
 use super::view::Summary;
 use crate::output::Output;
 
-/// Timers stand still while a machine sleeps, and ignore a clock that is set.
-const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// Before another try at a file that another program holds.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Only Linux says when the machine has slept or its clock was set, and the file must not outlast its list.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Options {
@@ -195,14 +197,22 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
                 failure => return failure,
             }
             // The reader may be waiting for the other file's lock.
-            tokio::time::sleep(MAX_SLEEP).await;
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     };
     let warn = async {
         warn_if_no_map(options, &client.directory_after(None).await);
         std::future::pending::<Infallible>().await
     };
+    let watch_clock = async {
+        while out.is_some() && !cfg!(target_os = "linux") {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+            client.now();
+        }
+        std::future::pending::<Infallible>().await
+    };
     tokio::select! {
+        never = watch_clock => match never {},
         never = warn => match never {},
         never = client.clone().follow() => match never {},
         failure = deliver_lists => match failure? {},
@@ -225,14 +235,17 @@ async fn deliver_each(
             // another program may have written a newer one.
             (period, expiry) = (None, out.and_then(Out::expiry));
         }
-        let left = expiry.map_or(MAX_SLEEP, |expiry| {
-            expiry.since(client.now()).min(MAX_SLEEP)
-        });
-        let next = tokio::time::timeout(
-            left + Duration::from_millis(1),
-            client.directory_after(period),
-        );
-        let Ok(directory) = next.await else { continue };
+        let expired = async {
+            match expiry {
+                Some(expiry) => client.sleep_until(expiry + Duration::from_millis(1)).await,
+                None => std::future::pending().await,
+            }
+        };
+        let directory = tokio::select! {
+            biased;
+            directory = client.directory_after(period) => directory,
+            () = expired => continue,
+        };
         let Some(document) = deliver(&directory, out).await? else {
             continue;
         };
