@@ -52,7 +52,7 @@ def main() -> None:
             for number, build in enumerate(options.builds):
                 library, hosts[build] = folder / f"{number}.so", folder / str(number)
                 subprocess.run(["strip", "-o", library, build / "liblanternway_ffi.so"], check=True)
-                source = [f"-I{ROOT}/crates/ffi/include", ROOT / "bench/bindings/woken.c"]
+                source = [f"-I{ROOT}/crates/ffi/include", f"{ROOT}/bench/bindings/woken.c"]
                 subprocess.run(["cc", "-o", hosts[build], *source, library], check=True)
                 print(f"{build}: {library.stat().st_size / 1e6:.2f} MB")
             measure(Origin(stack, options.relays, options.seconds, holds), hosts, folder, options.periods)
