@@ -16,6 +16,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from one_client import Origin
+
 from rig.product import PROGRAMS, ROOT
 
 
