@@ -2,7 +2,8 @@
 """Measures what the C library costs an app that is woken: its size, and CPU time and peak memory up to a first path.
 
 Give several folders with a liblanternway_ffi.so to compare them in alternating runs. Build the library with
-`cargo build --profile app -p lanternway-ffi`, and the server with `cargo build --release -p lanternway-server --examples`.
+`cargo rustc --profile app -p lanternway-ffi --crate-type cdylib`, and the server with
+`cargo build --release -p lanternway-server --examples`.
 """
 
 import argparse
