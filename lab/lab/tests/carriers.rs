@@ -105,6 +105,24 @@ fn a_client_with_only_ipv6_loses_one_lookup() {
     }
 }
 
+/// The second guard was asked while datagrams seemed to be lost, and its answer would bring the delta again.
+#[test]
+#[ignore = "long"]
+fn a_long_delta_comes_once_where_datagrams_are_blocked() {
+    let settings = [
+        FAR_BEHIND,
+        "clients.datagrams_blocked = 1.0",
+        "clients.cold = 0.0",
+    ];
+    let report = simulate("downlink = 200, delay_ms = 180", &settings);
+    let warm = &report["periods"][0]["waits"]["warm"];
+    let sent = report["link"]["bytes_by_line"].as_object().unwrap();
+    let sent_bytes: f64 = sent.values().filter_map(Value::as_f64).sum();
+    let read_bytes = warm["bytes_a_client"].as_f64().unwrap() * warm["count"].as_f64().unwrap();
+    let waste = sent_bytes / read_bytes;
+    assert!((1.0..1.25).contains(&waste), "{waste}");
+}
+
 #[test]
 #[ignore = "long"]
 fn a_policers_pauses_are_not_taken_for_cuts_again_and_again() {

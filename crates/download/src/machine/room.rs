@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::blocks::BlockSet;
 use super::inflow::{Inflow, Meter, THIN_BYTES_PER_S};
+use super::lane::Lane;
 use super::offer::Offer;
 use super::roster::SourceId;
 use super::session::{SLOW, Session};
@@ -76,6 +77,16 @@ impl Offer {
     /// What one source brings by itself, once that can be told.
     pub fn alone(&self, session: &Session) -> Option<f64> {
         self.room.alone.over(2 * session.patience())
+    }
+
+    /// Whether its first block has come, or a stream that has no line has just been asked for it. Only a moment is
+    /// allowed for that, or a trickler would keep the others' answers bare.
+    pub fn has_start(&self, session: &Session) -> bool {
+        let is_new = |it: &Lane| it.asked > session.now.checked_sub(session.patience());
+        let brings_it = |it: &Lane| it.blocks & 1 != 0 && it.wait.is_zero() && is_new(it);
+        let is_streamed = self.blocks.is_some() && !session.links.pulls();
+        self.is_alive()
+            && (self.missing() & 1 == 0 || is_streamed && self.lanes.iter().any(brings_it))
     }
 
     /// Whether a cache has told of a line, which would explain a thin flow.

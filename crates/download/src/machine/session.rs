@@ -44,7 +44,7 @@ pub(super) struct Session<'a> {
     pub premature: Vec<Period>,
     /// The newest period whose list this download has read, whether or not it was held already.
     pub read: Option<Period>,
-    /// Whether the start of a long update is held. An answer would bring that again, unseen, and make the source
+    /// Whether the start of a long update is at hand. An answer would bring that again, unseen, and make the source
     /// that has the rest look late. So questions then ask for the outline alone.
     pub has_start: bool,
     /// The earliest time at which some part has something to do.

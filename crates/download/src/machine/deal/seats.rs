@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 
-use super::ration::RANGE_BYTES;
 use super::{Hand, Table};
 use crate::machine::blocks::first;
 use crate::machine::links::{FIRST_WINDOW_BYTES, GRACE};
@@ -46,11 +45,8 @@ impl Table<'_> {
                 () if !hand.is_open && hand.is_stuck && is_thin => 0,
                 () if !is_thin || hand.lane.is_on_trial || is_main(hand) => continue,
                 () if self.by_streams && hand.is_open => continue,
-                // Each answer on a stream is followed by the whole delta.
-                () if self.by_streams => {
-                    hand.blocks &= !main.map_or(0, |it| it.blocks);
-                    (RANGE_BYTES as u64).div_ceil(offer.bytes_of(1))
-                }
+                // Behind a policer, two streams bring far less than one.
+                () if self.by_streams => 0,
                 // A pull that has only just been told its line has been asked for nothing more.
                 () if hand.lane.is_news => 0,
                 // As the link turns out to be thin, the others keep only what may be on its way.
