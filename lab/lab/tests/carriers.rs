@@ -96,6 +96,24 @@ fn where_each_flow_dies_short_streams_bring_lists_and_long_deltas() {
 
 #[test]
 #[ignore = "long"]
+fn a_cut_is_found_behind_a_queue_that_drops_most_of_a_window() {
+    let line =
+        "downlink = 87, delay_ms = 100, buffer_ms = 50, flow_cut = 16, loss = { share = 0.01 }";
+    let settings = [
+        "run.relays = 3000",
+        "clients.count = 60",
+        "clients.cold = 1.0",
+        "clients.round_trip_ms = [10, 30]",
+    ];
+    let cold = &simulate(line, &settings)["periods"][0]["waits"]["cold"];
+    assert!(
+        cold["unfinished"] == 0 && cold["max"].as_f64().unwrap() < 20.0,
+        "{cold}"
+    );
+}
+
+#[test]
+#[ignore = "long"]
 fn a_client_with_only_ipv6_loses_one_lookup() {
     let line = "downlink = 200, delay_ms = 80";
     let (open, _) = run(line, &[]);

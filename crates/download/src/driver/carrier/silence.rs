@@ -7,7 +7,7 @@
 
 use lanternway_net::time::Instant;
 
-use super::{Carrier, Flow, Pull, Pulse, Silent};
+use super::{Carrier, FIRST_WINDOW_BYTES, Flow, Pull, Pulse, Silent};
 
 /// A path that cuts flows sooner is given up, since heads and outlines would be most of what it brings.
 const LEAST_FLOW_BYTES: u64 = 2048;
@@ -37,7 +37,8 @@ impl Carrier<'_> {
             self.is_cut_likely(),
             self.length_of_cut(&flow.pulse).is_some(),
         );
-        let may_be_cut = is_at_cut || is_likely && self.flow_bytes.is_some();
+        let may_be_cut =
+            self.length_of_flows_cut(flow).is_some() || is_likely && self.flow_bytes.is_some();
         (self.silent_from(&flow.pulse, is_at_cut && is_likely)).filter(|_| may_be_cut)
     }
 
@@ -73,7 +74,7 @@ impl Carrier<'_> {
                 self.flows.clear();
                 return self.go_back();
             }
-            self.shorten(self.length_of_cut(&flow.pulse));
+            self.shorten(self.length_of_flows_cut(&flow));
             if self.silent.is_none() || !self.is_cut_likely() {
                 (self.pull, self.silent) = (None, Some(Silent::Flow(flow.into())));
             }
@@ -85,6 +86,16 @@ impl Carrier<'_> {
         let longest_bytes = self.route.outbox.mailbox.line().longest_flow_bytes;
         (self.shorter_than(pulse))
             .filter(|_| (longest_bytes * 4 / 5..MOST_CUT_BYTES).contains(&pulse.brought_bytes))
+    }
+
+    /// Behind a short queue most of a stream's first window is lost, and counts towards the cut. So while nothing has
+    /// got much beyond one window, a stream may have been cut at any length.
+    fn length_of_flows_cut(&self, flow: &Flow) -> Option<u64> {
+        let longest_bytes = self.route.outbox.mailbox.line().longest_flow_bytes;
+        match longest_bytes * 4 / 5 < FIRST_WINDOW_BYTES {
+            true => self.shorter_than(&flow.pulse),
+            false => self.length_of_cut(&flow.pulse),
+        }
     }
 
     /// What should pass, with its head and its outline, on a path that has cut this one.
