@@ -408,3 +408,16 @@ fn slow_streams_that_never_pause_are_used_side_by_side() {
     // One alone would take 100 s.
     assert!(run.took < 40 * SECOND, "{:?}", run.took);
 }
+
+#[test]
+fn promises_move_blocks_though_the_clock_runs_while_the_client_decides() {
+    let [at_once, later] = [Duration::ZERO, Duration::from_micros(10)].map(|lag| {
+        let mut net = net(Queued(4 * SECOND), &[Queued(4 * SECOND)]);
+        (net.conducts[0], net.lag) = (Honest, lag);
+        net.cold(0).took
+    });
+    assert!(
+        later < 3 * ROUND_TRIP + ROUND_TRIP / 2,
+        "{later:?} and {at_once:?}"
+    );
+}

@@ -410,3 +410,12 @@ fn a_huge_delta_that_every_cache_offers_is_read_once() {
         );
     });
 }
+
+#[test]
+fn without_datagrams_a_guard_that_restarts_is_found_again() {
+    let mut net = Net::of(&[Down, Down, Down, Down, Silent]);
+    net.change = Some((2 * SECOND, 0, StreamsOnly));
+    let run = net.warm(0);
+    assert_eq!(run.report.source, Some(address(0).into()));
+    assert!(run.took < 4 * SECOND, "{:?}", run.took);
+}

@@ -336,7 +336,7 @@ fn two_updates_on_a_slow_link_do_not_oust_each_other_for_ever() {
         (net.fallbacks, net.authorities) = (net.listed.split_off(20), Some(Honest));
         (net.downlink, net.round_trip) = (12_500, SECOND / 10);
         let run = net.download(Some(LARGE_BASE), seed);
-        assert!(run.took < 90 * SECOND, "seed {seed}: {:?}", run.took);
+        assert!(run.took < 60 * SECOND, "seed {seed}: {:?}", run.took);
     }
 }
 
@@ -367,5 +367,37 @@ fn a_short_lie_that_is_dribbled_does_not_oust_a_long_true_update() {
         let run = net.cold(seed);
         // The snapshot alone takes the link 20 s.
         assert!(run.took < 26 * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_long_lie_that_fills_a_slow_link_makes_way_for_the_true_update() {
+    for seed in 0..8 {
+        let mut net = Net::of(&[&[Dripping; 7][..], &[Honest]].concat());
+        (net.fallbacks, net.downlink) = (net.listed.split_off(4), 12_500);
+        let run = net.download(Some(LARGE_BASE), seed);
+        // The lie would take the link 168 s, and the true update takes it 10.
+        assert!(run.took < 35 * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn guards_that_trickle_true_bytes_do_not_pass_for_a_slow_link() {
+    for datagrams in [true, false] {
+        let mut net = Net::of(&[&[Trickling(3000); 4][..], &[Honest]].concat());
+        net.policy.datagrams = datagrams;
+        let run = net.download(Some(LARGE_BASE), 0);
+        // One alone would take 43 s.
+        assert!(run.took < 12 * SECOND, "{datagrams}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn tricklers_on_every_stream_do_not_keep_an_honest_fallback_waiting() {
+    for (bytes_per_s, seed) in [50, 600, 1500].into_iter().zip(0..) {
+        let mut net = Net::without_guards(&[&[Trickling(bytes_per_s); 19][..], &[Honest]].concat());
+        (net.fallbacks, net.policy.datagrams) = (net.listed.split_off(12), false);
+        let run = net.cold(seed);
+        assert!(run.took < 20 * SECOND, "{bytes_per_s}: {:?}", run.took);
     }
 }

@@ -7,7 +7,7 @@ use lanternway_download::{Guards, Outcome, Witnesses};
 
 use crate::mock::ROUND_TRIP;
 use crate::sim::Conduct::*;
-use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, by_both_carriers};
+use crate::sim::{LARGE_BASE, LONG_BASE, Net, SNAPSHOT_BYTES, by_both_carriers};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -112,4 +112,20 @@ fn while_nothing_fails_no_distance_or_speed_shows_a_client_to_more_than_the_boun
             }
         }
     }
+}
+
+#[test]
+fn a_long_delta_whose_start_has_come_is_no_surprise_that_witnesses_must_hear_of() {
+    let mut net = Net::of(&[Honest; 12]);
+    (net.fallbacks, net.downlink) = (net.listed.split_off(4), 16_000);
+    let run = net.download(Some(LONG_BASE), 0);
+    assert!(run.seen_by.iter().all(|it| *it < 4), "{:?}", run.seen_by);
+}
+
+#[test]
+fn a_late_source_is_not_tried_on_a_slow_link_again_and_again() {
+    let mut net = Net::without_guards(&[&[Wavering; 15][..], &[Honest]].concat());
+    (net.fallbacks, net.downlink) = (net.listed.split_off(12), 12_500);
+    let run = net.cold(0);
+    assert!(run.requests.len() < 100, "{}", run.requests.len());
 }

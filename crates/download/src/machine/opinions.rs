@@ -3,6 +3,7 @@
 use lanternway_net::wire::SMALL_BYTES;
 
 use super::doubts;
+use super::inflow::THIN_BYTES_PER_S;
 use super::lane::Lane;
 use super::offer::Offer;
 use super::outlook::{Outlook, Stage};
@@ -17,7 +18,19 @@ pub(super) fn ask(
     session: &mut Session,
 ) {
     let Outlook { left, stage } = outlook;
-    let is_link_full = leader.is_link_full(session);
+    let waited = session.now - leader.started.unwrap_or(session.now);
+    // A thin link that loses packets makes sources late, and lets several bring more than one. That mustn't show the
+    // client to more servers, so there the update is judged by all that has come.
+    let is_lossy = session.inflow.bytes_per_s() < THIN_BYTES_PER_S
+        && session.now < session.inflow.busy_until + SLOW / 2
+        && leader.room.was_late
+        && waited > SLOW / 3
+        && leader.left_at_mean(waited) < VERY_SLOW * 3 / 2;
+    let is_link_full = is_lossy || leader.is_link_full(session);
+    let (left, stage) = match is_lossy {
+        true => (leader.left_at_mean(waited), Stage::Slow),
+        false => (left, stage),
+    };
     // In its last moments a slow link no longer counts as full, but nothing has failed.
     let is_nearly_done = session.now < session.inflow.busy_until
         && stage == Stage::Slow
@@ -37,7 +50,6 @@ pub(super) fn ask(
     let is_trickled =
         is_failing && stage == Stage::Slow && !leader.lanes.iter().any(|it| it.has_turn(session));
     // Liars could otherwise take turns to make short promises.
-    let waited = session.now - leader.started.unwrap_or(session.now);
     let is_slow = left > SLOW || stage == Stage::Promised && waited > 2 * SLOW;
     let could_gain = left > elsewhere || stage == Stage::Stalled;
     // In a rush honest caches break their promises, and more witnesses would only be as slow.

@@ -77,6 +77,14 @@ impl Offer {
         Outlook { left, stage }
     }
 
+    /// How much longer it takes at the rate that it has had over this time.
+    pub fn left_at_mean(&self, waited: Duration) -> Duration {
+        let left_bytes = self.left_bytes();
+        let share =
+            left_bytes as f64 / self.room.first_left_bytes.saturating_sub(left_bytes) as f64;
+        Duration::try_from_secs_f64(waited.as_secs_f64() * share).unwrap_or(NEVER)
+    }
+
     /// How soon a source with no line could send the rest.
     pub fn elsewhere(&self, session: &Session) -> Duration {
         let sending = Duration::from_secs_f64(self.left_bytes() as f64 / FAIR_BYTES_PER_S);

@@ -21,6 +21,10 @@ const GAIN: f64 = 1.6;
 #[derive(Default)]
 pub(super) struct Room {
     pub inflow: Inflow,
+    /// How much was left then.
+    pub first_left_bytes: u64,
+    /// Whether a source has been late, as a lost packet makes it.
+    pub was_late: bool,
     /// The same, apart for the times when one source was sending and when several were.
     alone: Meter,
     together: Meter,
@@ -30,11 +34,14 @@ pub(super) struct Room {
 
 impl Offer {
     pub fn measure(&mut self, length: u64, session: &Session) {
+        self.room.first_left_bytes = self.room.first_left_bytes.max(self.left_bytes());
         let gap = (self.room.inflow).add(length, session.now, session.patience());
-        match self.lanes.iter().filter(|it| it.has_begun()).count() {
-            0 => {}
-            1 => self.room.alone.add(length, gap),
-            _ => self.room.together.add(length, gap),
+        let asked = || self.lanes.iter().filter(|it| it.blocks != 0);
+        self.room.was_late |= asked().any(|it| it.is_late(session));
+        match (asked().filter(|it| it.has_begun()).count(), asked().count()) {
+            (1, 1) => self.room.alone.add(length, gap),
+            (2.., _) => self.room.together.add(length, gap),
+            _ => {}
         }
     }
 

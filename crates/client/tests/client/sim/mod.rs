@@ -27,8 +27,9 @@ use crate::world::PERIOD;
 pub const WANTED: u64 = 100;
 pub const SNAPSHOT_BYTES: usize = 500_000;
 pub const DELTA_BYTES: usize = 2_000;
-/// The deltas from these periods are 130 kB and 3 MB.
+/// The deltas from these periods are 130 kB, 400 kB and 3 MB.
 pub const LARGE_BASE: u64 = 78;
+pub const LONG_BASE: u64 = 20;
 pub const HUGE_BASE: u64 = 77;
 const KEY: PublicKey = PublicKey([9; 32]);
 const FIRST_WINDOW_BYTES: usize = 14_480;
@@ -75,6 +76,8 @@ pub struct Net {
     pub prefix: Option<Prefix>,
     /// Whether caches lack the period held, and so answer as to a cold client.
     pub snapshots_only: bool,
+    /// How long after an event the client comes to decide. On a real clock that is never nothing.
+    pub lag: Duration,
     /// How soon the wanted period starts, unless it has.
     pub time_to_top: Option<Duration>,
 }
@@ -145,6 +148,7 @@ impl Net {
             pulls: PULLS.get(),
             prefix: None,
             snapshots_only: false,
+            lag: Duration::ZERO,
             time_to_top: None,
         }
     }
@@ -198,7 +202,7 @@ impl Net {
             if let Some((id, event)) = wire.next_event(timeout) {
                 download.handle_event(wire.now, id, event, &mut Comparer(held.unwrap_or(0)));
             } else {
-                download.handle_timeout(wire.now);
+                download.handle_timeout(wire.now + self.lag);
             }
         }
         let Wire {
@@ -239,6 +243,7 @@ pub fn update(held: u64, period: u64) -> Bytes {
         0 => SNAPSHOT_BYTES,
         LARGE_BASE => 130_000,
         HUGE_BASE => 3_000_000,
+        LONG_BASE => 400_000,
         _ => DELTA_BYTES,
     };
     let rest = (2..length as u64).map(|index| (index % 251 + period + held) as u8);

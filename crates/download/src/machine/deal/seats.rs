@@ -31,8 +31,15 @@ impl Table<'_> {
             let it = &self.hands[*index];
             let outruns = main_rate.is_some_and(|rate| it.lane.outruns(rate, session));
             let stays = is_main(it) && !it.lane.is_late(session) && !it.is_idle();
-            let sent = Reverse(it.lane.recent_bytes() as u64);
-            let merit = (!it.has_turn, it.blocks == 0, sent, it.start_ms());
+            // A free seat goes to a source that has yet to show its rate.
+            let sent = Reverse(it.lane.recent_bytes() as u64 * u64::from(!it.is_idle()));
+            let merit = (
+                !it.has_turn,
+                it.blocks == 0,
+                sent,
+                it.measured.is_some(),
+                it.start_ms(),
+            );
             (it.is_stuck, !outruns, !stays, merit)
         });
         let main = order.first().filter(|_| is_thin).map(|it| self.hands[*it]);
@@ -62,17 +69,19 @@ impl Table<'_> {
     }
 
     /// Each stream begins with a window, so there are only as many as the link has been seen to carry in a moment.
-    /// A long path holds a few more, and a request that waits in a line brings none.
+    /// A long path holds a few more, and neither a request that waits in a line nor a trickle takes any room.
     fn streams(&self) -> Option<usize> {
         let (offer, session) = (self.offer, self.session);
         let windows = offer.room.inflow.bytes_in(8 * GRACE) / FIRST_WINDOW_BYTES;
         let length = (session.round_trip()).div_duration_f64(session.job.policy.patience) as usize;
         let is_lined = !self.is_link_full && offer.lanes.iter().any(|it| it.wait > GRACE);
-        (self.by_streams && !is_lined).then_some(FIRST_STREAMS.max(windows as usize) + length)
+        let is_trickle = offer.is_measured(session) && !offer.room.inflow.is_link_like();
+        (self.by_streams && !is_lined && !is_trickle)
+            .then_some(FIRST_STREAMS.max(windows as usize) + length)
     }
 
     /// Which of these hands to try now. Trials come at growing intervals. But one liar may have chosen all the hinted
-    /// caches, so the client's own sources wait only for each other, unless each would take a stream.
+    /// caches, so the client's own sources wait only for each other.
     fn next_trial(&self, others: &[usize]) -> Option<usize> {
         let (offer, session) = (self.offer, self.session);
         let hands = || others.iter().map(|it| &self.hands[*it]);
@@ -81,23 +90,25 @@ impl Table<'_> {
             && offer.room.inflow.time_for(offer.left_bytes()) > SLOW
             && (is_shared || !self.is_thin || offer.alone(session).is_some());
         let is_trying = hands().any(|it| {
-            let is_awaited = !it.is_stuck && (self.by_streams || !it.lane.is_late(session));
-            it.lane.is_on_trial && it.blocks != 0 && it.measured.is_none() && is_awaited
+            it.lane.is_on_trial && it.blocks != 0 && it.measured.is_none() && !it.is_stuck
         });
         let tried = hands().filter(|it| it.measured.is_some());
-        let is_time = session.now
-            >= 2 * tried
-                .filter_map(|it| it.lane.asked)
-                .max()
-                .unwrap_or_default();
+        let last = tried
+            .filter_map(|it| it.lane.asked)
+            .max()
+            .unwrap_or_default();
+        // A link that has burst and is slow may be policed, and each stream then costs the others much.
+        let is_policed = self.by_streams && offer.room.inflow.has_burst();
         let is_own =
             |it: &Hand| it.lane.vouches && it.measured.is_none() && !it.lane.is_late(session);
-        let idle = others.iter().filter(|it| self.hands[**it].blocks == 0);
+        let idle = others
+            .iter()
+            .filter(|it| self.hands[**it].blocks == 0 && !self.hands[**it].is_stuck);
         let next =
             *idle.min_by_key(|it| (!is_own(&self.hands[**it]), self.hands[**it].lane.asked))?;
         let is_due = match is_own(&self.hands[next]) {
-            true => !is_trying && (is_time || !self.by_streams),
-            false => !is_shared && is_time,
+            true => !is_trying && (!is_policed || session.now >= last + last.min(PAUSE)),
+            false => !is_shared && session.now >= 2 * last,
         };
         (is_useful && is_due).then_some(next)
     }
