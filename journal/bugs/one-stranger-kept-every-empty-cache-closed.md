@@ -34,4 +34,20 @@ It costs the authorities bytes where many caches are bad. These are single runs 
 
 Without feeds the authorities send a whole snapshot to each.
 
-A stranger can still cost each empty cache those 10 s. The test is `a_stranger_with_every_place_neither_keeps_a_cache_closed_nor_gives_it_an_old_list`.
+A stranger could still cost each empty cache those 10 s. The test is `a_stranger_with_every_place_neither_keeps_a_cache_closed_nor_gives_it_an_old_list`.
+
+## A second fix
+
+The stranger chose whom a cache was referred to. Nobody chooses what is drawn from the list, so a referral now begins with two listed caches. In a running network they hold the list, and the stranger is never asked.
+In a crowd of empty caches they refuse at once, or have a feed already. A cache that serves clients is full only when a feed would wait 3 s for its link, so requests that nobody reads can't fill it.
+
+| Option | Result |
+|---|---|
+| Ask the fallbacks for a snapshot beside the feed | Not built. When the snapshot wins, the feed ends, and with it the feeds of all the caches below |
+| Give up a feed that falls behind | Not built. A stranger sends junk at just the needed pace |
+| Give places only to listed caches | Not built. Eight listed addresses would undo it |
+| Three listed caches | 2,000 simulated empty caches took 14.8 s at p99, from 13.5 s. That is too near the target of 15 s |
+| No limit at all at a cache that serves | Slow caches took many feeds. Of 150 that started over 20 s, the last took 16.3 s, which failed a test |
+| Two listed caches, and a limit by the link | Built. The 2,000 took 14.5 s, and authorities sent 0.034 snapshots a cache, as before. [Real ones](../speed/the-whole-network.md#2000-real-caches) took 6.6 s, from 6.4 s. The 2,000 with bad caches were not run again |
+
+The 10 s remain where both listed caches fail and a stranger has the places, as when all caches are empty. The tests are `a_listed_cache_is_asked_before_a_stranger_with_every_place` and `feeds_that_nobody_reads_do_not_fill_a_cache_that_serves`.
