@@ -96,7 +96,7 @@ pub fn network(is_open: impl Fn(u8) -> bool) -> TestNetwork {
     }
 }
 
-fn open_key(label: &str, number: u8) -> SecretKey {
+pub fn open_key(label: &str, number: u8) -> SecretKey {
     let mut seed = testing::key(label, number.into()).expose_seed();
     seed[..4].copy_from_slice(b"open");
     SecretKey::from_seed(seed)
