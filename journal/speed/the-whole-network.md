@@ -15,10 +15,10 @@ From a tenth up, each fallback has its true load, and the nine authorities have 
 | A tenth, with whole lists | 27 min | 23 GB |
 | All, with whole lists, extrapolated | 4.5 hours | 220 GB |
 | A tenth, with maps and a region lost | 4.4 min | 3.6 GB |
-| All, with maps | Over 50 min | 28 GB |
+| All, with maps | Stopped after 57 min | 28 GB |
 | A tenth, with maps and a late list | Stopped after 12 min | Over 31 GB |
 
-So whole lists can't be run at full size in 45 GB. The 90,000 cold clients alone hold 3 MB each, and all finish at about the same time. Maps can.
+So whole lists can't be run at full size in 45 GB. The 90,000 cold clients alone hold 3 MB each, and all finish at about the same time. Maps fit, but that run didn't end within an hour.
 
 I looked for a large gain, and found none. The profile is flat: no function has over 3.2%. Most of the time is the real download's step for each packet and the libraries under it, and the simulator's own functions have about 6%.
 
@@ -67,6 +67,7 @@ Each is one run on seed 1, in p99 seconds with the floor in brackets. The two re
 | `herd` | A tenth | Lists | 410ea8b9 | 6.0 (2.1) | 35 (17.7) | 0.7% |
 | `herd` | A tenth, `--shrink 6` | Lists | 262f3030 | 5.8 (2.2) | 33 (17.7) | 0.2% |
 | `region-lost` | A tenth | Maps | 410ea8b9 | 3.7 (0.8) | 4.9 (3.1) | 0 |
+| `region-lost` | A tenth, `--shrink 6` | Lists | 262f3030 | 7.0 (2.3) | 35 (18.1) | 0.4% |
 | `all-restart` | A tenth | Maps | | 8.6 (1.6) | 6.9 (3.1) | 1.2% |
 | `all-restart` | A hundredth | Maps | | 7.9 (1.8) | 8.0 (3.1) | 1.3% |
 
@@ -74,7 +75,7 @@ The run of the whole with maps fitted in memory, but had not ended in the time t
 
 **A lost region.** One warm client in a thousand took over 11 s. A client whose four guards are all silent asks no witness for 10 s, so that a long path shows it to no more servers. With a third of the caches silent, about a hundredth of the clients have no live guard, so the p99 lies close to that step.
 
-**A restart.** Warm clients without UDP took 15 s, and the others 4 s, at both sizes. That alone makes the p99. The cause was not traced.
+**A restart.** Warm clients without UDP took 15 s, and the others 4 s, at both sizes. That alone makes the p99. At 262f3030 a shrunk hundredth still shows it. The cause was not traced.
 
 ### A late list
 
