@@ -742,3 +742,17 @@ fn a_status_with_an_empty_token_leaves_nothing_due_for_ever() {
         now = due;
     }
 }
+
+#[test]
+fn a_piece_that_was_on_its_way_when_it_was_withdrawn_is_still_taken() {
+    let mut puller = Puller::default();
+    puller.open(0, [1; 4], 1);
+    puller.want(0, 0..BODY_BYTES);
+    let (_, pull) = puller.poll_transmit(Duration::ZERO).remove(0);
+    let run = Pull::parse(&pull).unwrap().runs[0];
+    puller.withdraw(0, 0..BODY_BYTES);
+    let pieces = run.datagrams([1; 4], &[7; FIRST_BYTES as usize], None);
+    let mut take = || puller.handle_datagram(STEP, 0, &pieces[..DATAGRAM_BYTES]);
+    assert!(matches!(take(), Some(News::Bytes { offset: 0, .. })));
+    assert_eq!(take(), None);
+}

@@ -129,3 +129,14 @@ fn a_late_source_is_not_tried_on_a_slow_link_again_and_again() {
     let run = net.cold(0);
     assert!(run.requests.len() < 100, "{}", run.requests.len());
 }
+
+/// On a real link with a short queue, the first flights are lost and one pull alone is paced far below the link.
+#[test]
+fn what_a_lossy_link_could_explain_shows_a_cold_client_to_twelve_servers_at_most() {
+    let mut net = Net::without_guards(&[Trickling(2500); 28]);
+    (net.conducts[0], net.fallbacks) = (Silent, net.listed.split_off(12));
+    net.authorities = Some(Honest);
+    let run = net.cold(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert!(run.seen_by.len() <= MAX_SEEN_BY, "{:?}", run.seen_by);
+}
