@@ -1,5 +1,7 @@
 # Dealing blocks
 
+[Rations, seats and claims](rations-seats-and-claims.md) has since replaced the rules for thin links and rival updates, and has the newer table of targets.
+
 ## The problem
 
 [The last scheduler](one-scheduler-of-blocks.md) forecast each request, and asked a second source when that would beat it. It had separate rules for pulls and streams.
