@@ -39,7 +39,8 @@ impl Offer {
         let asked = || self.lanes.iter().filter(|it| it.blocks != 0);
         self.room.was_late |= asked().any(|it| it.is_late(session));
         match (asked().filter(|it| it.has_begun()).count(), asked().count()) {
-            (1, 1) => self.room.alone.add(length, gap),
+            // Streams that have yet to begin take next to nothing of the link, and some are nearly always there.
+            (1, asked) if asked == 1 || !session.links.pulls() => self.room.alone.add(length, gap),
             (2.., _) => self.room.together.add(length, gap),
             _ => {}
         }

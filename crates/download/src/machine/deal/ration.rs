@@ -10,7 +10,7 @@ use crate::machine::blocks::{BlockSet, first};
 /// What is shared out among pulls on trust. It is about what they can ask for in their second round trip.
 const TRUSTED_BYTES: f64 = 750_000.0;
 /// A source is asked for at least this much, which TCP brings in two flights.
-const RANGE_BYTES: f64 = 43_008.0;
+pub(super) const RANGE_BYTES: f64 = 43_008.0;
 /// A stream that waits in a line is asked for a snapshot in this many ranges at most.
 const RANGES: f64 = 12.0;
 

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use super::ration::RANGE_BYTES;
 use super::{Hand, Table};
 use crate::machine::blocks::first;
 use crate::machine::links::{FIRST_WINDOW_BYTES, GRACE};
@@ -53,7 +54,12 @@ impl Table<'_> {
                 () if !is_thin || hand.lane.is_on_trial || is_main(hand) => continue,
                 () if self.by_streams && hand.is_open => continue,
                 // Behind a policer, two streams bring far less than one.
-                () if self.by_streams => 0,
+                () if self.by_streams && offer.room.inflow.has_burst() => 0,
+                // Elsewhere its window is in the link's queue. Each answer on a stream is followed by the whole delta.
+                () if self.by_streams => {
+                    hand.blocks &= !main.map_or(0, |it| it.blocks);
+                    (RANGE_BYTES as u64).div_ceil(offer.bytes_of(1))
+                }
                 // A pull that has only just been told its line has been asked for nothing more.
                 () if hand.lane.is_news => 0,
                 // As the link turns out to be thin, the others keep only what may be on its way.
@@ -75,7 +81,10 @@ impl Table<'_> {
         let windows = offer.room.inflow.bytes_in(8 * GRACE) / FIRST_WINDOW_BYTES;
         let length = (session.round_trip()).div_duration_f64(session.job.policy.patience) as usize;
         let is_lined = !self.is_link_full && offer.lanes.iter().any(|it| it.wait > GRACE);
-        let is_trickle = offer.is_measured(session) && !offer.room.inflow.is_link_like();
+        // Streams that starve each other behind a policer are as slow, but have begun with a burst.
+        let inflow = &offer.room.inflow;
+        let is_trickle =
+            offer.is_measured(session) && !inflow.is_link_like() && !inflow.has_burst();
         (self.by_streams && !is_lined && !is_trickle)
             .then_some(FIRST_STREAMS.max(windows as usize) + length)
     }
@@ -107,7 +116,7 @@ impl Table<'_> {
         let next =
             *idle.min_by_key(|it| (!is_own(&self.hands[**it]), self.hands[**it].lane.asked))?;
         let is_due = match is_own(&self.hands[next]) {
-            true => !is_trying && (!is_policed || session.now >= last + last.min(PAUSE)),
+            true => !is_trying && (!is_policed || session.now >= 2 * last),
             false => !is_shared && session.now >= 2 * last,
         };
         (is_useful && is_due).then_some(next)
