@@ -72,3 +72,14 @@ A reply is 77 µs. The rest is 6.5 datagrams in and 5.7 short ones out, and only
 
 **With a whole core about 1,300 to 1,500 still give up,** and the links are full for all 22 s. The replies with their headers need about 20 s of those, and offers and confirmations the rest.
 Taking no second place gave 1,089, and all three of the client's savings together 908. Nobody would give up only if the six lines ended within a few tenths of a second of each other.
+
+## On real sockets
+
+The whole of `lasting-overload` ran on 16 idle cores, with eight generators, on seeds 73101 to 73103. No run was void. The first seed's delta is a fifth longer than the others'.
+
+| Each cache's share of a core | Gave up at 410ea8b9 | At ed1230c9 |
+|---|---|---|
+| 0.1 | 26,504; 16,605; 16,263 | 11,481; 6,341; 5,552 |
+| 0.06 | 35,409; 34,669; 33,453 | 27,485; 25,653; 22,768 |
+
+So the gain is real, but smaller than the simulated one, and nine tenths are not served here. At 0.06 the links are still two thirds idle. That wasn't profiled.
