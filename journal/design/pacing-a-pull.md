@@ -1,6 +1,6 @@
 # Pacing a pull
 
-**One controller sets the speed of all a download's pulls from what its line carries, as BBR does, and behaves as TCP does in a queue.** [Pulls or streams](pulls-or-streams.md) says why the pull was kept at all.
+**One controller sets the speed of all a download's pulls from what its line carries, as BBR does.** [Pulls or streams](pulls-or-streams.md) says why the pull was kept at all.
 
 ## The problem
 
@@ -46,6 +46,8 @@ The last mended a fault of my own. The client works out when each piece should l
 - Asking for a whole round trip at a time, or three quarters, each broke a limit on waste. The cold p99 with an `expanding` cache is the third worst of 201 clients, and went from 1.34 to 1.52 s among such variants, against a limit of 1.4. That it passes now is partly luck.
 
 ## Where it ended
+
+The gains were later replaced by one rule, and [the newer figures](what-bad-links-still-cost.md) are better.
 
 On fresh seeds, the release against 783fb07f, which also has the new scheduler and questions:
 
