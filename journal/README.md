@@ -146,6 +146,17 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Pacing a pull](design/pacing-a-pull.md).
 - [Pulls or streams](design/pulls-or-streams.md).
 - [Who shares a thread with a crowd](design/who-shares-a-thread-with-a-crowd.md).
+- [A monthly cap on a cache's traffic](design/a-monthly-cap.md).
+- [A client whose list has expired sends its guard on an errand](design/errands.md).
+- [The list names fallbacks and mirrors](design/listed-fallbacks.md).
+- [Groups of look-alike relays](design/look-alikes.md).
+- [One agent for all the relays of a host](design/one-agent-for-a-host.md).
+- [Proving identity keys, and their passphrases](design/proving-identity-keys.md).
+- [Relays' offline keys](design/relays-offline-keys.md).
+- [A scanner that needs no partner](design/the-bandwidth-scanner.md).
+- [Vacant seats](design/vacant-seats.md).
+- [Watching the list, and the votes behind it](design/watching-the-list.md).
+- [A wish only narrows a choice](design/wishes.md).
 
 ## Speed
 
@@ -247,6 +258,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An authority at 50,000 relays](speed/an-authority-at-50000-relays.md).
 - [An order without claims](speed/an-order-without-claims.md).
 - [Empty caches feed each other](speed/empty-caches-feed-each-other.md).
+- [A search, an annex and a mirror at 50,000 relays](speed/a-search-an-annex-and-a-mirror.md).
 
 ## Bugs
 
@@ -1092,3 +1104,15 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [The checker took serving for settled](bugs/the-checker-took-serving-for-settled.md).
 - [Upgraded acceptors could undo a second farewell](bugs/upgraded-acceptors-undid-a-second-farewell.md).
 - [An empty token made a client spin](bugs/an-empty-token-made-a-client-spin.md).
+- [A claim of an address undid an exclusion](bugs/a-claim-undid-an-exclusion.md).
+- [A hook's child made it seem to hang](bugs/a-hooks-child-made-it-hang.md).
+- [A search of many words shut the health page](bugs/a-long-search-shut-the-page.md).
+- [A renewal undid a revocation](bugs/a-renewal-undid-a-revocation.md).
+- [A vacant seat changed merge version 6](bugs/a-vacancy-changed-merge-version-6.md).
+- [An archive refused votes with an upload of a later format](bugs/an-archive-refused-later-uploads.md).
+- [Caches that rested together stayed listed](bugs/caches-that-rested-together-stayed-listed.md).
+- [Discarded bytes stalled every waking](bugs/discarded-bytes-stalled-every-waking.md).
+- [Errands forgot everything at each start](bugs/errands-forgot-at-each-start.md).
+- [An authority with no scanner was a lasting warning](bugs/no-scanner-was-a-warning.md).
+- [Identity keys without a passphrase were read twice](bugs/plain-identity-keys-were-read-twice.md).
+- [`scan` replaced a link](bugs/scan-replaced-a-link.md).
