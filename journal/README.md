@@ -157,6 +157,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Vacant seats](design/vacant-seats.md).
 - [Watching the list, and the votes behind it](design/watching-the-list.md).
 - [A wish only narrows a choice](design/wishes.md).
+- [Mirrors and the annex stay outside the download machine](design/mirrors-outside-the-machine.md).
+- [Other systems](design/other-systems.md).
+- [Rations, seats and claims](design/rations-seats-and-claims.md).
 
 ## Speed
 
@@ -259,6 +262,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An order without claims](speed/an-order-without-claims.md).
 - [Empty caches feed each other](speed/empty-caches-feed-each-other.md).
 - [A search, an annex and a mirror at 50,000 relays](speed/a-search-an-annex-and-a-mirror.md).
+- [Fitting in a phone](speed/fitting-in-a-phone.md).
+- [The whole network](speed/the-whole-network.md).
 
 ## Bugs
 
