@@ -182,6 +182,10 @@ impl Observer {
 
     /// Records what an authority's metrics say of the time by step.
     async fn record_work(&self, period: Period) {
+        // Metrics go ahead of heads, so on a thin port they would keep the next look from its answer.
+        if self.port.is_slow() {
+            return;
+        }
         let Ok(Some((_, metrics))) = self.port.get("/metrics").await else {
             return;
         };

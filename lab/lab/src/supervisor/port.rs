@@ -42,6 +42,10 @@ impl Port {
         }
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Ordering::Relaxed)
+    }
+
     pub fn note_file(&self, period: Period, text: &[u8]) {
         let file = block_in_place(|| Digest::of(text));
         (self.files.lock().expect("no holder panics")).push((period, file));
@@ -74,7 +78,7 @@ impl Port {
     /// As [`Self::get`], if the text takes under a second. A text that is given up still uses the share that the next
     /// delta needs, so a node that was too slow once isn't asked again.
     pub async fn get_if_quick(&self, path: &str) -> Option<Option<(Timestamp, Bytes)>> {
-        if self.is_slow.load(Ordering::Relaxed) {
+        if self.is_slow() {
             return None;
         }
         let head = http::send(&Tcp, &self.server, http::get(path));
