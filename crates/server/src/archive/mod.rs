@@ -401,9 +401,9 @@ impl Archive {
         if self.is_bygone(item) {
             return self.bygone(item, reuse).await;
         }
-        let mut built = self.shared.index().replies.request(item);
+        let built = self.shared.index().replies.request(item);
         self.send(None);
-        built.wait_for(Option::is_some).await.ok()?.clone()
+        built.await.ok()
     }
 
     /// Has those of `items` that were to be built ahead built first.

@@ -10,7 +10,7 @@ use http::HeaderValue;
 use lanternway_format::{Digest, Form as Asked, Period};
 use lanternway_net::seal::Outline;
 use rustix::fs::{MemfdFlags, memfd_create};
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 
 use super::{Content, Padded, Text};
 
@@ -61,7 +61,7 @@ pub(crate) struct Finished {
 
 #[derive(Default)]
 pub(super) struct Replies {
-    slots: HashMap<Item, watch::Sender<Option<Arc<Finished>>>>,
+    slots: HashMap<Item, Slot>,
     to_build: BTreeSet<(Urgency, u64, Item)>,
 }
 
@@ -174,7 +174,7 @@ impl Item {
 impl Replies {
     /// Forgets a text that has been found damaged, so that it is built again.
     pub(super) fn get(&mut self, item: Item) -> Option<Arc<Finished>> {
-        let finished = self.slots.get(&item)?.borrow().clone()?;
+        let finished = self.slots.get(&item)?.finished.clone()?;
         if matches!(&finished.content, Content::Text(text, _) if text.is_discarded()) {
             self.slots.remove(&item);
             return None;
@@ -183,7 +183,7 @@ impl Replies {
     }
 
     pub(super) fn is_built(&self, item: Item) -> bool {
-        (self.slots.get(&item)).is_some_and(|slot| slot.borrow().is_some())
+        (self.slots.get(&item)).is_some_and(|slot| slot.finished.is_some())
     }
 
     /// Has `item` built when nothing is requested, unless it is known already.
@@ -191,15 +191,15 @@ impl Replies {
         self.slots.entry(item).or_insert_with(|| {
             self.to_build
                 .insert((Urgency::Expected, item.rarity(), item));
-            watch::Sender::default()
+            Slot::default()
         });
     }
 
     /// Has `item` built soon. The channel closes if it can't be.
-    pub(super) fn request(&mut self, item: Item) -> watch::Receiver<Option<Arc<Finished>>> {
+    pub(super) fn request(&mut self, item: Item) -> oneshot::Receiver<Arc<Finished>> {
         self.expect(item);
         self.hasten(item);
-        self.slots[&item].subscribe()
+        self.slots.entry(item).or_default().wait()
     }
 
     /// The same, if it is expected.
@@ -240,15 +240,16 @@ impl Replies {
     pub(super) fn finish(&mut self, item: Item, finished: Option<Arc<Finished>>) {
         if finished.is_none() {
             self.slots.remove(&item);
-        } else if let Some(slot) = self.slots.get(&item) {
-            slot.send_replace(finished);
+        } else if let Some(slot) = self.slots.get_mut(&item) {
+            slot.finished = finished;
+            slot.tell();
         }
     }
 
     /// Drops the items that aren't `wanted`. Any that is awaited, or being built, goes at a later call.
     pub(super) fn retain(&mut self, wanted: impl Fn(Item) -> bool) {
         self.to_build.retain(|&(_, _, item)| {
-            let is_awaited = (self.slots.get(&item)).is_some_and(|slot| !slot.is_closed());
+            let is_awaited = (self.slots.get(&item)).is_some_and(Slot::is_awaited);
             let keep = is_awaited || wanted(item);
             if !keep {
                 self.slots.remove(&item);
@@ -256,7 +257,7 @@ impl Replies {
             keep
         });
         self.slots
-            .retain(|&item, slot| wanted(item) || slot.borrow().is_none());
+            .retain(|&item, slot| wanted(item) || slot.finished.is_none());
     }
 
     /// Leaves out clients' deltas, since which of those are built shows what periods clients hold.
@@ -267,8 +268,8 @@ impl Replies {
     }
 
     pub(super) fn bytes_of(&self, counts: impl Fn(Item) -> bool) -> usize {
-        let length = |slot: &watch::Sender<Option<Arc<Finished>>>| {
-            slot.borrow()
+        let length = |slot: &Slot| {
+            slot.finished
                 .as_ref()
                 .map_or(0, |finished| match &finished.content {
                     Content::Memory(_) => finished.bytes.len(),
@@ -278,6 +279,38 @@ impl Replies {
         };
         let counted = self.slots.iter().filter(|(item, _)| counts(**item));
         counted.map(|(_, slot)| length(slot)).sum()
+    }
+}
+
+/// One reply, and who waits for it. They are woken in the order of asking, where a `watch` would draw lots.
+#[derive(Default)]
+struct Slot {
+    finished: Option<Arc<Finished>>,
+    waiting: Vec<oneshot::Sender<Arc<Finished>>>,
+}
+
+impl Slot {
+    fn wait(&mut self) -> oneshot::Receiver<Arc<Finished>> {
+        // Those that have left would otherwise pile up behind a slow build.
+        if self.waiting.len() == self.waiting.capacity() {
+            self.waiting.retain(|it| !it.is_closed());
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.push(sender);
+        self.tell();
+        receiver
+    }
+
+    fn tell(&mut self) {
+        if let Some(finished) = &self.finished {
+            for waiter in std::mem::take(&mut self.waiting) {
+                let _has_left = waiter.send(finished.clone());
+            }
+        }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.waiting.iter().any(|it| !it.is_closed())
     }
 }
 
