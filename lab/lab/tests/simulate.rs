@@ -84,6 +84,14 @@ fn the_figures_follow_from_the_seed() {
 
 #[test]
 #[ignore = "long"]
+fn the_figures_follow_from_the_seed_when_a_flood_waits_for_one_reply() {
+    let flood = "kind = 'flood', caches = 'all', at = 'top-2s', connections = 1000, requests_a_second = 300";
+    let scenario = format!("{HERD}{}", fault(flood));
+    assert_eq!(simulate(&scenario, 1), simulate(&scenario, 1));
+}
+
+#[test]
+#[ignore = "long"]
 fn a_wave_is_void_if_over_one_client_in_a_hundred_is_started_late() {
     // A client whose clock is ahead by more than the warm-up is due before the generator has begun.
     for (clock_offset, is_void) in [("2s", false), ("4s", true)] {
