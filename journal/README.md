@@ -160,6 +160,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Mirrors and the annex stay outside the download machine](design/mirrors-outside-the-machine.md).
 - [Other systems](design/other-systems.md).
 - [Rations, seats and claims](design/rations-seats-and-claims.md).
+- [What bad links still cost](design/what-bad-links-still-cost.md).
 
 ## Speed
 
@@ -264,6 +265,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A search, an annex and a mirror at 50,000 relays](speed/a-search-an-annex-and-a-mirror.md).
 - [Fitting in a phone](speed/fitting-in-a-phone.md).
 - [The whole network](speed/the-whole-network.md).
+- [Why real sockets disagreed with the simulator](speed/sockets-and-the-simulator.md).
 
 ## Bugs
 
@@ -1121,3 +1123,5 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [An authority with no scanner was a lasting warning](bugs/no-scanner-was-a-warning.md).
 - [Identity keys without a passphrase were read twice](bugs/plain-identity-keys-were-read-twice.md).
 - [`scan` replaced a link](bugs/scan-replaced-a-link.md).
+- [A simulated flood didn't follow from its seed](bugs/a-flood-did-not-follow-from-its-seed.md).
+- [The lab's own reading of metrics starved its looks](bugs/the-labs-own-metrics-starved-its-looks.md).
