@@ -392,23 +392,12 @@ fn guards_that_trickle_true_bytes_do_not_pass_for_a_slow_link() {
     }
 }
 
-fn assert_tricklers_are_passed(bytes_per_s: usize, seed: u64) {
-    let mut net = Net::without_guards(&[&[Trickling(bytes_per_s); 19][..], &[Honest]].concat());
-    (net.fallbacks, net.policy.datagrams) = (net.listed.split_off(12), false);
-    let took = net.cold(seed).took;
-    assert!(took < 20 * SECOND, "held by {bytes_per_s} B/s for {took:?}");
-}
-
 #[test]
 fn tricklers_on_every_stream_do_not_keep_an_honest_fallback_waiting() {
-    for (bytes_per_s, seed) in [50, 600, 1500].into_iter().zip(0..) {
-        assert_tricklers_are_passed(bytes_per_s, seed);
+    for (bytes_per_s, seed) in [50, 600, 1500, 5000].into_iter().zip(0..) {
+        let mut net = Net::without_guards(&[&[Trickling(bytes_per_s); 19][..], &[Honest]].concat());
+        (net.fallbacks, net.policy.datagrams) = (net.listed.split_off(12), false);
+        let run = net.cold(seed);
+        assert!(run.took < 20 * SECOND, "{bytes_per_s}: {:?}", run.took);
     }
-}
-
-/// A known issue: at this rate they pass for a thin link.
-#[test]
-#[should_panic(expected = "held by 5000 B/s")]
-fn quick_tricklers_on_every_stream_do_not_keep_an_honest_fallback_waiting() {
-    assert_tricklers_are_passed(5000, 3);
 }
