@@ -67,7 +67,13 @@ fn key(cache: u16) -> SealingKey {
 }
 
 impl World {
+    /// The client's guards and other draws follow from `DRAW`, which is 1 unless the environment sets it.
     fn new(case: Case) -> Self {
+        Self::drawn(case, std::env::var("DRAW").map_or(1, |it| it.parse().unwrap()))
+    }
+
+    fn drawn(case: Case, draw: u64) -> Self {
+        lanternway_download::random::seed(draw);
         let test = TestNetwork::with(Timestamp::from_secs(1_800_000_000), HOUR, |file| {
             let url = |cache| format!("http://{}", address(cache));
             file.fallbacks = (0..FALLBACKS).map(url).collect();
@@ -358,4 +364,14 @@ async fn wakings_that_bring_less_than_a_quarter_add_up() {
     });
     let waste = world.waste_of_kills(Duration::from_secs(7), 0).await;
     assert!(waste.is_finite(), "each waking began again");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
+async fn zz() {
+    let from: u64 = std::env::var("DRAW").unwrap().parse().unwrap();
+    for draw in from..from + 12 {
+        let waste = World::drawn(Case::default(), draw).waste_of_kills(Duration::from_secs(20), 1).await;
+        eprintln!("WASTE {draw} {waste:.2}");
+    }
 }
