@@ -69,7 +69,10 @@ fn key(cache: u16) -> SealingKey {
 impl World {
     /// The client's guards and other draws follow from `DRAW`, which is 1 unless the environment sets it.
     fn new(case: Case) -> Self {
-        Self::drawn(case, std::env::var("DRAW").map_or(1, |it| it.parse().unwrap()))
+        Self::drawn(
+            case,
+            std::env::var("DRAW").map_or(1, |it| it.parse().unwrap()),
+        )
     }
 
     fn drawn(case: Case, draw: u64) -> Self {
@@ -366,12 +369,13 @@ async fn wakings_that_bring_less_than_a_quarter_add_up() {
     assert!(waste.is_finite(), "each waking began again");
 }
 
+/// With these guards, a block of the first quarter was taken from a stream that had nearly brought it, in every waking.
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
-async fn zz() {
-    let from: u64 = std::env::var("DRAW").unwrap().parse().unwrap();
-    for draw in from..from + 12 {
-        let waste = World::drawn(Case::default(), draw).waste_of_kills(Duration::from_secs(20), 1).await;
-        eprintln!("WASTE {draw} {waste:.2}");
+async fn a_stream_that_loses_its_seat_finishes_its_block() {
+    for draw in [101, 113, 122] {
+        let mut world = World::drawn(Case::default(), draw);
+        let waste = world.waste_of_kills(Duration::from_secs(20), 1).await;
+        assert!(waste <= 1.5, "{draw}: {waste}");
     }
 }

@@ -53,8 +53,11 @@ impl Table<'_> {
                 () if !hand.is_open && hand.is_stuck && is_thin => 0,
                 () if !is_thin || hand.lane.is_on_trial || is_main(hand) => continue,
                 () if self.by_streams && hand.is_open => continue,
-                // Behind a policer, two streams bring far less than one.
-                () if self.by_streams && offer.room.inflow.has_burst() => 0,
+                // Behind a policer, two streams bring far less than one. But the rest of a block that has begun is on its
+                // way, and would be asked for again behind all else.
+                () if self.by_streams && offer.room.inflow.has_burst() => {
+                    hand.lane.has_begun().into()
+                }
                 // Elsewhere its window is in the link's queue. Each answer on a stream is followed by the whole delta.
                 () if self.by_streams => {
                     hand.blocks &= !main.map_or(0, |it| it.blocks);
