@@ -53,7 +53,11 @@ start_host() {
         --data "$dir/data" --records "$dir/records/$1" >>"$dir/host$1.log" 2>&1 &
     pids[$1]=$!
 }
-for index in "${!addresses[@]}"; do start_host "$index"; done
+for index in "${!addresses[@]}"; do
+    start_host "$index"
+    ip netns exec "host$index" "$(dirname "$0")/sample.py" --dir "$dir/prepared" --interface eth0 \
+        --until $((start + 3600)) >"$dir/host$index.samples" &
+done
 
 if [ -n "$kill_after" ]; then
     sleep $((start + kill_after - $(date +%s)))
@@ -61,5 +65,6 @@ if [ -n "$kill_after" ]; then
     sleep "${OUTAGE:-2}"
     start_host "${VICTIM:-0}"
 fi
-wait
+wait "${pids[@]}" || true
 "$lab" report --dir "$dir/prepared" --out "$dir/history" "$dir/records"
+"$(dirname "$0")/phases.py" --dir "$dir/prepared" "$dir/history" "$dir"

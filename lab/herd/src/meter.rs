@@ -1,6 +1,7 @@
 //! Counts a client's traffic at its sockets, and the servers that see it. A download that is cut off reports neither.
 
 use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -40,6 +41,13 @@ impl Meter {
     /// How many it has opened a socket to.
     pub fn servers(&self) -> usize {
         self.seen().len()
+    }
+
+    /// Those servers, in order.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let mut all = Vec::from_iter(self.seen().iter().filter_map(Endpoint::socket_addr));
+        all.sort();
+        all
     }
 
     fn open(&self, server: &Endpoint) {

@@ -65,6 +65,27 @@ pub struct Class {
     pub wire_bytes: u64,
     /// The processor time that light clients skipped, which is part of their waits.
     pub added_work: Duration,
+    /// Those that waited longest, the last first.
+    pub slowest: Vec<Straggler>,
+}
+
+/// What one of the slowest clients set out with, and whom it met.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Straggler {
+    /// `None` if it never finished.
+    pub wait_ms: Option<u64>,
+    /// From the top of the period until it asked.
+    pub start_ms: u64,
+    /// How many periods old its list was.
+    pub behind: Option<u64>,
+    /// Its kind of line.
+    pub line: String,
+    /// Its first guard.
+    pub first: Option<SocketAddr>,
+    /// Every server that saw it.
+    pub servers: Vec<SocketAddr>,
+    /// Its requests that came to nothing, by cause.
+    pub faults: BTreeMap<String, u64>,
 }
 
 /// A number of clients that ended with the same file in the same way.
@@ -199,6 +220,19 @@ impl<'a> std::iter::Sum<&'a Self> for WaveRecord {
 }
 
 impl Class {
+    /// A generator has some thousands of clients, so these are about its slowest hundredth.
+    const SLOWEST: usize = 24;
+
+    /// Keeps the client if it is among the slowest. Only then is it described.
+    pub(crate) fn rank(&mut self, wait_ms: Option<u64>, describe: impl FnOnce() -> Straggler) {
+        let length = |wait_ms: Option<u64>| wait_ms.unwrap_or(u64::MAX);
+        let place = (self.slowest).partition_point(|it| length(it.wait_ms) >= length(wait_ms));
+        if place < Self::SLOWEST {
+            self.slowest.insert(place, describe());
+            self.slowest.truncate(Self::SLOWEST);
+        }
+    }
+
     /// The mean number of servers that saw a client, and the most.
     pub fn servers_seen(&self) -> (f64, usize) {
         let sum: u64 = (0..)
@@ -230,6 +264,9 @@ impl Class {
         self.requests += other.requests;
         self.wire_bytes += other.wire_bytes;
         self.added_work += other.added_work;
+        for client in &other.slowest {
+            self.rank(client.wait_ms, || client.clone());
+        }
     }
 }
 
@@ -277,4 +314,29 @@ impl fmt::Display for WaveRecord {
         }
         Ok(())
     }
+}
+
+#[test]
+fn the_slowest_of_two_records_are_kept_and_those_that_never_finished_lead() {
+    let class = |waits: Vec<Option<u64>>| {
+        let mut class = Class::default();
+        for wait_ms in waits {
+            class.rank(wait_ms, || Straggler {
+                wait_ms,
+                start_ms: 0,
+                behind: None,
+                line: "fast".into(),
+                first: None,
+                servers: Vec::new(),
+                faults: BTreeMap::new(),
+            });
+        }
+        class
+    };
+    let mut sum = class((0..100).step_by(2).map(Some).collect());
+    sum.merge(&class(
+        (1..100).step_by(2).map(Some).chain([None]).collect(),
+    ));
+    let expected = [None].into_iter().chain((77..100).rev().map(Some));
+    assert!(sum.slowest.iter().map(|it| it.wait_ms).eq(expected));
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::assignment::Assignment;
 use crate::meter::Meter;
-use crate::record::add_at;
+use crate::record::{Straggler, add_at};
 use crate::visit::Kind;
 use crate::{Holding, Refreshes, Via, WaveRecord};
 
@@ -123,6 +123,18 @@ impl Tally {
             .entry(assignment.line.clone())
             .or_default()
             .record(wait);
+        let wait_ms = wait.map(|wait| wait.as_millis() as u64);
+        class.rank(wait_ms, || Straggler {
+            wait_ms,
+            start_ms: assignment.visit.after_top.as_millis() as u64,
+            behind: assignment.visit.behind,
+            line: assignment.line.clone(),
+            first: assignment.first.as_ref().and_then(|it| it.socket_addr()),
+            servers: effort.meter.addresses(),
+            faults: (effort.faults.iter())
+                .map(|(cause, times)| (cause.to_string(), *times))
+                .collect(),
+        });
         add_at(&mut class.seen_by, effort.meter.servers(), 1);
         record.read_bytes += effort.meter.all_read_bytes();
         if assignment.visit.kind == Kind::Real {
