@@ -9,6 +9,13 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ## Design
 
+### The rules in one place
+
+- [The protocol's rules](design/the-protocols-rules.md), each with its reason, and every wait with its way out.
+- [The arguments for the promises, and the proofs of their limits](design/proofs-of-the-limits.md).
+- [The rules of revisions and late uploads](design/the-rules-of-revisions-and-late-uploads.md).
+- [The client's rules](design/the-clients-rules.md): whom it asks and when, and how it judges the time.
+
 ### Agreeing on a list
 
 - [All votes of an agreed set name one parent](design/one-parent-for-all-votes.md). An authority votes again when it learns of a newer document, so that no acknowledged upload is lost.

@@ -18,7 +18,7 @@ The download took whatever happened on a socket for a server's doing. A handshak
 
 ## Fix
 
-Only a server's own bytes say anything about it or the path, and nobody is blamed while the link isn't known to work. [The manual](../../docs/client.md#who-sees-the-client) has the rules that follow.
+Only a server's own bytes say anything about it or the path, and nobody is blamed while the link isn't known to work. [The manual](../design/the-clients-rules.md#who-sees-the-client) has the rules that follow.
 
 These were the ways to judge guards that fail without a word:
 

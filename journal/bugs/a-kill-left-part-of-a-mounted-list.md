@@ -6,7 +6,7 @@
 
 **Cause.** A mount point can only be written in place, and Linux ends a killed program's write between two pages.
 
-**What can't be done.** [No order of calls](../../docs/promises.md#a-kill-while-a-mounted-file-is-written) leaves the file whole or empty. A helper process would outlive a kill of the client, but not that of its container, which is where such files are.
+**What can't be done.** [No order of calls](../design/proofs-of-the-limits.md#a-kill-while-a-mounted-file-is-written) leaves the file whole or empty. A helper process would outlive a kill of the client, but not that of its container, which is where such files are.
 
 **Fix of the harm.** The first byte is written last. A part so begins with a zero byte, and the next `fetch` or `follow` empties it, even without a network. There is no sync between the two writes, since a plain stop would then often fall between them. So this says nothing of a power cut.
 

@@ -8,7 +8,7 @@ The move takes one list with all nine offers. The alert went by the votes that a
 
 ## Fix
 
-Until the network has moved, the alert also names each member whose vote the newest list lacks. [The move itself can't be automatic](../../docs/promises.md#the-faults-of-an-old-merge-version).
+Until the network has moved, the alert also names each member whose vote the newest list lacks. [The move itself can't be automatic](../design/proofs-of-the-limits.md#the-faults-of-an-old-merge-version).
 
 ## Test
 

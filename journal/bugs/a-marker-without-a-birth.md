@@ -1,6 +1,6 @@
 # Without birth times, every second restore passed for a reboot
 
-What remains is now [a limit](../../docs/promises.md#a-change-of-owner-without-birth-times).
+What remains is now [a limit](../design/proofs-of-the-limits.md#a-change-of-owner-without-birth-times).
 
 Found by a model that tested the fixes on real processes.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Both are stored in the file `bucket` before a mirror hears of them. The mirror's files are unchanged. An earlier attempt changed them, and would have shut out clients of 0.5.
 
-**Cost.** One synced write for a client that is behind. What a false delta shows [can't be hidden](../../docs/promises.md#a-false-delta-at-a-mirror).
+**Cost.** One synced write for a client that is behind. What a false delta shows [can't be hidden](../design/proofs-of-the-limits.md#a-false-delta-at-a-mirror).
 
 **Test.** `a_bucket_stays_together_across_processes_while_lists_are_withheld`, which failed before.

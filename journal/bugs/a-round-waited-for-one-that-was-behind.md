@@ -28,4 +28,4 @@ Liars that give their votes to only some, and claim to hold them, can be two of 
 Gathering the vouches first would end that. It wasn't built, since each liar then costs a merge and a round trip, and lying leaders could ask for three merges each.
 
 A burst can outgrow any thin link. Each peer names each upload in 32 bytes, so 2,000 take 10 s at 0.25 Mbit/s before the document has begun. I also had the thin one stop all fetching from the proposal on. That made no row on time, and cost a view, so it was undone.
-Only [waiting for the slowest peer](../../docs/promises.md#one-or-two-thin-links) would help, and one liar could then slow every receipt.
+Only [waiting for the slowest peer](../design/proofs-of-the-limits.md#one-or-two-thin-links) would help, and one liar could then slow every receipt.

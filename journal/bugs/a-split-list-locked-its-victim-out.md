@@ -42,6 +42,6 @@ The first rule for the annex dropped any base from before a known split. That mi
 
 These were only reasoned.
 
-- Hand-overs and revocations that the second list taught are kept. Forgetting them would let three authorities on a rival chain move a client from the true one. Asking for six signers whom the client still trusts would be safe, but the forger then only has to name four seats. `docs/promises.md` has [the proof](../../docs/promises.md#a-second-list-can-shut-its-holder-out).
+- Hand-overs and revocations that the second list taught are kept. Forgetting them would let three authorities on a rival chain move a client from the true one. Asking for six signers whom the client still trusts would be safe, but the forger then only has to name four seats. `docs/promises.md` has [the proof](../design/proofs-of-the-limits.md#a-second-list-can-shut-its-holder-out).
 - A victim that is away until the servers have no delta from its period gets a snapshot, and learns of no split.
 - A cache on a second chain learns of that only when a later true document exists.

@@ -9,4 +9,4 @@ Models that reviewed the project's records listed these limits, and they had onl
 | A neighbour has a whole /48 | A range has 65,536 turns | Passes | No test. But the newcomer's turn comes after all of the neighbour's, so it waits as if it had none, and a range can take 256 times the memory |
 | A lost disk forgets what was spent | A start begins each listed narrow range with an empty budget | Fails in its set-up | 20 of 63 other tests, since honest newcomers are refused. This trial did so at every start, and a finer one would do so only after a lost disk |
 
-[Promises](../../docs/promises.md#what-no-rule-can-prevent) says why no other rule does better. `a_relay_draws_no_more_paths_by_claiming_a_rare_capability` is new, and is expected to fail.
+[Promises](../design/proofs-of-the-limits.md#what-no-rule-can-prevent) says why no other rule does better. `a_relay_draws_no_more_paths_by_claiming_a_rare_capability` is new, and is expected to fail.

@@ -22,4 +22,4 @@ The cost is that a link or a peer that stalls for 3 s shows as unanswered meanwh
 
 ## What remains
 
-[No advice knows of a break that comes with it or after it](../../docs/promises.md#advice-is-about-the-past). A link that is idle may also carry pings at once, and be too thin for votes. That shows once a vote has come late over it.
+[No advice knows of a break that comes with it or after it](../design/proofs-of-the-limits.md#advice-is-about-the-past). A link that is idle may also carry pings at once, and be too thin for votes. That shows once a vote has come late over it.

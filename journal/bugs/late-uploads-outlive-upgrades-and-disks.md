@@ -46,4 +46,4 @@ The answer names just what the holder would post, so a descriptor that it knows 
 
 ## What remains
 
-[The limits](../../docs/promises.md#a-late-upload-that-is-given-up) have it. All of that is reasoned.
+[The limits](../design/proofs-of-the-limits.md#a-late-upload-that-is-given-up) have it. All of that is reasoned.

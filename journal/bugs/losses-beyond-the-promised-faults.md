@@ -4,7 +4,7 @@ A model listed these from the manual, and another checked each argument. A third
 
 | Loss | The cure that was built | What came of it |
 |---|---|---|
-| A snapshot beside two liars makes an upload late. With two thieves it undoes a final document | Every start without a journal counts as lost | It cured both. But a plain reboot among the last six then had to wait for a seventh, which promise 2 forbids: `one_reboot_among_the_last_six_costs_no_period` failed. [Every cure does that](../../docs/promises.md#a-snapshot-beside-two-liars) |
+| A snapshot beside two liars makes an upload late. With two thieves it undoes a final document | Every start without a journal counts as lost | It cured both. But a plain reboot among the last six then had to wait for a seventh, which promise 2 forbids: `one_reboot_among_the_last_six_costs_no_period` failed. [Every cure does that](../design/proofs-of-the-limits.md#a-snapshot-beside-two-liars) |
 | An agent takes a receipt from two liars and four revoked keys | Testimony that the origin passes on doesn't count | It cured the test. An agent that reaches fewer than six authorities then got no receipt at all, and `one_authority_is_enough_whatever_list_the_agent_holds` failed. Thieves on the agent's path would deceive it as before |
 | Four founders lose both folders | A young network's receipt needs eight holders | Seven founders then gave no receipt, so two silent liars would stop all of them. By counting, five new hosts would still break one |
 | A voiding of more than 168 documents | The reserve keeps an upload for as long as the list shows it | It saved a retirement, but not a new relay's upload. It also doesn't bring back the last true document, which no authority's archive has by then |

@@ -28,7 +28,7 @@ One without a seat could also deny a naming before it had caught up. Peers count
 
 The first two have a cost: one that restarts in a round goes on only once it has caught up. I expected some test of deadlines to fail, and none did. The promises already counted it as down until then.
 
-[The protocol](../../docs/protocol.md#phases) lists what an unready authority still sends. A confirmation is the weakest of those: a host that has lost its key folder may have given another, and catching up wouldn't tell it.
+[The protocol](../design/the-protocols-rules.md#phases) lists what an unready authority still sends. A confirmation is the weakest of those: a host that has lost its key folder may have given another, and catching up wouldn't tell it.
 
 ## A moved newcomer
 

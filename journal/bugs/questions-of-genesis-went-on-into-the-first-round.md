@@ -2,7 +2,7 @@
 
 **Found by** CI, when `an_origin_leaves_thin_links_to_the_round_by_its_own_clock` had no first list in time.
 
-**Cause.** Before genesis each authority [holds its stamp back](../../docs/protocol.md#founders) and asks all peers whether they have the certificate, which takes 72 questions and their answers.
+**Cause.** Before genesis each authority [holds its stamp back](../design/the-protocols-rules.md#founders) and asks all peers whether they have the certificate, which takes 72 questions and their answers.
 On thin links these were the commonest messages, at up to 680 a second in a trace of that seed with mixed agents. They went on for up to 10 s after the first vote, beside the round.
 By then they served nothing, since a stamp is for the next vote, and the same certificate would have been stamped at once if it had come again.
 

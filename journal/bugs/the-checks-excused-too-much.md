@@ -42,7 +42,7 @@ The simulator looks each second, and the checker at the end of each fault and lo
 | Six that connect with less than a round's length left | A round can take nearly all of that, with three bad leaders. The next round is then owed in full |
 | A crowd's relay is refused as `Budget`, `Full` or `NoQuorum` | Six must accept an upload, and each chooses for itself which of a crowd its budget and its room take. All of an honest operator's must still be listed within 24 periods |
 | A full disk counts as down | A vote that isn't stored before it is sent can be contradicted after a crash, which makes a third liar |
-| A clock past the skew, a link with over 250 ms added, or one under 256 bytes an entry, counts as down. A client's wait is judged only on loopback | For any design, some delay is too long for a deadline. Each of these limits is beyond what [the bound](../../docs/promises.md#the-bound-on-a-round) assumes |
+| A clock past the skew, a link with over 250 ms added, or one under 256 bytes an entry, counts as down. A client's wait is judged only on loopback | For any design, some delay is too long for a deadline. Each of these limits is beyond what [the bound](../design/proofs-of-the-limits.md#the-bound-on-a-round) assumes |
 | A liar is one for the whole run | It runs the liars' program from the start, and its accomplice has its keys |
 
 Two things in the review's list were no excuses. A script's document is owed 120 s after its cut only where the deadline is later. And an honest origin has three skews after a start or a heal before it owes receipts, which the promises don't ask for at all.

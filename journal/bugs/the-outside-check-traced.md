@@ -8,9 +8,9 @@ I read the authorities' logs, or the plan of faults, for the 26 of them that the
 
 | Lists | One of the last six had | The wait |
 |---|---|---|
-| 21 | Lost its disk | [It needs a sixth peer](../../docs/promises.md#a-lost-disk-among-the-last-six) |
-| 4 | Rebooted in the round | [It sits that out](../../docs/promises.md#a-reboot-in-the-round) |
-| 1 | Taken a dead leaver's seat | [It needs a sixth peer](../../docs/promises.md#a-seat-whose-other-holder-is-dead) |
+| 21 | Lost its disk | [It needs a sixth peer](../design/proofs-of-the-limits.md#a-lost-disk-among-the-last-six) |
+| 4 | Rebooted in the round | [It sits that out](../design/proofs-of-the-limits.md#a-reboot-in-the-round) |
+| 1 | Taken a dead leaver's seat | [It needs a sixth peer](../design/proofs-of-the-limits.md#a-seat-whose-other-holder-is-dead) |
 
 The runs with liars looked like catching up under junk, and like a divided hand-over. That guess was wrong: the junk cost no list in the periods without a lost disk.
 

@@ -1,6 +1,6 @@
 # The proofs of the waits, attacked
 
-A model that had written none of [the proofs](../../docs/promises.md#where-time-must-give-way) looked for a rule that tells each one's two runs apart.
+A model that had written none of [the proofs](../design/proofs-of-the-limits.md#where-time-must-give-way) looked for a rule that tells each one's two runs apart.
 
 | Wait | What was tried | Verdict |
 |---|---|---|

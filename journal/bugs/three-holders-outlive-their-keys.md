@@ -42,4 +42,4 @@ Reading the design as a liar gave four more rules. Each has a test in `renewals/
 
 Without the old keys, all three holders must be heard after the same document. Until then the upload waits, and a lone holder asks until 32 MiB of later uploads are overdue too.
 A holder that has stamped a later upload of the relay speaks only for that, and if it got no receipt, neither may find three seats.
-[One more lost disk](../../docs/promises.md#a-late-upload-that-is-given-up) leaves two words, which two liars have too.
+[One more lost disk](../design/proofs-of-the-limits.md#a-late-upload-that-is-given-up) leaves two words, which two liars have too.

@@ -12,7 +12,7 @@ Any five answers ended catching up, and an authority with an empty disk answered
 
 ## Fix
 
-An authority now finds out that it is *lost*, says so in its answers, and takes everything from six peers that aren't, or from all eight. [The protocol](../../docs/protocol.md#lost-authorities) has the rules.
+An authority now finds out that it is *lost*, says so in its answers, and takes everything from six peers that aren't, or from all eight. [The protocol](../design/the-protocols-rules.md#lost-authorities) has the rules.
 
 Five peers can't do. Let X have lost its disk, and let X, A, B, C, L and M talk while three others are silent. If all six are honest, promise 2 demands a document. If L and M lie, and stamped with X and the silent three, promise 3 forbids it. X, A, B and C see the same in both cases. So time gives way.
 

@@ -12,7 +12,7 @@ A journal was believed if it matched the data folder beside it. Both had stayed 
 
 ## Fix
 
-Each host has a [number](../../docs/protocol.md#one-seat-one-host), which six peers store when it takes the seat. A host that returns asks five, learns of the higher number, and starts as if it had no journal and an old disk. A plain crash costs nothing.
+Each host has a [number](../design/the-protocols-rules.md#one-seat-one-host), which six peers store when it takes the seat. A host that returns asks five, learns of the higher number, and starts as if it had no journal and an old disk. A plain crash costs nothing.
 
 The count alone wasn't enough. Two hosts that return together can each be the other's honest witness, and neither has seen what it should. So answers carry every seat's number, and a peer that is shown to be replaced doesn't count. A journal is also believed only under a number that has been through a whole catch-up.
 

@@ -14,7 +14,7 @@
 
 I also spared the other sources unless by the `Date` the list had expired, so that a fast `Date` cost no wait. Another tester, a model, showed that a clock up to three periods slow then stayed at an outdated mirror. The two look alike and time must give way, so the wait is back. `any_clocks_at_a_mirror_whose_last_list_is_still_usable` adds 1,008 mixes for that, and failed before.
 
-**What stays.** [Four pairs of cases look alike](../../docs/promises.md#two-clocks-at-a-mirror). So a mirror without a `Date` still costs the request for its index. To read that only once in a process would spare most, but a virtual machine that is paused for a few periods would then lag for good, unwarned.
+**What stays.** [Four pairs of cases look alike](../design/proofs-of-the-limits.md#two-clocks-at-a-mirror). So a mirror without a `Date` still costs the request for its index. To read that only once in a process would spare most, but a virtual machine that is paused for a few periods would then lag for good, unwarned.
 
 ## The bound on requests
 

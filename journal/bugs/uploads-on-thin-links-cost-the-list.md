@@ -3,7 +3,7 @@
 A model that tested the unchanged programs found two cases, on links shaped by the kernel. The simulator had [a third](copies-kept-thin-links-behind.md#what-remains).
 Origins went at the pace of their fifth best link, so the three slowest peers fell behind, and a round that needed one waited for it. They also gave way to a round only while they saw a queue, and redialled on each lost packet.
 
-Origins now [wait for their third slowest live peer too](../../docs/protocol.md#full-links), and remember thin links for a period. These are the seconds from the cut to the list, from one run each. The deadline is 15 s.
+Origins now [wait for their third slowest live peer too](../design/the-protocols-rules.md#full-links), and remember thin links for a period. These are the seconds from the cut to the list, from one run each. The deadline is 15 s.
 
 | | Before | First try | Now |
 |---|---|---|---|

@@ -6,4 +6,4 @@
 
 **A browser names the page's site.** In Chromium 156, a worker from a `data:` URL did send `Origin: null`. But the manual's `worker-src 'self'` refused that worker, and it couldn't read from the page's own server without CORS. Pages that follow the manual would get no list. The test is "is expected to fail to hide the page's site from a cache".
 
-**The pace of tries.** In a simulated hour, a client with a usable list tried a failing server 12 or 13 times, and one without 84 to 88 times. We gave both the shorter limit of a minute. The test's difference went, and the client's other tests passed. But every client with a list would then try servers that have failed about seven times as often, and polls after a denial would still differ. [That price](../../docs/promises.md#the-pace-of-a-clients-tries) wasn't tried on a crowd, so the change was taken back. The test is `the_pace_of_tries_does_not_show_whether_a_list_is_held`.
+**The pace of tries.** In a simulated hour, a client with a usable list tried a failing server 12 or 13 times, and one without 84 to 88 times. We gave both the shorter limit of a minute. The test's difference went, and the client's other tests passed. But every client with a list would then try servers that have failed about seven times as often, and polls after a denial would still differ. [That price](../design/proofs-of-the-limits.md#the-pace-of-a-clients-tries) wasn't tried on a crowd, so the change was taken back. The test is `the_pace_of_tries_does_not_show_whether_a_list_is_held`.

@@ -37,7 +37,7 @@ No fork was found in rules 1 to 5. These were found in the rest. *Model* means [
 
 | Fault | Repair |
 |---|---|
-| **Liars keep both bodies from two authorities, so two agreements take 11.1 + 3.4 + 2.6 + 1.1 + 3.4 + 0.8 = 22.4 s** by [the bound](../../docs/promises.md#the-bound-on-a-round). The first guess was 4 s more than today. Even one agreement takes 15.3 to 16.3 s, since signing waits for the body | None found |
+| **Liars keep both bodies from two authorities, so two agreements take 11.1 + 3.4 + 2.6 + 1.1 + 3.4 + 0.8 = 22.4 s** by [the bound](proofs-of-the-limits.md#the-bound-on-a-round). The first guess was 4 s more than today. Even one agreement takes 15.3 to 16.3 s, since signing waits for the body | None found |
 | A cache can't get a parent that has only seals, so nobody fetches ahead (run) | Sign a stale document for its own period, and publish it first |
 | Four that lose their disks in a period without a list wait for each other for ever (model) | Count a lost peer that sits that round out |
 | The marker doesn't count a lock, so an old data folder loses it unnoticed | Count it before signing, which is one more sync |

@@ -11,7 +11,7 @@ My first guess was that other programs took the cores. They make it worse, but t
 
 ## Questions for backing
 
-The lab's authorities start on a prepared history, so they count as lost, and [hold their stamps back](../../docs/protocol.md#lost-authorities) for five periods. Each then asks each peer about each certificate.
+The lab's authorities start on a prepared history, so they count as lost, and [hold their stamps back](../design/the-protocols-rules.md#lost-authorities) for five periods. Each then asks each peer about each certificate.
 It asked again after a share of the period: 12 ms at first here, and 100 ms at most. But it goes on for 10 s at any period. So a slow peer got up to 103 questions where a period of a minute gives 13, and answering made it slower.
 
 | Option | Verdict |

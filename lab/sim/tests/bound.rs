@@ -1,4 +1,4 @@
-//! The bound on a round in `docs/promises.md`, at its worst: 8,000 relays, 10 Mbit/s, round trips of up to
+//! The bound on a round in `docs/design.md`, at its worst: 8,000 relays, 10 Mbit/s, round trips of up to
 //! 280 ms, two liars and one authority down. A run also fails if any of the six serves a document after
 //! its deadline. Seat 2 leads the first round, and seat 3 the second.
 

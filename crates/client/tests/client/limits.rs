@@ -1,4 +1,4 @@
-//! What `docs/promises.md` shows that no client can do. Each test is expected to fail at its last line.
+//! What `docs/proven-limits.md` shows that no client can do. Each test is expected to fail at its last line.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

@@ -226,7 +226,7 @@ async fn a_server_whose_delta_does_not_fit_the_annex_held_is_asked_for_the_whole
     assert_eq!(whole.unwrap().id(), list.id());
 }
 
-/// `docs/promises.md` proves that no rule can do this.
+/// `docs/proven-limits.md` says why no rule can do this.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "4 more are by revoked keys")]
 async fn a_client_whose_second_list_revoked_four_keys_takes_the_true_lists() {

@@ -492,7 +492,7 @@ fn what_a_kill_leaves_in_a_mounted_file_does_not_begin_as_a_list_and_goes_at_the
     }
 }
 
-/// No program can prevent it: see "A kill while a mounted file is written" in docs/promises.md.
+/// No program can prevent it: see "A kill while a mounted file is written" in docs/proven-limits.md.
 #[test]
 #[ignore = "needs unshare and strace"]
 #[should_panic(expected = "part of a list")]

@@ -234,7 +234,7 @@ fn a_link_that_broke_seconds_ago_ends_the_leave_to_reboot() {
     follow_advice(with_a_break(1, 1, 2, ASKED_S - 8));
 }
 
-/// `docs/promises.md` shows that no advice can know of the latest breaks.
+/// `docs/proven-limits.md` shows that no advice can know of the latest breaks.
 #[test]
 fn a_break_that_the_advice_misses_is_within_the_time_that_it_states() {
     let status = status_when_asked(&plan(1));

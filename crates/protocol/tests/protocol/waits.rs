@@ -1,4 +1,4 @@
-//! The ways out of the waits that `docs/protocol.md` lists, with six honest authorities and the rest silent.
+//! The ways out of an authority's waits, with six honest authorities and the rest silent.
 
 use lanternway_format::{Epoch, Period, Purpose, testing};
 use lanternway_protocol::{

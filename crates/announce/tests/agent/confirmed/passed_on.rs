@@ -145,7 +145,7 @@ async fn four_stolen_keys_are_outweighed_by_one_of_their_owners_or_by_three_othe
     let mut world = World::new(2..6);
     world.liars_list = Some(world.unaware(NOW));
     let held = world.liars_list.clone();
-    // The limit in docs/promises.md.
+    // The limit in docs/proven-limits.md.
     world.sheds_downloads = true;
     assert_eq!(
         world.through(&[0, 6, 7], forging, held.clone()).await,

@@ -133,7 +133,7 @@ async fn a_mirror_without_a_date_costs_only_a_request_for_its_index() {
     assert_eq!((index.len(), rest.len()), (3, 4));
 }
 
-/// `docs/promises.md`, "Two clocks at a mirror", shows why this and the next two can't be had.
+/// `docs/proven-limits.md`, "Two clocks at a mirror", shows why this and the next two can't be had.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the index was read")]
 async fn a_mirror_without_a_date_costs_no_request_more() {

@@ -1,12 +1,15 @@
-# The protocol between authorities
+# The protocol's rules in release 0.6, each with its reason
+
+The manual once listed these rules, and a newcomer couldn't tell the few that carry the promises from the many that close one corner. [The design](../../docs/design.md) now explains the former.
+This entry keeps them all in one place, for whoever changes the protocol.
 
 Each authority signs a *vote* on how the last document, the *parent*, should change. The authorities agree on which votes to
-use, merge them, and sign the result. [Promises](promises.md) says why these rules are enough, and [Limits](limits.md) what one peer can take.
+use, merge them, and sign the result. [Promises](proofs-of-the-limits.md) says why these rules are enough, and Limits what one peer can take.
 
 The numbers are for nine authorities, a *quorum* of six, and two liars. A network file may set others, if
 `2 × quorum − n > liars` and `quorum + liars ≤ n`. Then any two quorums share an honest authority, and the honest ones are a quorum.
 
-A [vacant seat](operating.md#fewer-founders-than-seats) changes no number, and counts as down. Only "all nine" and "all eight peers" leave it out, since those rules need every member that could vote or hold an upload.
+A vacant seat changes no number, and counts as down. Only "all nine" and "all eight peers" leave it out, since those rules need every member that could vote or hold an upload.
 For a merge version, a seat counts as held from when a document names its newcomer until one records that it is vacant. A vacant identity is the text `lanternway: this seat is vacant` and a byte that makes it no curve point.
 
 ## Time
@@ -25,7 +28,7 @@ The next three views are a grace shorter, and later ones grow to four times the 
 ### Clocks
 
 A document for a future period would outrank every real one. So an authority opens a round only when its own clock has reached the cut,
-and five peers' clocks are within a grace of it. If future periods are signed anyway, operators can [void them](operating.md#periods-signed-ahead-of-time).
+and five peers' clocks are within a grace of it. If future periods are signed anyway, operators can void them.
 
 One bad time server can step many clocks at once. So a running authority goes by its monotonic clock, and follows a step only in these cases:
 
@@ -36,14 +39,14 @@ One bad time server can step many clocks at once. So a running authority goes by
 
 ## Uploads
 
-**Of one key's uploads the list prefers the highest revision, and a [revision](admission.md#revisions) is the authorities' time.** So nothing that was signed
+**Of one key's uploads the list prefers the highest revision, and a revision is the authorities' time.** So nothing that was signed
 before an acknowledged upload displaces it, and an authority must remember only what it has stamped.
 
 A relay posts a signed *descriptor* to any one authority, the *origin*. The origin passes up to 64 at a time to its peers, as a *batch*, which is
-dated with a period and a *height*: the number of documents in the origin's chain. [Upload formats](formats/uploads.md) has the bytes, and
-[Limits](limits.md) how each queue on the way is shared.
+dated with a period and a *height*: the number of documents in the origin's chain. Upload formats has the bytes, and
+Limits how each queue on the way is shared.
 
-1. **Accept.** Each authority checks each descriptor by the rules of [admission](admission.md), and signs a list of those that it accepts.
+1. **Accept.** Each authority checks each descriptor by the rules of admission, and signs a list of those that it accepts.
    Six acceptances are a descriptor's *certificate*. Any good certificate proves a descriptor, and a bad one refutes nothing. An acceptance promises nothing, so [from merge version 7](#versions) it waits for no disk.
 2. **Stamp.** Each writes the certificate to disk, without any descriptor that lacks six acceptances, and signs a *stamp*. That is its word that its votes
    will name the upload, from the first period in which it has neither voted nor [sat out](#restarts).
@@ -58,9 +61,9 @@ dated with a period and a *height*: the number of documents in the origin's chai
 | A receipt is given again only until the height has risen by two, and for at most three periods | Its entry may have been dropped while the origin was away |
 | A certificate proves nothing once the vote's parent is more than 12 documents or 12 periods past it | An old one could bring back a dropped relay, and expired keys could make one |
 | It is stamped only in the first half of that time, and not if it is more than 3 documents ahead | It needs time to be listed, and an unseen [revocation](#keys) could void it |
-| A stamped upload that a document makes needless stays in a reserve, with its relay's signature, for 168 documents and for as long as the annex knows its key, or until a later one of its relay joins it there and seven have voted past its final listing. One that the list lacks stays longer, and is [posted again](admission.md#late-uploads) | Operators may void that document, and the upload is then owed again |
+| A stamped upload that a document makes needless stays in a reserve, with its relay's signature, for 168 documents and for as long as the annex knows its key, or until a later one of its relay joins it there and seven have voted past its final listing. One that the list lacks stays longer, and is posted again | Operators may void that document, and the upload is then owed again |
 | A certificate that is dated in or beside void periods is recovered at any height. It carries any hand-overs that seated its committee and that the true documents lack | Its height counts void documents, and no true one names its newcomers |
-| It counts as made at the height of the voiding, which the parent's [`voided` line](formats/document.md#void-periods) gives | By its own height it would outlast a dropped entry |
+| It counts as made at the height of the voiding, which the parent's `voided` line gives | By its own height it would outlast a dropped entry |
 | One that no committee which it knows of has accepted waits in the reserve | Peers would refuse every vote that named it |
 | A stamped upload is kept until a final document lists it, or a later one with as long to live replaces it | A document may be [passed over](#passed-over-and-final) |
 
@@ -70,7 +73,7 @@ A liar can have one authority stamp uploads that no other has seen. The others w
 
 - An authority tells its peers of each unlisted upload that it stamps, and they fetch what they lack. They keep it, but their votes don't name it.
   What it has told since its last document is its *roll*. A vote with many uploads travels as one bit for each place in the roll.
-- From each origin it stamps only a *share*: as many bytes as a [slow link](limits.md#uploads-among-peers) could spread by the cut. So the share shrinks as the cut nears, and is
+- From each origin it stamps only a *share*: as many bytes as a slow link could spread by the cut. So the share shrinks as the cut nears, and is
   least during a round. The rest waits, usually for the next period. An upload stops counting once all nine have stamped it.
 
 ### Full links
@@ -121,7 +124,7 @@ A request shows the last six prepares on which its sender committed, and the sen
 
 A view begins on six requests. If any shows prepares, the leader must propose the latest such document again.
 If six have asked for an authority's view or later ones, and none begins within a view's time, it asks for the next, or for the third highest if that is later.
-Two contradictory signatures are kept as [proof](formats/uploads.md#claims), and served to anyone.
+Two contradictory signatures are kept as proof, and served to anyone.
 
 ### Passed over and final
 
@@ -133,7 +136,7 @@ only if its leader or four others vote on it. In its view, a leader takes one fo
 
 ## The merge
 
-The merge is a pure function of the parent, the votes and the descriptors that they name. It has a [version](upgrading.md#merge-versions).
+The merge is a pure function of the parent, the votes and the descriptors that they name. It has a version.
 A *majority* is more than half of the merged votes. A missing opinion counts as the parent's value, or as no flags and weight 0.
 
 | What | Rule |
@@ -143,16 +146,16 @@ A *majority* is more than half of the merged votes. A missing opinion counts as 
 | A move that a vote doesn't name | Its opinion on the parent's entry counts, for imposing a sanction and for a relay's weight, `Fast`, `Stable` and `Guard`. If it found the old address down, it counts against those three. A cache that moves starts from capacity 0 |
 | A new or moved key that a vote doesn't name | It lacks `Running` if those votes, with the ones for a sanction that it doesn't get, are a majority |
 | A new key that lacks a majority for `Valid` only because some votes don't name it | It has `Valid` and lacks `Running`, since only votes against it impose a sanction |
-| A key at an address where the parent doesn't list it, or that becomes usable | It lacks `Stable`, unless the parent lists no relay, or in the second case no usable one. So no relay can pick its place for [the random value](random.md) |
+| A key at an address where the parent doesn't list it, or that becomes usable | It lacks `Stable`, unless the parent lists no relay, or in the second case no usable one. So no relay can pick its place for the random value |
 | A relay that a quorum hasn't heard from | Loses `Running` if six votes abstain on that only because no relay at all has answered them for long |
 | A relay that begins to exit | A vote that names no such policy of its counts as weight 0, unless that weight is measured |
 | Clearing `BadExit`, restoring `Valid`, parameters and versions | Change only on five votes, because a lying leader picks which six are merged. The five must name a parameter's value alike, and 0 unsets it |
 | A weight | Stays if it is between the lower and upper median, and otherwise moves to the nearer. It has three significant digits |
-| Addresses, age and allowances | Newcomers to a crowded address lose `Valid`. [Admission](admission.md) has the rest |
+| Addresses, age and allowances | Newcomers to a crowded address lose `Valid`. Admission has the rest |
 | Leaving | A leaving or retired entry never has `Running`. An unusable one is dropped 24 documents after it was last usable or uploaded, so an outage drops nobody. A farewell for an entry that is already leaving gives it 16, unless it has more left |
 | Position weights | Even out guards, middles and exits, as far as the flags allow |
 | Keys | Each authority's highest serial and highest revocation in any vote. A revocation stays on record when its authority leaves |
-| The random value | Any three votes [open the secret](formats/random.md) that the parent fixed, and all deal the next |
+| The random value | Any three votes open the secret that the parent fixed, and all deal the next |
 | The next hand-over | The parent's, or else one that a majority carry |
 
 ## Restarts
@@ -164,7 +167,7 @@ A round waits for three syncs in a row: two for the vote, and one for the signat
 |---|---|---|
 | The *journal*, in memory | All that was said in the open round, and when the clock was set | Come back whole or not at all |
 | The data folder | Documents, certificates, and the last round entered | Come back old or empty at times |
-| The key folder | How far a hand-over has come, which keys documents have revoked, and a *marker* that counts the data folder's stamps and votes | Keep what was written to it. One that [comes back from a backup](operating.md#a-lost-disk) is a further fault. Without the marker, a reboot counts as a loss |
+| The key folder | How far a hand-over has come, which keys documents have revoked, and a *marker* that counts the data folder's stamps and votes | Keep what was written to it. One that comes back from a backup is a further fault. Without the marker, a reboot counts as a loss |
 
 - Without its journal, an authority *sits out* every round that its disk says it entered, or whose cut came no more than a skew and a grace after its start.
   It dates its start by its own clock or its peers' median, whichever is later, once five peers are near that time.
@@ -221,7 +224,7 @@ It then counts as down until it has taken everything from six peers that aren't 
 - Only answers to a question asked 10 s after its start count towards the six. Every batch that it may have stamped has ended by then, since an origin acknowledges none later.
 - A lying origin keeps to no such deadline. So whoever has answered a lost authority, or has been lost, *holds its stamp back* for batches dated up to five periods past that round.
   It stores the certificate, and signs only if five peers say within 10 s that they have stored it too.
-- What it had merely accepted stays forgotten. The stamps that it takes back are all that [the order of uploads](admission.md#revisions) needs.
+- What it had merely accepted stays forgotten. The stamps that it takes back are all that the order of uploads needs.
 - If fewer than six of the eight have kept their memory, every fallback cache must also say that it has no newer document, unless the open round's is held. That goes for an authority without a document too. Meanwhile it answers other servers, and no clients.
 - It serves documents as soon as it holds one whose round opened after its start, by both its own clock and its peers' median. No earlier run can have served a newer one. It gives no testimony until it has caught up.
 - If it lacks only the document that its records rest on, it first asks the other servers for that, and is not lost once it comes. It gives that up once six peers are linked and the fetch has come no nearer for 30 s, or at its operator's order to go on.
@@ -230,11 +233,11 @@ It then counts as down until it has taken everything from six peers that aren't 
   If four or more seats changed hands, all eight do only for such a leaver, and only together with its newcomer. That holds until a document records another hand-over.
 - A ready member tells its peers if it knows of no hand-over that the void periods have undone. Once six agree on that, no later word makes a leaver among them lost, since the other three and two liars are too few to release a seat.
 - A newcomer fetches ahead once its hand-over is confirmed, but only answers from after it is seated count. It needn't wait the 10 s, and may count its leaver as one of the six. Peers keep their links to a leaver for one more document. The newcomer keeps its own until it has caught up, or the next hand-over has started.
-- Its operator can [have it go on](operating.md#a-lost-disk) with five peers of any kind.
+- Its operator can have it go on with five peers of any kind.
 
 ### Founders
 
-A host with empty folders can't know that its seat has run before. So it is a *founder* only if it started before genesis, by both its own clock and its peers' median, or if [its operator says so](operating.md#late-founders). Neither is stored.
+A host with empty folders can't know that its seat has run before. So it is a *founder* only if it started before genesis, by both its own clock and its peers' median, or if its operator says so. Neither is stored.
 A founder catches up from five peers, as after a restart, and waits for no fallback.
 
 Before genesis a new host passes for a founder too. Until then every stamp is therefore held back until all peers have stored the certificate. One honest voter that has kept its host is then enough to list it.
@@ -281,7 +284,7 @@ It forgets any other quorum that a new document voids. Among those six it counts
 Against a revoked key that it hasn't heard of, five [ready](#phases) peers must also have answered its pings within a period, and had no newer document. Each peer's ping has a nonce of its own, and goes only to that peer's address.
 So a thief who has the key and dials in can't answer. The same goes for a stamp, and for a catch-up.
 
-A document that follows a gap [states](formats/document.md) up to which height its ancestors are final. One of merge version 3 doesn't, and all but its last three ancestors' revocations are then taken for final.
+A document that follows a gap states up to which height its ancestors are final. One of merge version 3 doesn't, and all but its last three ancestors' revocations are then taken for final.
 
 An authority refuses a document that revokes a seat's keys without listing a certificate above them. So keys that expired long ago can't sign one that shuts out the keys in use.
 
@@ -320,7 +323,7 @@ A member that has committed can't release the round. In the last four of those c
 Six partings and releases also start the new committee, once six have released the next period. It then agrees on the document of the latest prepares among them, and the old committee's members sign that.
 Only six releases allow it a document of its own, and it then takes no other. Partings are stored with the pledge, and a stamp counts only from the next period until a document shows the new committee.
 
-A confirmation or release also signs the [void periods](operating.md#periods-signed-ahead-of-time) whose documents could have named its hand-over, so voiding cancels it. The true documents then decide, whenever each authority restarts.
+A confirmation or release also signs the void periods whose documents could have named its hand-over, so voiding cancels it. The true documents then decide, whenever each authority restarts.
 It signs again once its newest document names the hand-over, or five others have confirmed it anew. It forgets the hand-over once no true document can have made the naming final before its restart: the date
 was too far off, a document from about that time or later doesn't name it, or six members *deny* that they have held a true document which does. Until then its pledge still binds. A pledge that begins in or after the void periods is dropped at once, since no true document can rest on it.
 
@@ -333,7 +336,7 @@ An upload's certificate outlives two hand-overs, which is enough for a final doc
 ## Versions
 
 Each connection agrees, by TLS's ALPN, on the newest version that both ends know. The oldest is `lanternway-peer/6`, so releases up to 0.5.0 are refused, and count as down.
-A version only adds kinds of message. A link leaves out those that its peer can't read, so no step of a round or a receipt waits for one. Version 7 adds the two by which a lost authority [gets listed uploads back](admission.md#late-uploads).
+A version only adds kinds of message. A link leaves out those that its peer can't read, so no step of a round or a receipt waits for one. Version 7 adds the two by which a lost authority gets listed uploads back.
 
 Four honest authorities of release 0.5.1 acknowledge a restated farewell unless one of them knows of a later upload. Until the list has merge version 7, an upgraded authority therefore does its part in keeping that known:
 
@@ -372,13 +375,13 @@ Six peers aren't enough to end the rest. Going on could lose data or sign a wron
 
 | It waits for | That ends by | Test |
 |---|---|---|
-| A sixth peer, when it is [lost](#lost-authorities) or its leaver is dead | That peer, or its operator's [order to go on](operating.md#a-lost-disk) | `the_operator_can_have_it_go_on_with_five_peers_but_only_once` |
+| A sixth peer, when it is [lost](#lost-authorities) or its leaver is dead | That peer, or its operator's order to go on | `the_operator_can_have_it_go_on_with_five_peers_but_only_once` |
 | Every fallback, when no peer has a document or too few have kept their memory | Their answers, or six orders to [found](#founders) | `authorities_that_all_come_back_old_build_on_the_list_of_a_fallback_that_was_silent` |
 | Peers to back a [lapsed](#keys) document, when it knows of a higher hand-over and the sixth is the newcomer | A seventh | `it_keeps_a_doubted_document_and_takes_it_once_it_is_backed` |
 | Witnesses to a step, when its peers' clocks were all set anew too | A restart | `control_it_goes_on_after_that_pause_once_it_is_restarted` |
-| A round that it entered ahead of time | That round's date, or [voiding](operating.md#periods-signed-ahead-of-time) | `a_round_that_it_entered_ahead_of_time_is_forgotten_once_it_is_void` |
-| A document that it can take, on the other of [two chains](operating.md#two-chains) | Voiding | `they_publish_again_once_the_document_that_passed_over_it_is_void` |
+| A round that it entered ahead of time | That round's date, or voiding | `a_round_that_it_entered_ahead_of_time_is_forgotten_once_it_is_void` |
+| A document that it can take, on the other of two chains | Voiding | `they_publish_again_once_the_document_that_passed_over_it_is_void` |
 | Its seat, which another host has taken | A restart | `a_running_host_gives_way_to_one_that_started_later_until_it_is_restarted` |
 | A good signing key | A new key | `one_without_a_good_key_votes_in_the_open_round_once_it_is_given_one` |
-| A merge version that it can't run | An [upgrade](upgrading.md#merge-versions) | `no_period_is_missed_while_the_merge_version_moves_up_down_and_up_again` |
+| A merge version that it can't run | An upgrade | `no_period_is_missed_while_the_merge_version_moves_up_down_and_up_again` |
 | A disk that refuses writes | A repeated write that succeeds | `each_alert_appears_on_the_page_and_a_mended_fault_leaves_it` |

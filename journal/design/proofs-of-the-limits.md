@@ -1,10 +1,12 @@
-# The five promises
+# The arguments for the promises, and the proofs of their limits
 
-They hold while at most two of the nine authorities lie. [The protocol](protocol.md) has the rules that the arguments use.
-The [checker](../checker/README.md) judges all five on real processes, and the [simulator](../lab/simulator.md) the first three.
+[Proven limits](../../docs/proven-limits.md) states each limit for users. This entry has the whole arguments, as of release 0.6.
+
+They hold while at most two of the nine authorities lie. [The protocol](the-protocols-rules.md) has the rules that the arguments use.
+The checker judges all five on real processes, and the simulator the first three.
 Only promise 1 has an exhaustive model.
 
-A [vacant seat](operating.md#fewer-founders-than-seats) counts as one that is down. Where a rule needs all nine, or all eight peers, it needs all members.
+A vacant seat counts as one that is down. Where a rule needs all nine, or all eight peers, it needs all members.
 
 ## 1. At most one document a period has six signatures
 
@@ -12,15 +14,15 @@ An honest authority signs only what six have committed on, so it is enough that 
 
 - Two sets of six share an honest authority, which prepares one document in a view.
 - If six commit, any six requests for a later view include one that reports the document, and every later leader must propose it.
-- An authority that may have forgotten a round sits it out. So does a host whose seat [another has held](protocol.md#one-seat-one-host).
-- In a [hand-over](protocol.md#hand-overs), the new committee starts only once six members have left the old one, without having committed there. With the two liars, the old one then has at most
+- An authority that may have forgotten a round sits it out. So does a host whose seat [another has held](the-protocols-rules.md#one-seat-one-host).
+- In a [hand-over](the-protocols-rules.md#hand-overs), the new committee starts only once six members have left the old one, without having committed there. With the two liars, the old one then has at most
   five commits. Honest members leave for only one hand-over at a time, so there is only one new committee.
 - If some of those six left after a commit, the new committee may only repeat the latest document that they report. That is a change of view, and the second point holds for it.
 
 Limits:
 
 - Restoring a machine's memory counts as lying. So does running one seat on two hosts at once, until the older learns of the newer. So does a stolen key until it expires, or its revocation has been final for a period.
-- A thief who also answers at its victim's address still lies to those who never heard of the revocation. [No rule can prevent that](#a-thief-at-its-victims-address) and keep promise 2. With two liars and three such authorities it makes a second document, and publication stops until operators [void that chain](operating.md#two-chains).
+- A thief who also answers at its victim's address still lies to those who never heard of the revocation. [No rule can prevent that](#a-thief-at-its-victims-address) and keep promise 2. With two liars and three such authorities it makes a second document, and publication stops until operators void that chain.
   `status` names those authorities. A client without a document counts the key until it expires.
 - Two liars can [undo a final document](#a-snapshot-beside-two-liars) while three are cut off, if a further authority's whole disk goes back to a snapshot and it can't notice that.
 - An authority that lost its disk and journal needs its own clock, or its peers' median, to be right.
@@ -39,8 +41,8 @@ Connections share a link equally, so each has at least 100 kB/s, however much ju
 
 | Wait | Who can prolong it | Bytes | Signatures to check | Seconds | Seconds since the cut | Test |
 |---|---|---|---|---|---|---|
-| Six honest votes, which travel at once | Uploaders | 116 kB each | 1 each | 1.3 | 1.3 | `a_vote_for_2000_new_relays_takes_under_a_kilobyte_and_its_peers_rebuild_it`, `random_opinions_on_25_000_relays_take_under_four_bytes_each` |
-| The uploads in them that haven't [spread](protocol.md#spreading) | Lying origins | 96 kB from each voter | 750 | 1.3 | 2.6 | `full_shares_of_the_dearest_certificates_spread_through_junk_by_the_cut` |
+| Six honest votes, which travel at once | Uploaders | 116 kB each, without up to 21 kB of listed fallbacks | 1 each | 1.3 | 1.3 | `a_vote_for_2000_new_relays_takes_under_a_kilobyte_and_its_peers_rebuild_it`, `random_opinions_on_25_000_relays_take_under_four_bytes_each` |
+| The uploads in them that haven't [spread](the-protocols-rules.md#spreading) | Lying origins | 96 kB from each voter | 750 | 1.3 | 2.6 | `full_shares_of_the_dearest_certificates_spread_through_junk_by_the_cut` |
 | The first leader's view | That leader | | One merge | 2.8 | 5.4 | `three_bad_leaders_take_all_their_time_though_every_relay_uploads` |
 | Two more bad leaders' views | Each of them | | One merge each | 2.3 each | 10.0 | The same |
 | A good view, and **six signatures** | Nobody | 3 kB to each peer | 40, and two merges | 1.1 | **11.1** | `two_that_are_refused_the_liars_votes_sign_with_the_rest_and_fetch_the_document_through_junk` |
@@ -53,17 +55,17 @@ Limits:
 
 - Liars with thousands of relays, or strangers in the founding, can change the list by more than 800 kB. It is then still signed on time, and an authority that lacks the liars' votes fetches those too.
   It can serve late if they name many uploads that it lacks, or if its connections are reset meanwhile.
-- The times count from when the last of the six casts its vote. That can be a [skew](protocol.md#time) after the cut, and 2 s more while a [hand-over](protocol.md#hand-overs) is overdue.
+- The times count from when the last of the six casts its vote. That can be a [skew](the-protocols-rules.md#time) after the cut, and 2 s more while a [hand-over](the-protocols-rules.md#hand-overs) is overdue.
   A round with three bad leaders has 5 s to spare for that while few relays upload, and 0.5 s if every row is at its worst.
-- On slower links [receipts give way](protocol.md#full-links), and without liars the list is on time [far below 10 Mbit/s](performance.md#thin-links). Once messages to a quorum have queued for 1.5 s, each lying leader can cost 2.5 s more.
+- On slower links [receipts give way](the-protocols-rules.md#full-links), and without liars the list is on time far below 10 Mbit/s. Once messages to a quorum have queued for 1.5 s, each lying leader can cost 2.5 s more.
 - A seventh authority that fails in the middle of a view can cost that view. The sixth signature then comes by 13.4 s.
-- The table takes a sync to last 10 ms. A [slower disk](protocol.md#restarts) adds up to five syncs, and two for each fetch of uploads. It may also cost views.
+- The table takes a sync to last 10 ms. A [slower disk](the-protocols-rules.md#restarts) adds up to five syncs, and two for each fetch of uploads. It may also cost views.
 - A connection that is reset before its peer holds six votes carries a vote again, and the table leaves that out.
-- After an outage, each liar can make all [vote again](protocol.md#passed-over-and-final) once in an honest leader's view, by showing a document that it has hidden. The table leaves that out.
-- An authority counts as down while its clock is behind by more than the [allowed skew](protocol.md#time), and while it sits out. After a reboot, [no rule can do better](#a-reboot-in-the-round) unless it trusts that no disk goes back to a snapshot.
+- After an outage, each liar can make all [vote again](the-protocols-rules.md#passed-over-and-final) once in an honest leader's view, by showing a document that it has hidden. The table leaves that out.
+- An authority counts as down while its clock is behind by more than the [allowed skew](the-protocols-rules.md#time), and while it sits out. After a reboot, [no rule can do better](#a-reboot-in-the-round) unless it trusts that no disk goes back to a snapshot.
 - It also counts as down while it catches up. A liar that names what it doesn't give delays that by one view.
-- One that is [lost](protocol.md#lost-authorities) counts as down until six peers that aren't, or all eight, have answered. That takes about 10 s while at most three are down, silent or lost.
-  With more, the list waits until another returns or an operator [gives up on them](operating.md#a-lost-disk). Two lost disks beside two silent liars are enough for that.
+- One that is [lost](the-protocols-rules.md#lost-authorities) counts as down until six peers that aren't, or all eight, have answered. That takes about 10 s while at most three are down, silent or lost.
+  With more, the list waits until another returns or an operator gives up on them. Two lost disks beside two silent liars are enough for that.
   [No design with six stamps](#a-lost-disk-among-the-last-six) can keep both this promise and the next there, so time gives way. Meanwhile it serves the lists that others make.
 - One that came back with an old or empty disk counts as down until it has fetched what its peers stamped meanwhile. Liars can make that 2.9 MB a period from each peer, and slow it with junk.
   If it is one of the last six, the round can then be late. Without junk, one that comes back empty 7 s before the cut is just in time.
@@ -72,23 +74,23 @@ Limits:
   or 17 s if they also change views.
 - An authority may leave the old committee for a hand-over while it is cut off. It then counts as down for a round that opened before its return.
   A newcomer may miss its first vote, since only answers from after the cut count. It fetches uploads ahead from when its hand-over is confirmed, so that little is left by then.
-- Six authorities that start with clocks far ahead sign future periods, and operators must then [void those](operating.md#periods-signed-ahead-of-time).
+- Six authorities that start with clocks far ahead sign future periods, and operators must then void those.
 - The waits are shares of the period, so periods of a few seconds need a fast, idle machine.
-- A committee may become unable to hand over until operators [end that](operating.md#two-chains). It goes on publishing, unless the liars confirm one hand-over to some members and then revoke those keys. Three things must coincide for that: operators replace a hand-over just as a document names it,
+- A committee may become unable to hand over until operators end that. It goes on publishing, unless the liars confirm one hand-over to some members and then revoke those keys. Three things must coincide for that: operators replace a hand-over just as a document names it,
   liars hide documents, and a final one is undone because an authority's whole disk, key folder included, goes back to a snapshot.
 
 ## 3. An acknowledged upload survives, and is in the origin's next document
 
-A receipt has six [stamps](protocol.md#uploads), of which at least four are honest. Each of those four has the upload on disk, and names it in every vote from the stamp's period on.
+A receipt has six [stamps](the-protocols-rules.md#uploads), of which at least four are honest. Each of those four has the upload on disk, and names it in every vote from the stamp's period on.
 Any six votes include one of them, and the merge lists whatever any vote names. The authority that took the upload gives a receipt for no later period than the next that it votes in.
 
-One of the four that loses its disk or its seat takes the upload back from [six peers](protocol.md#lost-authorities) before it votes again.
+One of the four that loses its disk or its seat takes the upload back from [six peers](the-protocols-rules.md#lost-authorities) before it votes again.
 Those peers then hold their own stamps back until six have the upload, so a lying origin can't add them to a stamp that was lost.
 
 From the receipt's period on, each list shows the acknowledged descriptor, or one of its key with an equal or higher revision, or the key's retirement, until the entry is dropped as unusable.
 **Nothing displaces it that came from a command which had ended before its own began,** except a retirement, which is for good even if it got no receipt.
 
-A [revision](admission.md#revisions) is [the authorities' time](formats/uploads.md#the-time), which two liars can't move outside the honest clocks. A command that ends without a receipt first waits until that time has passed its last revision, so whatever liars keep of it ranks lower.
+A revision is the authorities' time, which two liars can't move outside the honest clocks. A command that ends without a receipt first waits until that time has passed its last revision, so whatever liars keep of it ranks lower.
 A command that ends with a receipt doesn't wait. Its four honest stampers refuse every other descriptor that isn't above it, and they leave no quorum. The next command then signs a later second.
 
 Limits of that order:
@@ -98,17 +100,17 @@ Limits of that order:
 - Three honest authorities whose clocks are wrong together are a majority with two liars. They tell agents their time if it is under a period off, or if they hear at most two right clocks. Telling less would stop receipts whenever one of the last six has a wrong clock.
 - If six clocks are ahead together and their periods aren't voided, uploads from that time can outrank later ones by up to a period and a quarter. A voiding covers clocks that were up to a year ahead, for a network's first 32 voidings.
 - While the authorities' clocks have no clear middle, or a period is used ahead of time, agents sign nothing new. Time gives way, since a wrong revision would rank wrongly for good.
-- A key whose revision is ahead of the time counts on from there, and has only its folder's order until the time gets there. [Revoking a signing key](relays.md#offline-keys) brings this about. So can a thief of that key, and two liars with a revoked key that the agent hasn't heard of. The path can, by up to two hours.
+- A key whose revision is ahead of the time counts on from there, and has only its folder's order until the time gets there. Revoking a signing key brings this about. So can a thief of that key, and two liars with a revoked key that the agent hasn't heard of. The path can, by up to two hours.
 
 Limits of its survival:
 
 - A loss must be noticed. It isn't if the journal is lost, and a snapshot of the disk takes both folders back to a time after the last vote and the last boot that the authority's five peers have seen.
   Beside two liars, an upload that it stamped since may then be listed late. Two sets of six share three seats, and two liars and one that forgot fill them, so [no rule can list it on time](#a-snapshot-beside-two-liars).
-  Its other honest holders [post it again](admission.md#late-uploads) until it is listed. It is lost only if [further faults come](#a-late-upload-that-is-given-up).
-- Receipts outlast the [voiding](operating.md#periods-signed-ahead-of-time) of any number of documents that were signed ahead, while the annex knows their keys; of a rival chain of fewer than 168; and of the hand-overs among them. The leaver of each then counts as down until six peers have answered it, of which its newcomer can be one. If four or more seats changed hands, a leaver and its newcomer must have kept their disks, or the list waits for `go-on`.
+  Its other honest holders post it again until it is listed. It is lost only if [further faults come](#a-late-upload-that-is-given-up).
+- Receipts outlast the voiding of any number of documents that were signed ahead, while the annex knows their keys; of a rival chain of fewer than 168; and of the hand-overs among them. The leaver of each then counts as down until six peers have answered it, of which its newcomer can be one. If four or more seats changed hands, a leaver and its newcomer must have kept their disks, or the list waits for `go-on`.
   After a fourth, an upload's honest holders may all be newcomers that have no seat any more, and its relay must upload again.
-- A host with new folders counts as lost, unless it starts before genesis or its operator [orders it to found](operating.md#late-founders). An operator who gives that order for a seat that has run counts as a liar. Before genesis a receipt has nine holders, and it is kept unless [all the honest voters on the first list have new hosts](#six-new-hosts-before-genesis).
-- An agent judges a receipt by a list that [six authorities confirm](formats/uploads.md#testimony), which in a gap are the six that stamped. It need reach only the origin, which asks the others for it.
+- A host with new folders counts as lost, unless it starts before genesis or its operator orders it to found. An operator who gives that order for a seat that has run counts as a liar. Before genesis a receipt has nine holders, and it is kept unless [all the honest voters on the first list have new hosts](#six-new-hosts-before-genesis).
+- An agent judges a receipt by a list that six authorities confirm, which in a gap are the six that stamped. It need reach only the origin, which asks the others for it.
   Beside two liars, the thieves of four revoked keys can still deceive it: from its own path, or through a lying origin if it reaches none of their victims, at most two other honest authorities, and none that gives it a list.
   They can play six authorities that never revoked a key, and it must believe those while the rest are out of reach, so no rule can prevent that.
   The same holds for one thief who answers at its victim's address both to the agent and to three authorities that never heard of the revocation.
@@ -121,11 +123,11 @@ Limits of its survival:
 A delta decodes to content that has only one spelling. The client writes that text, hashes it and verifies every signature.
 
 - A cache can drop signatures down to six. After a fault, two honest sources may also serve one document with different signatures.
-- A [map client](key-proofs.md) holds exactly the header and the map that the signed list commits to. It hashes what it holds, and verifies the same signatures. It takes a relay's key only with a proof that the list has it.
+- A map client holds exactly the header and the map that the signed list commits to. It hashes what it holds, and verifies the same signatures. It takes a relay's key only with a proof that the list has it.
 
 ## 5. A document more than three periods past its validity is refused
 
-The client checks this at every use, and no path or relay comes from an expired document. It keeps one to apply a delta to, to know its directory servers, and to find the stored guard that [fetches the next](unseen.md) for it.
+The client checks this at every use, and no path or relay comes from an expired document. It keeps one to apply a delta to, to know its directory servers, and to find the stored guard that fetches the next for it.
 
 - The limit is by the client's clock. A client whose clock is behind, and who is shown nothing newer, can't know.
 - A client whose sources pass on no question to the authorities [can keep a false time](#sources-that-pass-on-no-question-cant-correct-the-time) until it is restarted.
@@ -182,9 +184,9 @@ They have the same files and clocks in both, and hear the same. Only the first r
 
 An upload is late only after a disk snapshot beside two liars, or after a voiding. A running agent then uploads again, so this concerns `--once`, `--leave` and `--retire`, and `audit receipt` shows the loss. It takes one more of these:
 
-- Every holder loses its disk or its seat while no other holder answers it, so no copy is in reach. No holder hands on a certificate that a revocation has voided, since a thief could make any number of those. What a final list has shown is [handed on](admission.md#late-uploads) in the minutes after a recovery, and only with its signature and between upgraded authorities.
-- It is no retirement, its key isn't listed, and it stays out until the list's [floor](formats/document.md#who-left) passes it. That takes 4,000 dropped entries and 168 periods, or over 100,000 entries. The annex then looks the same as if it had been listed and dropped.
-- It was stamped [before merge version 7](admission.md#before-merge-version-7), no holder has its signature, and fewer than three seats speak for it.
+- Every holder loses its disk or its seat while no other holder answers it, so no copy is in reach. No holder hands on a certificate that a revocation has voided, since a thief could make any number of those. What a final list has shown is handed on in the minutes after a recovery, and only with its signature and between upgraded authorities.
+- It is no retirement, its key isn't listed, and it stays out until the list's floor passes it. That takes 4,000 dropped entries and 168 periods, or over 100,000 entries. The annex then looks the same as if it had been listed and dropped.
+- It was stamped before merge version 7, no holder has its signature, and fewer than three seats speak for it.
 - The list is of version 6, its agent counts and began again after a drop, a voiding brings the former entry back, and four authorities lose their disks before that is dropped again.
 
 ### Sources that pass on no question can't correct the time
@@ -215,12 +217,12 @@ A mirror's files don't say what time it is, and its `Date` may be wrong or missi
 ### A mark by where a download stops
 
 A client's only source sends it `g` bytes in one waking. The line may be slow, or the source may have chosen `g` to know the client later. The client gets the same bytes at the same times in both.
-If its wakings are to take at most 1.3 times one download, the next must go on from beyond `0.77 g`. So a client that fetches ranges in order would show at least 16 lengths. This one [shows only quarters](client.md#short-wakings), and time gives way.
+If its wakings are to take at most 1.3 times one download, the next must go on from beyond `0.77 g`. So a client that fetches ranges in order would show at least 16 lengths. This one shows only quarters, and time gives way.
 The test is `wakings_that_bring_less_than_a_quarter_add_up`.
 
 ### A false delta at a mirror
 
-Two clients of one [bucket](mirrors.md#what-a-mirror-learns) hold lists 97 and 98, and their only mirror spoils the delta from 97. The second lacks that base, so it can't tell this from an honest reply, and asks nothing more.
+Two clients of one bucket hold lists 97 and 98, and their only mirror spoils the delta from 97. The second lacks that base, so it can't tell this from an honest reply, and asks nothing more.
 The first must ask for something else, or never get a list. To hide that, every client would have to fetch a snapshot every time. The test is `a_false_delta_draws_the_same_requests_from_the_whole_bucket`.
 
 ### A list on a stalled disk
@@ -238,7 +240,7 @@ The client therefore writes the first byte last, and a part begins with a zero b
 ### A revocation that a snapshot lets be passed over
 
 An authority's whole disk goes back to a snapshot beside two liars, which makes three faulty seats. Seats 0 to 2 then hold the final revocation of seat 8's key. Seats 3 to 6 hold a later chain that this key helped to sign, and the liars fall silent.
-Publication stops until operators [void that chain](operating.md#two-chains), since six need members of both sides.
+Publication stops until operators void that chain, since six need members of both sides.
 
 1. Seats 0 to 2 can't go over. They see the same if seats 3 and 7 lie, and a thief with seat 8's key has misled the rest. They would then give up a final document for one that a revoked key made.
 2. Seats 3 to 6 can go back only by giving up their chain. The liars choose its length, so they can make part of it final first.
@@ -262,7 +264,7 @@ One operator names a range or family. A relay there sees that in the public vote
 1. The first operator is honest, and all five mean that relay. It should be sanctioned.
 2. The first is a liar, whose votes name every relay. The relay is honest, and has moved, or has replaced a stolen family key. The four mean the next tenant, or the thief. It must stay in use.
 
-The four see the same lists, votes and uploads in both runs, and have the same configuration. Three early votes tell the runs apart, and [record a hit](authorities.md#sanctions). With fewer, only the operators know whom they mean,
+The four see the same lists, votes and uploads in both runs, and have the same configuration. Three early votes tell the runs apart, and record a hit. With fewer, only the operators know whom they mean,
 and they say so by naming the ids that `show --named-by` prints. The tests are `a_relay_that_left_a_range_before_three_named_it_is_free` and `a_relay_that_moves_while_operators_come_to_agree_is_caught_by_its_id`.
 
 ### A guard that a map never named
@@ -272,7 +274,7 @@ A client of maps draws a spare guard, and never contacts it. The guard leaves th
 1. The guard has returned. The client should use it.
 2. A stranger has taken the address. The client must refuse it.
 
-The maps of both runs differ only in hashes and signatures, and asking for a proof shows who the guards are. So the client [gives that spare up](key-proofs.md#guards), and draws no other in its place. A program can hold whole lists instead.
+The maps of both runs differ only in hashes and signatures, and asking for a proof shows who the guards are. So the client gives that spare up, and draws no other in its place. A program can hold whole lists instead.
 The test is `a_guard_that_returns_with_a_new_word_is_taken_only_if_it_had_proved_its_id`.
 
 ### The faults of an old merge version
@@ -282,7 +284,7 @@ Six must compute the same bytes, so a version that an earlier release runs can't
 1. The ninth lies. The network should move.
 2. The ninth is honest, and has yet to upgrade. Later three others are down. Promise 2 owes a list to the six, which they can't make if the network has moved.
 
-So a move past a member gives up promise 2 for it, and only [operators can order that](upgrading.md#ordering-a-version). `status` warns as soon as six offer the newer version, and names each member whose offer the newest list lacks.
+So a move past a member gives up promise 2 for it, and only operators can order that. `status` warns as soon as six offer the newer version, and names each member whose offer the newest list lacks.
 
 ### Advice is about the past
 
@@ -360,7 +362,7 @@ The tests are `two_thin_links_are_kept_level` and `one_on_a_thin_link_costs_no_d
 
 ### A lost disk among the last six
 
-One of the last six comes back with an empty or old disk. The list waits until a seventh returns, or its operator [gives up on them](operating.md#a-lost-disk).
+One of the last six comes back with an empty or old disk. The list waits until a seventh returns, or its operator gives up on them.
 
 1. The three silent ones may be down, and nothing may be missing. Promise 2 asks for a list.
 2. They may be cut off. Before the loss it gave a receipt with them and two liars, who now deny it. Promise 3 forbids a list without that upload.
@@ -380,12 +382,12 @@ The test is `nor_is_it_without_generations_either`.
 
 ### A seat whose other holder is dead
 
-A newcomer's leaver is silent, and so are three other members. The list waits until one of them returns, or the newcomer's operator [gives up on them](operating.md#a-lost-disk).
+A newcomer's leaver is silent, and so are three other members. The list waits until one of them returns, or the newcomer's operator gives up on them.
 
 1. The four may be dead. Promise 2 asks for a list.
 2. They may be cut off. Just before the cut they gave a receipt with two liars, who now deny it. Promise 3 forbids a list without that upload.
 
-The newcomer and the three honest members that it reaches hear the same in both, and none of them has the upload. After a [voiding](operating.md#periods-signed-ahead-of-time) has undone a hand-over, the same holds for a leaver whose newcomer is silent.
+The newcomer and the three honest members that it reaches hear the same in both, and none of them has the upload. After a voiding has undone a hand-over, the same holds for a leaver whose newcomer is silent.
 For a newcomer, the proof needs members to go on stamping after they have released the hand-over. A design that stopped receipts at the release, and sent the uploads with it, would escape it.
 The tests are `a_newcomer_whose_leaver_is_dead_publishes_while_three_others_are_down` and `six_with_a_leaver_publish_while_its_void_newcomer_and_three_others_are_down`. `a_newcomer_that_goes_on_without_a_sixth_peer_can_break_a_receipt` plays the second run.
 
@@ -401,7 +403,7 @@ The test is `one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_al
 
 ### A hand-over in a list whose keys have expired
 
-After an outage that outlasts the signing keys, three of the last six hold a replacement for a hand-over. Two members and the first hand-over's newcomer show them a [lapsed](protocol.md#keys) list that records the first. The three wait for a seventh.
+After an outage that outlasts the signing keys, three of the last six hold a replacement for a hand-over. Two members and the first hand-over's newcomer show them a [lapsed](the-protocols-rules.md#keys) list that records the first. The three wait for a seventh.
 
 1. The replacement may have come too late, so that the list is true.
 2. It may have come in time. The two lie, the newcomer has no seat and may lie too, and they made the list with expired keys. Taking it would seat a third liar.
@@ -412,7 +414,7 @@ Only the silent members could tell these apart. The test is `one_whose_replaceme
 
 While each document follows a missed period, none becomes final. Let F be the last final height. A rival chain can revoke a key at F + 1, which voids its certificates from F + 5 on. A certificate of F + 4 expires at F + 16, and the chain grows by one with each gap.
 Both rules are the merge's. So after some number of gaps no batch is sure to be listed, and an origin must refuse. That proves only that some limit exists while the merge has these rules.
-The present one is seven gaps, and these rules [would allow three more](../journal/bugs/no-receipts-after-four-gaps.md#why-a-limit-remains). The test is `an_upload_gets_a_receipt_after_seven_lists_that_each_follow_a_gap`.
+The present one is seven gaps, and these rules [would allow three more](../bugs/no-receipts-after-four-gaps.md#why-a-limit-remains). The test is `an_upload_gets_a_receipt_after_seven_lists_that_each_follow_a_gap`.
 
 ### A pledge between two voidings
 
