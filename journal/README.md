@@ -15,6 +15,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The arguments for the promises, and the proofs of their limits](design/proofs-of-the-limits.md).
 - [The rules of revisions and late uploads](design/the-rules-of-revisions-and-late-uploads.md).
 - [The client's rules](design/the-clients-rules.md): whom it asks and when, and how it judges the time.
+- [The servers' rules](design/the-servers-rules.md): every shared limit with its test, the order of replies, and how caches and archives fetch and store.
+- [The rules of opinions, budgets and alerts](design/the-rules-of-opinions-and-budgets.md), and what each merge version mended.
+- [The rules of agents, mirrors and apps](design/the-rules-of-agents-and-apps.md), case by case.
+- [What the bindings, mirrors and archives cost](speed/what-the-other-parts-cost.md).
 
 ### Agreeing on a list
 

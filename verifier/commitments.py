@@ -126,7 +126,7 @@ def final_leaves(document: str, log: str) -> dict[int, str]:
 
 
 def log_verdict(leaves: dict[int, str], period: int, digest: str) -> str:
-    """As docs/log.md names them."""
+    """As docs/audits.md names them."""
     if period in leaves:
         return "logged" if leaves[period] == digest else "contradicted"
     return "later" if period > max(leaves, default=0) else "earlier" if period < min(leaves) else "gap"

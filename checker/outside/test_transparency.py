@@ -1,4 +1,4 @@
-"""Follows docs/log.md and random.md on a running network, with the tools of `.ci/transparency`."""
+"""Follows docs/audits.md and random.md on a running network, with the tools of `.ci/transparency`."""
 
 import json
 import re

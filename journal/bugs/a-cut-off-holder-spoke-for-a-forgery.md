@@ -27,6 +27,6 @@ Receivers judge it, since the holder may still be on forged documents. The holde
 ## What remains
 
 A document gives a revocation's height, and not its period. Counting back one document for each period never dates it too early, so no true upload is lost to that.
-But it dates it late by as many periods as were missed since, and a seat's second revocation hides its first. The [log](../../docs/log.md) has each height's period, which would end the first of these, but the protocol doesn't read it.
+But it dates it late by as many periods as were missed since, and a seat's second revocation hides its first. The [log](../../docs/formats/log.md) has each height's period, which would end the first of these, but the protocol doesn't read it.
 
 A hand-over is dated by its `from`, which can be before it began. Four such hand-overs, all drafted for times before an upload and all begun after it, would cost that upload its words.

@@ -29,7 +29,7 @@ All but the last two were only reasoned.
 - **Send the certificate again.** Any member may send `Hold`, so release 0.4 takes it. Every honest peer then names the upload, and no choice of six votes lacks it. It works only for six periods. It was built, as the first step.
 - **Renew on the old certificate,** if three of its keys still count. It was built, as the second step. It goes through admission and pays again. Keys last a year by default.
 
-What is owed is worked out from the holdings, the reserve and the newest document. So there is no queue to store, and no refusal can drop anything from one. [Admission](../../docs/admission.md#late-uploads) has the rules.
+What is owed is worked out from the holdings, the reserve and the newest document. So there is no queue to store, and no refusal can drop anything from one. [Admission](../design/the-rules-of-revisions-and-late-uploads.md#late-uploads) has the rules.
 
 ## Not reviving what was dropped
 

@@ -4,7 +4,7 @@ A model found this by reading. The fix, its tests and any runs below come from c
 
 ## The problem
 
-After a disk snapshot beside two liars, an acknowledged upload may need [a renewal](../../docs/admission.md#late-uploads). With the liars silent, six of the seven honest authorities must accept that.
+After a disk snapshot beside two liars, an acknowledged upload may need [a renewal](../design/the-rules-of-revisions-and-late-uploads.md#late-uploads). With the liars silent, six of the seven honest authorities must accept that.
 But each refused it if it knew of a higher revision of that relay, as it refuses any upload. So a liar could show a later upload, which had no receipt, to just two of them. Then neither upload found six.
 It could do that again every 12 documents, by renewing a certificate that it had kept to itself.
 

@@ -1,6 +1,6 @@
 # Merge version 4
 
-Several fixes change what the merge gives, so they share one new version. [Upgrading](../../docs/upgrading.md#from-version-3-to-4) lists them.
+Several fixes change what the merge gives, so they share one new version. [Upgrading](../design/the-rules-of-opinions-and-budgets.md#from-version-3-to-4) lists them.
 
 - **Version 3 is the same code,** with a test of the version wherever the two differ. A copy would have doubled the crate. The digest that release 0.3 pinned for forty documents is still checked.
 - **Version 3 must not read what 4 records.** After an order back, its parent has a `founding-height` line that release 0.3 ignores, so the merge hides it.

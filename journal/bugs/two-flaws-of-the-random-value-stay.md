@@ -6,7 +6,7 @@
 
 **Cause.** In both cases the parent has no unopened pot that the round can use.
 
-**No fix in the merge.** [The manual](../../docs/random.md#why-two-cases-remain) has the argument.
+**No fix in the merge.** [The manual](../design/the-rules-of-agents-and-apps.md#why-two-cases-remain) has the argument.
 
 **Fix in the readers.** A steered value did harm only because `responsible_for` used it in silence, unless the program had thought of `is_random_drawn()`. It now refuses, in every language and in `show`, and a program must opt in.
 That costs a new network three lists without responsible relays. Refusing in `random()` too was left out: its record has the field `drawn` in every other language, and a program needs the value to tell why it was refused.

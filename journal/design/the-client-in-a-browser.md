@@ -48,7 +48,7 @@ The tests fail if any one of the options on cookies, the referrer, the cache or 
 
 ## Speed and size
 
-[The manual](../../docs/javascript.md#what-it-costs) has the times. I expected decoding to be the gap, but a cold start takes only 0.13 to 0.26 s more than the command's. The worst gap is the package itself, which is larger than a snapshot of 8,000 relays.
+[The manual](../speed/what-the-other-parts-cost.md#javascript) has the times. I expected decoding to be the gap, but a cold start takes only 0.13 to 0.26 s more than the command's. The worst gap is the package itself, which is larger than a snapshot of 8,000 relays.
 These are medians of three periods in Chromium, at 50,000 relays. The first row is from before mirrors and imports were added, so it understates its size.
 
 | Build | WebAssembly, kB | With gzip | Cold start, ms | Refresh, ms |

@@ -1,5 +1,5 @@
 //! What liars and absences add to a delta, with the simulated relays and scanners, the real merge
-//! and the real codec. `--nocapture` prints the table in `docs/authorities.md`.
+//! and the real codec. `--nocapture` prints the figures.
 
 use std::{collections::HashMap, thread, time::Duration};
 

@@ -12,7 +12,7 @@ use crate::mock::{Cache, Conduct, Links, address};
 use crate::scripted::{HOUR, SECOND, Stage, cache, key};
 use crate::world::World;
 
-/// `docs/client.md` gives 100 kbit/s as enough for a first download.
+/// `docs/constants.md` gives 100 kbit/s as enough for a first download.
 #[tokio::test(start_paused = true)]
 async fn a_link_that_carries_the_list_carries_its_annex() {
     for bytes_per_s in [50_000, 12_500] {
